@@ -1,0 +1,55 @@
+package io.beacon.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates and checks API keys. A key is its claims and their HMAC under the cluster secret, so a gateway checks it
+ * without the coordinator. Thread safe.
+ */
+public final class ApiKeys {
+    /** What a key proves. One key is one session; a privileged key may read the complete outcome stream. */
+    public record Identity(int sessionId, int accountId, boolean privileged) {}
+
+    private static final String ALGORITHM = "HmacSHA256";
+    private static final Pattern KEY = Pattern.compile("bk1\\.([1-9]\\d{0,8})\\.([1-9]\\d{0,8})\\.([tp])\\.[\\w-]{43}");
+
+    private final Mac mac;
+
+    public ApiKeys(byte[] clusterSecret) {
+        try {
+            mac = Mac.getInstance(ALGORITHM);
+            mac.init(new SecretKeySpec(clusterSecret, ALGORITHM));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("cannot initialize " + ALGORITHM, e);
+        }
+    }
+
+    /** sessionId and accountId range from 1 to 999,999,999. */
+    public synchronized String createKey(Identity identity) {
+        String claims =
+                "bk1." + identity.sessionId() + "." + identity.accountId() + (identity.privileged() ? ".p." : ".t.");
+        return claims + Base64.getUrlEncoder().withoutPadding().encodeToString(mac.doFinal(claims.getBytes(UTF_8)));
+    }
+
+    /** Returns the key's identity, or null if this cluster did not create it. The caller checks revocation. */
+    public @Nullable Identity authenticateKey(String key) {
+        Matcher matcher = KEY.matcher(key);
+        if (!matcher.matches()) {
+            return null;
+        }
+        Identity identity = new Identity(
+                Integer.parseInt(matcher.group(1)),
+                Integer.parseInt(matcher.group(2)),
+                matcher.group(3).equals("p"));
+        return MessageDigest.isEqual(createKey(identity).getBytes(UTF_8), key.getBytes(UTF_8)) ? identity : null;
+    }
+}

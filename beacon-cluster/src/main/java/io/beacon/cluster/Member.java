@@ -1,0 +1,39 @@
+package io.beacon.cluster;
+
+import io.beacon.runtime.Address;
+
+/**
+ * One node of a cluster. It may use the {@link #PORT_COUNT} ports that start at port.
+ *
+ * @param index counts from 0 within the role. A partition's index is its partitionId. Journal group g consists of the
+ *     journal members 3g to 3g + 2.
+ * @param spare whether a partition is reserved for hot pairs
+ */
+public record Member(Role role, int index, String host, int port, boolean spare) {
+    public static final int PORT_COUNT = 8;
+
+    /** Returns a name such as "partition-3". */
+    public String getName() {
+        return role.getLabel() + "-" + index;
+    }
+
+    /** Returns the address for other nodes. */
+    public Address getInternalAddress() {
+        return new Address(host, port);
+    }
+
+    /** Returns the address of a gateway or feed for clients of the binary protocol. */
+    public Address getClientAddress() {
+        return new Address(host, port + 1);
+    }
+
+    /** Returns the HTTP address; on a coordinator it serves the admin API. */
+    public Address getHttpAddress() {
+        return new Address(host, port + 2);
+    }
+
+    /** Returns the address of a journal member's checkpoint server. */
+    public Address getCheckpointAddress() {
+        return new Address(host, port + 3);
+    }
+}

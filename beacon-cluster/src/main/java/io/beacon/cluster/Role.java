@@ -1,0 +1,28 @@
+package io.beacon.cluster;
+
+import java.util.Locale;
+
+/** The job of a node process. */
+public enum Role {
+    ZOOKEEPER(0),
+    COORDINATOR(1),
+    JOURNAL(2),
+    FEED(3),
+    PARTITION(4),
+    GATEWAY(5);
+
+    private final short code;
+
+    Role(int code) {
+        this.code = (short) code;
+    }
+
+    /** Returns the number that identifies this role in messages. */
+    public short getCode() {
+        return code;
+    }
+
+    public String getLabel() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

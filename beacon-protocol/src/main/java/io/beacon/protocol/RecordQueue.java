@@ -1,0 +1,156 @@
+package io.beacon.protocol;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Fixed-length records with consecutive sequence numbers, appended at the end and removed from the front. Records are
+ * stored in pooled chunks, so growth never copies them. The caller bounds the size. Not thread safe.
+ */
+public final class RecordQueue {
+    /** Chunks for the queues of one thread and one record length. */
+    public static final class ChunkPool {
+        private final ArrayDeque<UnsafeBuffer> freeChunks = new ArrayDeque<>();
+        private final int recordLength;
+        private final int chunkShift;
+
+        /** Each chunk holds 2^chunkShift records. */
+        public ChunkPool(int recordLength, int chunkShift) {
+            this.recordLength = recordLength;
+            this.chunkShift = chunkShift;
+        }
+
+        /** Allocates and touches chunks until the free ones hold recordCount records. */
+        public void reserveRecords(int recordCount) {
+            while ((long) freeChunks.size() << chunkShift < recordCount) {
+                freeChunks.push(allocateChunk());
+            }
+        }
+
+        private UnsafeBuffer allocateChunk() {
+            return new UnsafeBuffer(ByteBuffer.allocateDirect(recordLength << chunkShift));
+        }
+
+        private UnsafeBuffer acquireChunk() {
+            return freeChunks.isEmpty() ? allocateChunk() : freeChunks.pop();
+        }
+    }
+
+    private final ChunkPool pool;
+    private final int recordLength;
+    private final int chunkShift;
+    private final int recordMask;
+    /** A ring indexed by chunk number; holds chunks firstChunkNumber to endChunkNumber - 1. */
+    private UnsafeBuffer[] chunks = new UnsafeBuffer[4];
+
+    private long firstChunkNumber;
+    private long endChunkNumber;
+    private long firstSequence;
+    private long nextSequence;
+
+    public RecordQueue(ChunkPool pool, long firstSequence) {
+        this.pool = pool;
+        recordLength = pool.recordLength;
+        chunkShift = pool.chunkShift;
+        recordMask = (1 << chunkShift) - 1;
+        reset(firstSequence);
+    }
+
+    /** Returns all chunks to the pool. The next record gets the number sequence. */
+    public void reset(long sequence) {
+        releaseChunksBefore(endChunkNumber);
+        firstSequence = sequence;
+        nextSequence = sequence;
+        firstChunkNumber = sequence >> chunkShift;
+        endChunkNumber = firstChunkNumber;
+    }
+
+    public long getFirstSequence() {
+        return firstSequence;
+    }
+
+    public long getNextSequence() {
+        return nextSequence;
+    }
+
+    public long getRecordCount() {
+        return nextSequence - firstSequence;
+    }
+
+    /** Returns the chunk that holds the record, which is at {@link #getOffset} in it. */
+    public UnsafeBuffer getBuffer(long sequence) {
+        if (sequence < firstSequence || sequence >= nextSequence) {
+            throw new IndexOutOfBoundsException("record not in queue: sequence=" + sequence + ", firstSequence="
+                    + firstSequence + ", nextSequence=" + nextSequence);
+        }
+        return chunks[(int) (sequence >> chunkShift) & (chunks.length - 1)];
+    }
+
+    public int getOffset(long sequence) {
+        return ((int) sequence & recordMask) * recordLength;
+    }
+
+    /** Returns how many records from sequence to lastSequence, inclusive, are adjacent in one chunk. */
+    public int getContiguousCount(long sequence, long lastSequence) {
+        return (int) Math.min(lastSequence - sequence + 1, recordMask + 1 - ((int) sequence & recordMask));
+    }
+
+    /** Adds one record with undefined content and returns its chunk; its sequence is getNextSequence() - 1. */
+    public MutableDirectBuffer claimRecord() {
+        UnsafeBuffer chunk = getTailChunk();
+        nextSequence++;
+        return chunk;
+    }
+
+    public void appendRecords(DirectBuffer source, int offset, int recordCount) {
+        long lastSequence = nextSequence + recordCount - 1;
+        while (nextSequence <= lastSequence) {
+            int count = getContiguousCount(nextSequence, lastSequence);
+            getTailChunk().putBytes(getOffset(nextSequence), source, offset, count * recordLength);
+            offset += count * recordLength;
+            nextSequence += count;
+        }
+    }
+
+    /** Removes the records below sequence, or all of them if it is past the end. */
+    public void removeBefore(long sequence) {
+        firstSequence = Math.max(firstSequence, Math.min(sequence, nextSequence));
+        releaseChunksBefore(firstSequence >> chunkShift);
+    }
+
+    /** Removes the records from sequence on; sequence must not be below getFirstSequence(). */
+    public void removeFrom(long sequence) {
+        if (sequence < firstSequence) {
+            throw new IndexOutOfBoundsException("sequence=" + sequence + " is below firstSequence=" + firstSequence);
+        }
+        nextSequence = Math.min(sequence, nextSequence);
+    }
+
+    private UnsafeBuffer getTailChunk() {
+        long chunkNumber = nextSequence >> chunkShift;
+        if (chunkNumber == endChunkNumber) {
+            addChunk();
+        }
+        return chunks[(int) chunkNumber & (chunks.length - 1)];
+    }
+
+    private void addChunk() {
+        if (endChunkNumber - firstChunkNumber == chunks.length) {
+            UnsafeBuffer[] grown = new UnsafeBuffer[chunks.length * 2];
+            for (long number = firstChunkNumber; number < endChunkNumber; number++) {
+                grown[(int) number & (grown.length - 1)] = chunks[(int) number & (chunks.length - 1)];
+            }
+            chunks = grown;
+        }
+        chunks[(int) endChunkNumber++ & (chunks.length - 1)] = pool.acquireChunk();
+    }
+
+    private void releaseChunksBefore(long chunkNumber) {
+        while (firstChunkNumber < chunkNumber) {
+            pool.freeChunks.push(chunks[(int) firstChunkNumber++ & (chunks.length - 1)]);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package io.beacon.protocol;
+
+import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.codec.OutcomeDecoder;
+
+/** Constants of the entry and outcome records, which docs/matching-rules.md specifies. */
+public final class Records {
+    public static final int ENTRY_LENGTH = EntryDecoder.ENCODED_LENGTH;
+    public static final int OUTCOME_LENGTH = OutcomeDecoder.ENCODED_LENGTH;
+    public static final short RULES_VERSION = 1;
+
+    /** The log that assigns login generations. It is owned, moved and recovered like a trading pair. */
+    public static final int SESSION_REGISTRY_PAIR_ID = 0;
+
+    /** The gatewayId of a subscription that selects every outcome, and of an outcome that no gateway receives. */
+    public static final int NO_GATEWAY_ID = 0;
+
+    /** The cursor of a subscription that starts at the newest outcome. */
+    public static final long NEWEST_CURSOR = -1;
+
+    /** Unresolved commands that a gateway may have on a pair until the owner of an epoch names a limit. */
+    public static final int DEFAULT_CREDIT_LIMIT = 4096;
+
+    private Records() {}
+}

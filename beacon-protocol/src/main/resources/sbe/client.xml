@@ -1,0 +1,347 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- The public binary protocol (docs/binary-protocol.md), and the entry and outcome records (docs/matching-
+     rules.md). Template identifiers 1 to 99. -->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.beacon.protocol.codec" id="1" version="0"
+                   byteOrder="littleEndian">
+  <types>
+    <composite name="messageHeader">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="templateId" primitiveType="uint16"/>
+      <type name="schemaId" primitiveType="uint16"/>
+      <type name="version" primitiveType="uint16"/>
+    </composite>
+    <composite name="groupSizeEncoding">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="numInGroup" primitiveType="uint16"/>
+    </composite>
+    <composite name="varString">
+      <type name="length" primitiveType="uint32" maxValue="16777216"/>
+      <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
+    </composite>
+    <enum name="BooleanType" encodingType="uint8">
+      <validValue name="FALSE">0</validValue>
+      <validValue name="TRUE">1</validValue>
+    </enum>
+    <!-- The first five are client commands. -->
+    <enum name="EntryType" encodingType="uint8">
+      <validValue name="NEW_ORDER">1</validValue>
+      <validValue name="CANCEL">2</validValue>
+      <validValue name="REPLACE">3</validValue>
+      <validValue name="MASS_CANCEL">4</validValue>
+      <validValue name="LIST_ORDERS">5</validValue>
+      <validValue name="SESSION_LOGIN">6</validValue>
+      <validValue name="SESSION_FENCE">7</validValue>
+      <validValue name="SESSION_END">8</validValue>
+      <validValue name="GATEWAY_LOST">9</validValue>
+      <validValue name="EPOCH_START">10</validValue>
+      <validValue name="SEAL">11</validValue>
+      <validValue name="PAIR_CONFIGURATION">12</validValue>
+      <validValue name="TRADING_STATUS">13</validValue>
+      <validValue name="CANCEL_ACCOUNT">14</validValue>
+    </enum>
+    <enum name="Side" encodingType="uint8">
+      <validValue name="NONE">0</validValue>
+      <validValue name="BUY">1</validValue>
+      <validValue name="SELL">2</validValue>
+    </enum>
+    <enum name="OrderType" encodingType="uint8">
+      <validValue name="NONE">0</validValue>
+      <validValue name="GOOD_TILL_CANCELLED">1</validValue>
+      <validValue name="IMMEDIATE_OR_CANCEL">2</validValue>
+      <validValue name="FILL_OR_KILL">3</validValue>
+      <validValue name="POST_ONLY">4</validValue>
+      <validValue name="MARKET">5</validValue>
+    </enum>
+    <enum name="SelfTradePrevention" encodingType="uint8">
+      <validValue name="CANCEL_TAKER">0</validValue>
+      <validValue name="CANCEL_MAKER">1</validValue>
+      <validValue name="CANCEL_BOTH">2</validValue>
+    </enum>
+    <enum name="TradingStatus" encodingType="uint8">
+      <validValue name="OPEN">0</validValue>
+      <validValue name="CANCEL_ONLY">1</validValue>
+      <validValue name="HALTED">2</validValue>
+    </enum>
+    <enum name="OutcomeType" encodingType="uint8">
+      <validValue name="ACCEPTED">1</validValue>
+      <validValue name="REJECTED">2</validValue>
+      <validValue name="CONTROL">3</validValue>
+      <validValue name="SESSION_SUPERSEDED">4</validValue>
+      <validValue name="FILL">5</validValue>
+      <validValue name="CANCELLED">6</validValue>
+      <validValue name="RESTED">7</validValue>
+      <validValue name="REPLACED">8</validValue>
+      <validValue name="OPEN_ORDER">9</validValue>
+    </enum>
+    <!-- Why a command was rejected (up to ACCOUNT_MISMATCH) or an order was cancelled (from REQUESTED). -->
+    <enum name="OutcomeReason" encodingType="uint8">
+      <validValue name="NONE">0</validValue>
+      <validValue name="INVALID_ENTRY_TYPE">1</validValue>
+      <validValue name="PAIR_NOT_CONFIGURED">2</validValue>
+      <validValue name="PAIR_HALTED">3</validValue>
+      <validValue name="PAIR_CANCEL_ONLY">4</validValue>
+      <validValue name="INVALID_SIDE">5</validValue>
+      <validValue name="INVALID_ORDER_TYPE">6</validValue>
+      <validValue name="INVALID_SELF_TRADE_PREVENTION">7</validValue>
+      <validValue name="INVALID_CLIENT_ORDER_ID">8</validValue>
+      <validValue name="INVALID_PRICE">9</validValue>
+      <validValue name="INVALID_QUANTITY">10</validValue>
+      <validValue name="NOTIONAL_OVERFLOW">11</validValue>
+      <validValue name="DUPLICATE_CLIENT_ORDER_ID">12</validValue>
+      <validValue name="UNKNOWN_ORDER">13</validValue>
+      <validValue name="QUANTITY_NOT_ABOVE_FILLED">14</validValue>
+      <validValue name="ACCOUNT_ORDER_LIMIT">15</validValue>
+      <validValue name="BOOK_FULL">16</validValue>
+      <validValue name="POST_ONLY_WOULD_TRADE">17</validValue>
+      <validValue name="ACCOUNT_MISMATCH">18</validValue>
+      <validValue name="REQUESTED">19</validValue>
+      <validValue name="UNFILLED">20</validValue>
+      <validValue name="SELF_TRADE">21</validValue>
+      <validValue name="MASS_CANCEL">22</validValue>
+      <validValue name="DISCONNECTED">23</validValue>
+      <validValue name="OPERATOR">24</validValue>
+    </enum>
+    <enum name="RefusalReason" encodingType="uint8">
+      <validValue name="OVERLOADED">1</validValue>
+      <validValue name="PAIR_UNAVAILABLE">2</validValue>
+      <validValue name="NOT_SEQUENCED">3</validValue>
+      <validValue name="RATE_LIMIT">4</validValue>
+      <validValue name="UNKNOWN_PAIR">5</validValue>
+      <validValue name="ACCOUNT_DISABLED">6</validValue>
+    </enum>
+    <enum name="DisconnectReason" encodingType="uint8">
+      <validValue name="AUTHENTICATION_FAILED">1</validValue>
+      <validValue name="PROTOCOL_ERROR">2</validValue>
+      <validValue name="LOGIN_TIMEOUT">3</validValue>
+      <validValue name="SUPERSEDED">4</validValue>
+      <validValue name="SLOW_CONSUMER">5</validValue>
+      <validValue name="TOO_MANY_UNRESOLVED">6</validValue>
+      <validValue name="UNAVAILABLE">7</validValue>
+      <validValue name="KEY_REVOKED">8</validValue>
+      <validValue name="UNKNOWN_PAIR">9</validValue>
+    </enum>
+    <!-- RESTING: the order was in the book at this event, or this event put it there. -->
+    <enum name="Placement" encodingType="uint8">
+      <validValue name="NONE">0</validValue>
+      <validValue name="RESTING">1</validValue>
+    </enum>
+    <!-- A journal entry, 68 bytes. Bytes 5 to 7 are zero. relatedId is the new client order identifier of a
+         REPLACE. -->
+    <composite name="Entry">
+      <ref name="entryType" type="EntryType"/>
+      <ref name="side" type="Side"/>
+      <ref name="orderType" type="OrderType"/>
+      <ref name="selfTradePrevention" type="SelfTradePrevention"/>
+      <ref name="cancelOnDisconnect" type="BooleanType"/>
+      <type name="gatewayId" primitiveType="int32" offset="8"/>
+      <type name="sessionId" primitiveType="int32"/>
+      <type name="accountId" primitiveType="int32"/>
+      <type name="requestSequence" primitiveType="int64"/>
+      <type name="clientOrderId" primitiveType="int64"/>
+      <type name="price" primitiveType="int64"/>
+      <type name="quantity" primitiveType="int64"/>
+      <type name="relatedId" primitiveType="int64"/>
+      <type name="timestampNanos" primitiveType="int64"/>
+    </composite>
+    <!-- View of an EPOCH_START or SEAL entry, or of its outcome. A SEAL names the next epoch and its owner. -->
+    <composite name="EpochEntry">
+      <ref name="entryType" type="EntryType"/>
+      <type name="epoch" primitiveType="int64" offset="20"/>
+      <type name="incarnation" primitiveType="int64"/>
+      <type name="partitionId" primitiveType="int32"/>
+      <type name="timestampNanos" primitiveType="int64" offset="60"/>
+    </composite>
+    <!-- View of a PAIR_CONFIGURATION entry, or of its outcome. The tick size is tickUnscaledValue / 10^tickScale. -->
+    <composite name="ConfigurationEntry">
+      <ref name="entryType" type="EntryType"/>
+      <type name="rulesVersion" primitiveType="uint8"/>
+      <type name="tickScale" primitiveType="int8"/>
+      <type name="lotScale" primitiveType="int8"/>
+      <type name="maxPrice" primitiveType="int64" offset="20"/>
+      <type name="minQuantity" primitiveType="int64"/>
+      <type name="maxQuantity" primitiveType="int64"/>
+      <type name="maxAccountOrderCount" primitiveType="int32"/>
+      <type name="maxRestingOrderCount" primitiveType="int32"/>
+      <type name="tickUnscaledValue" primitiveType="int32"/>
+      <type name="lotUnscaledValue" primitiveType="int32"/>
+      <type name="timestampNanos" primitiveType="int64"/>
+    </composite>
+    <!-- View of a TRADING_STATUS entry, or of its outcome. -->
+    <composite name="StatusEntry">
+      <ref name="entryType" type="EntryType"/>
+      <ref name="tradingStatus" type="TradingStatus"/>
+      <type name="timestampNanos" primitiveType="int64" offset="60"/>
+    </composite>
+    <!-- An outcome, 116 bytes. Its first 68 bytes have the layout of Entry. -->
+    <composite name="Outcome">
+      <ref name="entryType" type="EntryType"/>
+      <ref name="side" type="Side"/>
+      <ref name="orderType" type="OrderType"/>
+      <ref name="selfTradePrevention" type="SelfTradePrevention"/>
+      <ref name="cancelOnDisconnect" type="BooleanType"/>
+      <ref name="outcomeType" type="OutcomeType"/>
+      <ref name="reason" type="OutcomeReason"/>
+      <ref name="placement" type="Placement"/>
+      <type name="gatewayId" primitiveType="int32"/>
+      <type name="sessionId" primitiveType="int32"/>
+      <type name="accountId" primitiveType="int32"/>
+      <type name="requestSequence" primitiveType="int64"/>
+      <type name="clientOrderId" primitiveType="int64"/>
+      <type name="price" primitiveType="int64"/>
+      <type name="quantity" primitiveType="int64"/>
+      <type name="relatedId" primitiveType="int64"/>
+      <type name="timestampNanos" primitiveType="int64"/>
+      <type name="sequence" primitiveType="int64"/>
+      <type name="entrySequence" primitiveType="int64"/>
+      <type name="previousSessionSequence" primitiveType="int64"/>
+      <type name="orderId" primitiveType="int64"/>
+      <type name="remainingQuantity" primitiveType="int64"/>
+      <type name="filledQuantity" primitiveType="int64"/>
+    </composite>
+  </types>
+
+  <!-- Client to gateway. A client without state sends zeros and no cursors. A client that resumes names its last
+       accepted login, its commands without a result, and each pair that it has used or was given a cursor for,
+       with the last outcome sequence that it received there. -->
+  <sbe:message name="Login" id="1">
+    <field name="cancelOnDisconnect" id="1" type="BooleanType"/>
+    <field name="previousGeneration" id="2" type="int32"/>
+    <field name="firstUnresolvedRequestSequence" id="3" type="int64"/>
+    <field name="unresolvedCount" id="4" type="int32"/>
+    <group name="cursors" id="5">
+      <field name="pairId" id="6" type="int32"/>
+      <field name="sequence" id="7" type="int64"/>
+    </group>
+    <data name="apiKey" id="8" type="varString"/>
+  </sbe:message>
+
+  <!-- Gateway to client, after the results of all unresolved commands and all missed reports. The client sends no
+       command before it. cursors lists the pairs with earlier outcomes for this session that Login did not name. -->
+  <sbe:message name="LoginAccepted" id="2">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="accountId" id="2" type="int32"/>
+    <field name="generation" id="3" type="int32"/>
+    <field name="firstRequestSequence" id="4" type="int64"/>
+    <field name="maxUnresolvedCount" id="5" type="int32"/>
+    <group name="cursors" id="6">
+      <field name="pairId" id="7" type="int32"/>
+      <field name="sequence" id="8" type="int64"/>
+    </group>
+  </sbe:message>
+
+  <!-- Gateway or feed to client: the last message of a connection. -->
+  <sbe:message name="Disconnect" id="3">
+    <field name="reason" id="1" type="DisconnectReason"/>
+    <field name="retryable" id="2" type="BooleanType"/>
+    <data name="text" id="3" type="varString"/>
+  </sbe:message>
+
+  <!-- Client to gateway or feed, at any time. The server answers at once with the same message. -->
+  <sbe:message name="Heartbeat" id="4">
+  </sbe:message>
+
+  <!-- Client to gateway, after login. -->
+  <sbe:message name="ListPairs" id="5">
+  </sbe:message>
+
+  <!-- Gateway to client: the answer to ListPairs. -->
+  <sbe:message name="PairList" id="6">
+    <group name="pairs" id="1">
+      <field name="pairId" id="2" type="int32"/>
+      <field name="tickUnscaledValue" id="3" type="int32"/>
+      <field name="tickScale" id="4" type="int8"/>
+      <field name="lotUnscaledValue" id="5" type="int32"/>
+      <field name="lotScale" id="6" type="int8"/>
+      <field name="maxPrice" id="7" type="int64"/>
+      <field name="minQuantity" id="8" type="int64"/>
+      <field name="maxQuantity" id="9" type="int64"/>
+      <data name="symbol" id="10" type="varString"/>
+    </group>
+  </sbe:message>
+
+  <!-- Each command has the next requestSequence, starting at LoginAccepted.firstRequestSequence. -->
+  <sbe:message name="NewOrder" id="10">
+    <field name="requestSequence" id="1" type="int64"/>
+    <field name="pairId" id="2" type="int32"/>
+    <field name="side" id="3" type="Side"/>
+    <field name="orderType" id="4" type="OrderType"/>
+    <field name="selfTradePrevention" id="5" type="SelfTradePrevention"/>
+    <field name="clientOrderId" id="6" type="int64"/>
+    <field name="price" id="7" type="int64"/>
+    <field name="quantity" id="8" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="CancelOrder" id="11">
+    <field name="requestSequence" id="1" type="int64"/>
+    <field name="pairId" id="2" type="int32"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+  </sbe:message>
+
+  <!-- quantity is the new total, including what has been filled. newClientOrderId 0 keeps the identifier. -->
+  <sbe:message name="ReplaceOrder" id="12">
+    <field name="requestSequence" id="1" type="int64"/>
+    <field name="pairId" id="2" type="int32"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="newClientOrderId" id="4" type="int64"/>
+    <field name="price" id="5" type="int64"/>
+    <field name="quantity" id="6" type="int64"/>
+  </sbe:message>
+
+  <!-- Side NONE cancels both sides. -->
+  <sbe:message name="MassCancel" id="13">
+    <field name="requestSequence" id="1" type="int64"/>
+    <field name="pairId" id="2" type="int32"/>
+    <field name="side" id="3" type="Side"/>
+  </sbe:message>
+
+  <!-- clientOrderId 0 lists all open orders of the account on the pair. -->
+  <sbe:message name="ListOrders" id="14">
+    <field name="requestSequence" id="1" type="int64"/>
+    <field name="pairId" id="2" type="int32"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+  </sbe:message>
+
+  <!-- Gateway to client: an ack (outcomeType ACCEPTED or REJECTED) or a report about an order. -->
+  <sbe:message name="ExecutionReport" id="20">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="partitionId" id="2" type="int32"/>
+    <field name="epoch" id="3" type="int64"/>
+    <field name="outcome" id="4" type="Outcome"/>
+  </sbe:message>
+
+  <!-- Gateway to client, in the order of the acks. The command was not sequenced and never will be. -->
+  <sbe:message name="Refusal" id="21">
+    <field name="requestSequence" id="1" type="int64"/>
+    <field name="reason" id="2" type="RefusalReason"/>
+    <field name="retryable" id="3" type="BooleanType"/>
+  </sbe:message>
+
+  <!-- Subscriber to feed: the first message. The outcome stream needs a privileged key. -->
+  <sbe:message name="FeedLogin" id="30">
+    <data name="apiKey" id="1" type="varString"/>
+  </sbe:message>
+
+  <!-- Subscriber to feed. The first outcome of a pair has sequence 1. -->
+  <sbe:message name="SubscribeOutcomes" id="31">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="firstSequence" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- Feed to subscriber: consecutive outcomes, with the partition and epoch that emitted them. -->
+  <sbe:message name="StreamOutcomes" id="32">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="partitionId" id="2" type="int32"/>
+    <field name="epoch" id="3" type="int64"/>
+    <group name="outcomes" id="4">
+      <field name="outcome" id="5" type="Outcome"/>
+    </group>
+  </sbe:message>
+
+  <!-- Never sent. SBE generates codecs only for the types that a message uses. -->
+  <sbe:message name="RecordViews" id="99">
+    <field name="entry" id="1" type="Entry"/>
+    <field name="epochEntry" id="2" type="EpochEntry"/>
+    <field name="configurationEntry" id="3" type="ConfigurationEntry"/>
+    <field name="statusEntry" id="4" type="StatusEntry"/>
+  </sbe:message>
+</sbe:messageSchema>

@@ -1,0 +1,243 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- Messages between gateways, feeds, partitions and coordinators. Template identifiers 100 to 199. A payload is
+     the bytes between the fixed block and the end of the frame. -->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.beacon.protocol.codec" id="2" version="0"
+                   byteOrder="littleEndian">
+  <types>
+    <composite name="messageHeader">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="templateId" primitiveType="uint16"/>
+      <type name="schemaId" primitiveType="uint16"/>
+      <type name="version" primitiveType="uint16"/>
+    </composite>
+    <composite name="groupSizeEncoding">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="numInGroup" primitiveType="uint16"/>
+    </composite>
+    <composite name="varString">
+      <type name="length" primitiveType="uint32" maxValue="16777216"/>
+      <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
+    </composite>
+    <enum name="BooleanType" encodingType="uint8">
+      <validValue name="FALSE">0</validValue>
+      <validValue name="TRUE">1</validValue>
+    </enum>
+    <enum name="SubscriptionRejection" encodingType="uint8">
+      <validValue name="WRONG_EPOCH">0</validValue>
+      <validValue name="CURSOR_NOT_RETAINED">1</validValue>
+      <validValue name="COMMAND_GAP">2</validValue>
+    </enum>
+    <!-- LOADING: reads a checkpoint and the journal to become a STANDBY. TAKING_OVER: loads or fences to become
+         the OWNER. SEALED: has handed the pair over, and retains the book until the target confirms. -->
+    <enum name="PairRole" encodingType="uint8">
+      <validValue name="LOADING">0</validValue>
+      <validValue name="STANDBY">1</validValue>
+      <validValue name="TARGET">2</validValue>
+      <validValue name="TAKING_OVER">3</validValue>
+      <validValue name="OWNER">4</validValue>
+      <validValue name="SEALED">5</validValue>
+    </enum>
+    <enum name="MigrationPhase" encodingType="uint8">
+      <validValue name="NONE">0</validValue>
+      <validValue name="PREPARE">1</validValue>
+      <validValue name="SNAPSHOT">2</validValue>
+      <validValue name="CATCH_UP">3</validValue>
+      <validValue name="CUTOVER">4</validValue>
+      <validValue name="COMPLETED">5</validValue>
+      <validValue name="ABORTED">6</validValue>
+    </enum>
+    <enum name="AbortReason" encodingType="uint8">
+      <validValue name="NONE">0</validValue>
+      <validValue name="REQUESTED">1</validValue>
+      <validValue name="TARGET_UNREACHABLE">2</validValue>
+      <validValue name="TARGET_REFUSED">3</validValue>
+      <validValue name="NO_PROGRESS">4</validValue>
+      <validValue name="HASH_MISMATCH">5</validValue>
+      <validValue name="SOURCE_FENCED">6</validValue>
+      <validValue name="SOURCE_REFUSED">7</validValue>
+      <validValue name="HANDOFF_UNCONFIRMED">8</validValue>
+    </enum>
+  </types>
+
+  <!-- Gateway or feed to partition: the first message. The partition answers with a Route for each pair that it
+       owns, and sends another whenever it activates or seals a pair. -->
+  <sbe:message name="ConsumerHello" id="100">
+  </sbe:message>
+
+  <!-- Partition to consumer. The highest epoch wins. -->
+  <sbe:message name="Route" id="101">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="partitionId" id="2" type="int32"/>
+    <field name="epoch" id="3" type="int64"/>
+  </sbe:message>
+
+  <!-- Consumer to partition: send the outcomes after cursor that name gatewayId, or all outcomes if it is 0.
+       Cursor -1 means the newest outcome. It replaces the earlier subscription of this connection to the pair. The
+       owner answers at once with an OutcomeBatch, which may be empty. -->
+  <sbe:message name="Subscribe" id="102">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="subscriptionId" id="2" type="int32"/>
+    <field name="epoch" id="3" type="int64"/>
+    <field name="cursor" id="4" type="int64"/>
+    <field name="gatewayId" id="5" type="int32"/>
+  </sbe:message>
+
+  <!-- Gateway to partition; the payload is entries. Commands are numbered from 0 in each subscription, and may
+       follow Subscribe at once unless its cursor is -1. A batch for a rejected or replaced subscription is
+       discarded. -->
+  <sbe:message name="CommandBatch" id="103">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="subscriptionId" id="2" type="int32"/>
+    <field name="epoch" id="3" type="int64"/>
+    <field name="firstCommandNumber" id="4" type="int64"/>
+  </sbe:message>
+
+  <!-- Partition or feed to consumer; the payload is the selected outcomes in (previousCursor, cursor]. creditLimit
+       is the number of unresolved commands that this gateway may have on the pair. -->
+  <sbe:message name="OutcomeBatch" id="104">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="subscriptionId" id="2" type="int32"/>
+    <field name="partitionId" id="3" type="int32"/>
+    <field name="epoch" id="4" type="int64"/>
+    <field name="previousCursor" id="5" type="int64"/>
+    <field name="cursor" id="6" type="int64"/>
+    <field name="creditLimit" id="7" type="int32"/>
+  </sbe:message>
+
+  <!-- Partition to consumer: the subscription has ended. partitionId and epoch are the newest route known to the
+       partition, or -1 and 0. After CURSOR_NOT_RETAINED the consumer obtains the outcomes before
+       firstRetainedSequence elsewhere and subscribes again. -->
+  <sbe:message name="SubscriptionRejected" id="105">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="subscriptionId" id="2" type="int32"/>
+    <field name="reason" id="3" type="SubscriptionRejection"/>
+    <field name="partitionId" id="4" type="int32"/>
+    <field name="epoch" id="5" type="int64"/>
+    <field name="firstRetainedSequence" id="6" type="int64"/>
+  </sbe:message>
+
+  <!-- Gateway to feed. The answer is one OutcomeBatch with subscriptionId = requestId, sent once the feed can
+       advance the cursor. The gateway repeats the request until its cursor suffices. -->
+  <sbe:message name="ReadGatewayOutcomes" id="110">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="requestId" id="2" type="int32"/>
+    <field name="gatewayId" id="3" type="int32"/>
+    <field name="cursor" id="4" type="int64"/>
+  </sbe:message>
+
+  <!-- Gateway to feed: the outcomes of the session chain in (cursor, lastSequence], where lastSequence is in that
+       chain. The answer is OutcomeBatch messages with subscriptionId = requestId, in ascending order; the last has
+       cursor = lastSequence. -->
+  <sbe:message name="ReadSessionOutcomes" id="111">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="requestId" id="2" type="int32"/>
+    <field name="sessionId" id="3" type="int32"/>
+    <field name="cursor" id="4" type="int64"/>
+    <field name="lastSequence" id="5" type="int64"/>
+  </sbe:message>
+
+  <!-- Any node to each coordinator. detail gives the reason while the node is not ready. -->
+  <sbe:message name="NodeHeartbeat" id="120">
+    <field name="role" id="1" type="uint8"/>
+    <field name="memberIndex" id="2" type="int32"/>
+    <field name="incarnation" id="3" type="int64"/>
+    <field name="catalogVersion" id="4" type="int64"/>
+    <field name="ready" id="5" type="BooleanType"/>
+    <data name="detail" id="6" type="varString"/>
+  </sbe:message>
+
+  <!-- Coordinator to a node whose catalogVersion is old. -->
+  <sbe:message name="CatalogUpdate" id="121">
+    <data name="json" id="1" type="varString"/>
+  </sbe:message>
+
+  <!-- Partition to each coordinator, periodically and at each role change. busyNanos and commandCount are
+       cumulative in this incarnation. queueDelayNanos is the largest wait of a command since the last report.
+       commitStallNanos is how long the oldest uncommitted entry has waited for the journal. migrationId is 0
+       outside a migration. -->
+  <sbe:message name="PartitionLoad" id="122">
+    <field name="partitionId" id="1" type="int32"/>
+    <field name="incarnation" id="2" type="int64"/>
+    <field name="monotonicNanos" id="3" type="int64"/>
+    <field name="busyNanos" id="4" type="int64"/>
+    <group name="pairs" id="5">
+      <field name="pairId" id="6" type="int32"/>
+      <field name="role" id="7" type="PairRole"/>
+      <field name="tradingStatus" id="8" type="uint8"/>
+      <field name="epoch" id="9" type="int64"/>
+      <field name="appliedSequence" id="10" type="int64"/>
+      <field name="checkpointSequence" id="11" type="int64"/>
+      <field name="commandCount" id="12" type="int64"/>
+      <field name="busyNanos" id="13" type="int64"/>
+      <field name="queueDelayNanos" id="14" type="int64"/>
+      <field name="commitStallNanos" id="15" type="int64"/>
+      <field name="restingOrderCount" id="16" type="int64"/>
+      <field name="sizeBytes" id="17" type="int64"/>
+      <field name="migrationId" id="18" type="int64"/>
+    </group>
+  </sbe:message>
+
+  <!-- Source to each coordinator, at each phase change and periodically until a few seconds after the end. The
+       times are the starts of the phases, or 0. epoch is the epoch of the source. throttlePerSecond is the current
+       limit, or 0. -->
+  <sbe:message name="MigrationStatus" id="123">
+    <field name="migrationId" id="1" type="int64"/>
+    <field name="pairId" id="2" type="int32"/>
+    <field name="sourcePartitionId" id="3" type="int32"/>
+    <field name="targetPartitionId" id="4" type="int32"/>
+    <field name="phase" id="5" type="MigrationPhase"/>
+    <field name="abortReason" id="6" type="AbortReason"/>
+    <field name="epoch" id="7" type="int64"/>
+    <field name="prepareEpochNanos" id="8" type="int64"/>
+    <field name="snapshotEpochNanos" id="9" type="int64"/>
+    <field name="catchUpEpochNanos" id="10" type="int64"/>
+    <field name="cutoverEpochNanos" id="11" type="int64"/>
+    <field name="endEpochNanos" id="12" type="int64"/>
+    <field name="restingOrderCount" id="13" type="int64"/>
+    <field name="intakePerSecond" id="14" type="int64"/>
+    <field name="snapshotBytes" id="15" type="int64"/>
+    <field name="snapshotMaxPauseNanos" id="16" type="int64"/>
+    <field name="lagEntryCount" id="17" type="int64"/>
+    <field name="replayPerSecond" id="18" type="int64"/>
+    <field name="throttlePerSecond" id="19" type="int64"/>
+    <field name="throttled" id="20" type="BooleanType"/>
+  </sbe:message>
+
+  <!-- Coordinator to partition: become the owner in a term above observedEpoch. Ignored while the partition is
+       taking over, owns the pair, or knows of an epoch above observedEpoch that it reports. -->
+  <sbe:message name="TakeOverPair" id="130">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="observedEpoch" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- Coordinator to partition: keep a standby. Ignored if the partition holds the pair. -->
+  <sbe:message name="FollowPair" id="131">
+    <field name="pairId" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- Coordinator to partition: drop a standby, an unfinished takeover, or an ownership in an epoch below
+       observedEpoch. -->
+  <sbe:message name="ReleasePair" id="132">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="observedEpoch" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- Coordinator to source. A repeat of the same migrationId is ignored. -->
+  <sbe:message name="MigratePair" id="133">
+    <field name="migrationId" id="1" type="int64"/>
+    <field name="pairId" id="2" type="int32"/>
+    <field name="epoch" id="3" type="int64"/>
+    <field name="targetPartitionId" id="4" type="int32"/>
+  </sbe:message>
+
+  <!-- Coordinator to source. It has no effect after the seal. -->
+  <sbe:message name="AbortMigration" id="134">
+    <field name="migrationId" id="1" type="int64"/>
+    <field name="pairId" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- Coordinator to owner; the payload is one TRADING_STATUS or CANCEL_ACCOUNT entry. -->
+  <sbe:message name="SubmitEntry" id="135">
+    <field name="pairId" id="1" type="int32"/>
+  </sbe:message>
+</sbe:messageSchema>

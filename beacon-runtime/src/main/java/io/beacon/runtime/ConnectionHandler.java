@@ -1,0 +1,16 @@
+package io.beacon.runtime;
+
+import org.agrona.DirectBuffer;
+
+/** Receives the events of a connection, on its environment's thread. */
+public interface ConnectionHandler {
+    default void onOpen(Connection connection) {}
+
+    /** The buffer is valid only during the call. */
+    void onFrame(Connection connection, DirectBuffer buffer, int offset, int length);
+
+    /** Called once after onOpen, whichever side closed. */
+    default void onClose(Connection connection) {}
+
+    default void onConnectFailed() {}
+}

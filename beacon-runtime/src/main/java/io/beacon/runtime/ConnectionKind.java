@@ -1,0 +1,20 @@
+package io.beacon.runtime;
+
+/** Who is at the other end of a connection. */
+public enum ConnectionKind {
+    /** Another node. The transport exchanges keepalives and closes a connection that is silent for 3 seconds. */
+    INTERNAL(16 << 20),
+    /** A trader or subscriber, whose input is untrusted. The application protocol detects silence. */
+    CLIENT(256 << 10);
+
+    private final int maxFrameLength;
+
+    ConnectionKind(int maxFrameLength) {
+        this.maxFrameLength = maxFrameLength;
+    }
+
+    /** A longer frame closes the connection. */
+    public int getMaxFrameLength() {
+        return maxFrameLength;
+    }
+}

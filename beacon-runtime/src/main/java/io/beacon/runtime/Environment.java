@@ -1,0 +1,50 @@
+package io.beacon.runtime;
+
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything that node logic may use of the outside: clock, timers, network, disk and worker threads. One environment
+ * is one thread. Every method is called on that thread and every callback runs on it, never inside the call that caused
+ * it. An exception that escapes a callback stops the node, except in a handler of a {@link ConnectionKind#CLIENT}
+ * connection, where it closes that connection.
+ */
+public interface Environment {
+    /** Runs after each batch of network events, timers and completions. */
+    interface Poller {
+        /** Does a bounded amount of work. Returns true to be called again without waiting for an event. */
+        boolean poll();
+    }
+
+    interface Cancellable {
+        void cancel();
+    }
+
+    long getMonotonicNanos();
+
+    /** Returns the wall clock, in nanoseconds since 1970. It may step backwards. */
+    long getEpochNanos();
+
+    /** Returns the total time that this thread has spent working instead of waiting for events. */
+    long getBusyNanos();
+
+    RandomGenerator getRandom();
+
+    Cancellable schedule(long delayNanos, Runnable task);
+
+    Cancellable scheduleRepeating(long intervalNanos, Runnable task);
+
+    /** Pollers run in the order in which they were added. Connections are flushed after each round of pollers. */
+    Cancellable addPoller(Poller poller);
+
+    /** Makes one attempt. The handler receives either onOpen and later onClose, or onConnectFailed. */
+    void connect(Address address, ConnectionKind kind, ConnectionHandler handler);
+
+    /** Accepts connections. Several environments of one process may share an address; each gets a share of them. */
+    void listen(Address address, ConnectionKind kind, Supplier<ConnectionHandler> handlerFactory);
+
+    Worker createWorker(String name);
+
+    /** Returns the node's data directory. */
+    Disk getDisk();
+}
