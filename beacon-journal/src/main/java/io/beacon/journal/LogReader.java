@@ -1,0 +1,19 @@
+package io.beacon.journal;
+
+import org.agrona.DirectBuffer;
+
+/** Delivers the committed entries of one pair's log in order. It is used on its environment's thread. */
+public interface LogReader {
+    interface Listener {
+        /** The buffer is valid only during the call. Never called after {@link LogReader#close}. */
+        void onEntries(long firstSequence, DirectBuffer entries, int offset, int entryCount);
+    }
+
+    /** Stops or resumes requesting entries. A bounded number of entries may still arrive after a pause. */
+    void setPaused(boolean paused);
+
+    /** Returns the highest sequence that a replica has reported as committed, or -1 until a replica has answered. */
+    long getKnownCommittedSequence();
+
+    void close();
+}

@@ -1,0 +1,41 @@
+package io.beacon.journal;
+
+import org.agrona.DirectBuffer;
+
+/**
+ * The only writer of one pair's log in one epoch. It retains every uncommitted entry, so the caller bounds
+ * getNextSequence() - getCommittedSequence(). It is used on its environment's thread.
+ */
+public interface LogWriter {
+    /** No method is called after {@link LogWriter#close} or after {@link #onFenced}. */
+    interface Listener {
+        /**
+         * The writer appended this EPOCH_START entry at epochStartSequence and now accepts appends. The buffer is
+         * valid only during the call.
+         */
+        void onStart(long epoch, long epochStartSequence, DirectBuffer entry, int offset);
+
+        /** The entries up to committedSequence are durable on a quorum. Never called before EPOCH_START commits. */
+        void onCommit(long committedSequence);
+
+        /**
+         * The writer has stopped because a replica promised higherEpoch to another owner. Entries that were not
+         * reported as committed may or may not be in the next owner's log.
+         */
+        void onFenced(long higherEpoch, int ownerPartitionId);
+    }
+
+    /** Copies entries to the end of the log. They are sent in the current round of pollers. Valid after onStart. */
+    void appendEntries(DirectBuffer entries, int offset, int entryCount);
+
+    /** Returns the sequence of the next appended entry. The first entry of a log has sequence 1. */
+    long getNextSequence();
+
+    long getCommittedSequence();
+
+    /** Returns the writer's epoch; it is final from onStart on. */
+    long getEpoch();
+
+    /** Stops the writer. Entries that were already appended may still commit. */
+    void close();
+}
