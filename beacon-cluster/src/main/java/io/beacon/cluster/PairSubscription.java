@@ -1,0 +1,302 @@
+package io.beacon.cluster;
+
+import static io.beacon.protocol.Records.ENTRY_LENGTH;
+import static io.beacon.protocol.Records.NEWEST_CURSOR;
+import static io.beacon.protocol.Records.OUTCOME_LENGTH;
+
+import io.beacon.protocol.Epochs;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.OutcomeBatchDecoder;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.Environment;
+import java.nio.ByteOrder;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One consumer's position in the outcomes of a pair. It subscribes again from its cursor on every newer route and new
+ * connection, and delivers each selected outcome once, in sequence order. Every attempt has its own subscriptionId, so
+ * a late batch or rejection of an earlier attempt has no effect. Used on the environment's thread.
+ */
+public final class PairSubscription {
+    /** Receives the events of a subscription. It may call any method of the subscription. */
+    public interface Listener {
+        /**
+         * Delivers the selected outcomes up to {@link #getCursor}, which has already advanced. outcomeCount may be 0.
+         * The buffer is valid only during the call.
+         */
+        void onOutcomes(int partitionId, long epoch, DirectBuffer buffer, int offset, int outcomeCount);
+
+        /**
+         * The owner no longer has the outcomes before firstRetainedSequence. The consumer obtains them elsewhere and
+         * reports its progress with {@link #advanceCursor} or {@link #applyRecoveredBatch}.
+         */
+        void onCursorNotRetained(long firstRetainedSequence);
+
+        /** {@link #canSendCommands} has become true for a new attempt. A gateway resends its unresolved commands. */
+        default void onCommandStreamStart() {}
+    }
+
+    private enum State {
+        /** No route or no connection, or rejected and waiting for a route or the retry timer. */
+        DETACHED,
+        /** Subscribe was sent and has no answer yet. */
+        REQUESTED,
+        /** The owner has answered. */
+        ACTIVE,
+        /** Waiting for the consumer to advance the cursor to the owner's retained outcomes. */
+        RECOVERING,
+        CLOSED
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(PairSubscription.class);
+    private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MAX_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final PartitionLinks links;
+    private final Environment environment;
+    private final int pairId;
+    private final Listener listener;
+
+    private State state = State.DETACHED;
+    private long cursor;
+    private long firstRetainedSequence;
+    private @Nullable Connection connection;
+    private int subscriptionId;
+    private long epoch = Epochs.NONE;
+    private boolean commandStreamOpen;
+    private long nextCommandNumber;
+    private int creditLimit = Records.DEFAULT_CREDIT_LIMIT;
+    private Environment.@Nullable Cancellable retryTimer;
+    private long retryNanos = MIN_RETRY_NANOS;
+
+    PairSubscription(PartitionLinks links, Environment environment, int pairId, long cursor, Listener listener) {
+        this.links = links;
+        this.environment = environment;
+        this.pairId = pairId;
+        this.cursor = cursor;
+        this.listener = listener;
+    }
+
+    public int getPairId() {
+        return pairId;
+    }
+
+    /** Returns the outcome sequence up to which everything selected was delivered, or -1 before the first answer. */
+    public long getCursor() {
+        return cursor;
+    }
+
+    /** Returns the epoch of the latest attempt, or 0. */
+    public long getEpoch() {
+        return epoch;
+    }
+
+    /** Returns whether an owner has answered the current attempt. */
+    public boolean isActive() {
+        return state == State.ACTIVE;
+    }
+
+    /** Returns whether the subscription waits for the outcomes that the owner no longer retains. */
+    public boolean isRecovering() {
+        return state == State.RECOVERING;
+    }
+
+    public boolean canSendCommands() {
+        return commandStreamOpen;
+    }
+
+    /** Returns the number of unresolved commands that the owner of the current epoch allows. */
+    public int getCreditLimit() {
+        return creditLimit;
+    }
+
+    /** Sends entries as one CommandBatch. Requires {@link #canSendCommands}. */
+    public void sendCommands(DirectBuffer entries, int offset, int entryCount) {
+        if (!commandStreamOpen || connection == null) {
+            throw new IllegalStateException("command stream is closed: pairId=" + pairId + ", state=" + state);
+        }
+        links.beginCommandBatch()
+                .pairId(pairId)
+                .subscriptionId(subscriptionId)
+                .epoch(epoch)
+                .firstCommandNumber(nextCommandNumber);
+        links.sendCommandBatch(connection, entries, offset, entryCount * ENTRY_LENGTH);
+        nextCommandNumber += entryCount;
+    }
+
+    /** Records that the consumer has the outcomes up to newCursor from elsewhere. A lower value has no effect. */
+    public void advanceCursor(long newCursor) {
+        cursor = Math.max(cursor, newCursor);
+        if (state == State.RECOVERING && cursor + 1 >= firstRetainedSequence) {
+            requestOutcomes(true);
+        }
+    }
+
+    /** Delivers the new outcomes of an OutcomeBatch frame from a feed, unless it starts after the cursor. */
+    public void applyRecoveredBatch(OutcomeBatchDecoder batch, DirectBuffer buffer, int offset, int length) {
+        if (state != State.CLOSED && batch.previousCursor() <= cursor) {
+            deliverOutcomes(batch, buffer, offset, length);
+            advanceCursor(cursor);
+        }
+    }
+
+    /** Ends delivery. The owner keeps sending until this consumer subscribes again or disconnects. */
+    public void close() {
+        if (state != State.CLOSED) {
+            endAttempt(State.CLOSED);
+            links.removeSubscription(pairId);
+        }
+    }
+
+    void onNewRoute() {
+        retryNanos = MIN_RETRY_NANOS;
+        requestOutcomes(true);
+    }
+
+    /** The routed partition has announced itself as the owner, so a rejected attempt need not wait for its timer. */
+    void onOwnerActive(long activeEpoch) {
+        if (state == State.DETACHED && activeEpoch >= epoch) {
+            requestOutcomes(true);
+        }
+    }
+
+    /** A restarted partition no longer owns the pair, so commands wait for its answer and stay refusable. */
+    void onConnect() {
+        requestOutcomes(false);
+    }
+
+    void onDisconnect() {
+        if (state == State.REQUESTED || state == State.ACTIVE) {
+            endAttempt(State.DETACHED);
+        }
+    }
+
+    void onOutcomeBatch(OutcomeBatchDecoder batch, DirectBuffer buffer, int offset, int length) {
+        if (!isCurrentAttempt(batch.subscriptionId())) {
+            return;
+        }
+        if (cursor != NEWEST_CURSOR && batch.previousCursor() > cursor) {
+            LOGGER.warn(
+                    "outcome gap: pairId={}, epoch={}, cursor={}, previousCursor={}",
+                    pairId,
+                    Epochs.formatEpoch(epoch),
+                    cursor,
+                    batch.previousCursor());
+            retryLater();
+            return;
+        }
+        state = State.ACTIVE;
+        retryNanos = MIN_RETRY_NANOS;
+        creditLimit = batch.creditLimit();
+        deliverOutcomes(batch, buffer, offset, length);
+        if (state == State.ACTIVE && !commandStreamOpen) {
+            openCommandStream();
+        }
+    }
+
+    void onRejection(SubscriptionRejectedDecoder rejection) {
+        if (!isCurrentAttempt(rejection.subscriptionId())) {
+            return;
+        }
+        switch (rejection.reason()) {
+            case CURSOR_NOT_RETAINED -> startRecovery(rejection.firstRetainedSequence());
+            case COMMAND_GAP -> requestOutcomes(false);
+            default -> retryLater();
+        }
+    }
+
+    void scheduleRetry(long delayNanos) {
+        retryTimer = environment.schedule(delayNanos, () -> requestOutcomes(false));
+    }
+
+    private boolean isCurrentAttempt(int frameSubscriptionId) {
+        return frameSubscriptionId == subscriptionId && connection != null;
+    }
+
+    private void startRecovery(long retainedSequence) {
+        if (cursor + 1 >= retainedSequence) {
+            requestOutcomes(false); // The consumer advanced the cursor while the request was in flight.
+            return;
+        }
+        LOGGER.info(
+                "cursor not retained: pairId={}, epoch={}, cursor={}, firstRetainedSequence={}",
+                pairId,
+                Epochs.formatEpoch(epoch),
+                cursor,
+                retainedSequence);
+        endAttempt(State.RECOVERING);
+        firstRetainedSequence = retainedSequence;
+        listener.onCursorNotRetained(retainedSequence);
+    }
+
+    private void retryLater() {
+        endAttempt(State.DETACHED);
+        scheduleRetry(retryNanos);
+        retryNanos = Math.min(retryNanos * 2, MAX_RETRY_NANOS);
+    }
+
+    /** Starts an attempt on the newest route. With pipelineCommands, commands follow without waiting for the answer. */
+    private void requestOutcomes(boolean pipelineCommands) {
+        if (state == State.CLOSED) {
+            return;
+        }
+        endAttempt(State.DETACHED);
+        PartitionLinks.Route route = links.findRoute(pairId);
+        Connection ownerConnection = route == null ? null : links.findConnection(route.partitionId());
+        if (route == null || ownerConnection == null) {
+            return;
+        }
+        if (route.epoch() != epoch) {
+            epoch = route.epoch();
+            creditLimit = Records.DEFAULT_CREDIT_LIMIT;
+        }
+        state = State.REQUESTED;
+        connection = ownerConnection;
+        subscriptionId = links.sendSubscribe(ownerConnection, pairId, epoch, cursor);
+        if (pipelineCommands && cursor != NEWEST_CURSOR) {
+            openCommandStream();
+        }
+    }
+
+    private void openCommandStream() {
+        commandStreamOpen = true;
+        nextCommandNumber = 0;
+        listener.onCommandStreamStart();
+    }
+
+    private void endAttempt(State nextState) {
+        state = nextState;
+        connection = null;
+        commandStreamOpen = false;
+        if (retryTimer != null) {
+            retryTimer.cancel();
+            retryTimer = null;
+        }
+    }
+
+    private void deliverOutcomes(OutcomeBatchDecoder batch, DirectBuffer buffer, int offset, int length) {
+        int outcomeOffset = Messages.getPayloadOffset(buffer, offset);
+        int endOffset = offset + length;
+        while (outcomeOffset < endOffset && getSequence(buffer, outcomeOffset) <= cursor) {
+            outcomeOffset += OUTCOME_LENGTH;
+        }
+        cursor = Math.max(cursor, batch.cursor());
+        listener.onOutcomes(
+                batch.partitionId(),
+                batch.epoch(),
+                buffer,
+                outcomeOffset,
+                (endOffset - outcomeOffset) / OUTCOME_LENGTH);
+    }
+
+    private static long getSequence(DirectBuffer buffer, int outcomeOffset) {
+        return buffer.getLong(outcomeOffset + OutcomeDecoder.sequenceEncodingOffset(), ByteOrder.LITTLE_ENDIAN);
+    }
+}

@@ -1,0 +1,215 @@
+package io.beacon.cluster;
+
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.CommandBatchEncoder;
+import io.beacon.protocol.codec.ConsumerHelloEncoder;
+import io.beacon.protocol.codec.OutcomeBatchDecoder;
+import io.beacon.protocol.codec.RouteDecoder;
+import io.beacon.protocol.codec.SubscribeEncoder;
+import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.ConnectionHandler;
+import io.beacon.runtime.Environment;
+import io.beacon.runtime.Link;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections of a gateway shard or feed to every partition, and the routes learned over them. Connections to all
+ * partitions stay open, so a cutover needs no connection set-up. Used on the environment's thread.
+ */
+public final class PartitionLinks {
+    /** The owner of a pair in the highest epoch that any partition has named. */
+    record Route(int partitionId, long epoch) {}
+
+    private final Environment environment;
+    private final int gatewayId;
+    private final Int2ObjectHashMap<PartitionLink> linksByPartitionId = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<Route> routesByPairId = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<PairSubscription> subscriptionsByPairId = new Int2ObjectHashMap<>();
+
+    private final MessageBuffer message = new MessageBuffer();
+    private final SubscribeEncoder subscribeEncoder = new SubscribeEncoder();
+    private final CommandBatchEncoder commandBatchEncoder = new CommandBatchEncoder();
+    private final RouteDecoder routeDecoder = new RouteDecoder();
+    private final OutcomeBatchDecoder outcomeBatchDecoder = new OutcomeBatchDecoder();
+    private final SubscriptionRejectedDecoder rejectionDecoder = new SubscriptionRejectedDecoder();
+    private int lastSubscriptionId;
+
+    /** Subscriptions select the outcomes that name gatewayId, or all outcomes if it is 0. */
+    public PartitionLinks(Environment environment, Catalog catalog, int gatewayId) {
+        this.environment = environment;
+        this.gatewayId = gatewayId;
+        updateCatalog(catalog);
+    }
+
+    /** Connects to each partition that is new or has a new address. */
+    public void updateCatalog(Catalog catalog) {
+        for (Member member : catalog.getMembers(Role.PARTITION)) {
+            PartitionLink previous = linksByPartitionId.get(member.index());
+            if (previous == null || !previous.address.equals(member.getInternalAddress())) {
+                linksByPartitionId.put(member.index(), new PartitionLink(member.index(), member.getInternalAddress()));
+                if (previous != null) {
+                    previous.link.close();
+                    previous.notifyDisconnect();
+                }
+            }
+        }
+    }
+
+    /**
+     * Follows the outcomes of a pair after cursor, across owners and connections. The listener is not called before
+     * this method returns. A pair has at most one open subscription.
+     */
+    public PairSubscription subscribe(int pairId, long cursor, PairSubscription.Listener listener) {
+        if (subscriptionsByPairId.containsKey(pairId)) {
+            throw new IllegalStateException("pair already has a subscription: pairId=" + pairId);
+        }
+        PairSubscription subscription = new PairSubscription(this, environment, pairId, cursor, listener);
+        subscriptionsByPairId.put(pairId, subscription);
+        if (routesByPairId.containsKey(pairId)) {
+            subscription.scheduleRetry(0);
+        }
+        return subscription;
+    }
+
+    void removeSubscription(int pairId) {
+        subscriptionsByPairId.remove(pairId);
+    }
+
+    @Nullable
+    Route findRoute(int pairId) {
+        return routesByPairId.get(pairId);
+    }
+
+    @Nullable
+    Connection findConnection(int partitionId) {
+        PartitionLink link = linksByPartitionId.get(partitionId);
+        return link == null ? null : link.link.getConnection();
+    }
+
+    /** Returns the new subscriptionId, which is never 0. */
+    int sendSubscribe(Connection connection, int pairId, long epoch, long cursor) {
+        lastSubscriptionId = lastSubscriptionId == Integer.MAX_VALUE ? 1 : lastSubscriptionId + 1;
+        message.beginMessage(subscribeEncoder)
+                .pairId(pairId)
+                .subscriptionId(lastSubscriptionId)
+                .epoch(epoch)
+                .cursor(cursor)
+                .gatewayId(gatewayId);
+        connection.send(message.getBuffer(), message.getLength());
+        return lastSubscriptionId;
+    }
+
+    CommandBatchEncoder beginCommandBatch() {
+        return message.beginMessage(commandBatchEncoder);
+    }
+
+    void sendCommandBatch(Connection connection, DirectBuffer entries, int offset, int length) {
+        connection.send(message.getBuffer(), message.getLength(), entries, offset, length);
+    }
+
+    /** Returns true if the route is newer than the stored one. */
+    private boolean storeRoute(int pairId, int partitionId, long epoch) {
+        Route stored = routesByPairId.get(pairId);
+        if (partitionId < 0 || (stored != null && epoch <= stored.epoch())) {
+            return false;
+        }
+        routesByPairId.put(pairId, new Route(partitionId, epoch));
+        return true;
+    }
+
+    private final class PartitionLink implements ConnectionHandler {
+        private final int partitionId;
+        private final Address address;
+        private final Link link;
+
+        PartitionLink(int partitionId, Address address) {
+            this.partitionId = partitionId;
+            this.address = address;
+            link = new Link(environment, address, this);
+        }
+
+        @Override
+        public void onOpen(Connection connection) {
+            message.beginMessage(new ConsumerHelloEncoder());
+            connection.send(message.getBuffer(), message.getLength());
+            for (PairSubscription subscription : getRoutedSubscriptions()) {
+                subscription.onConnect();
+            }
+        }
+
+        @Override
+        public void onClose(Connection connection) {
+            notifyDisconnect();
+        }
+
+        @Override
+        public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+            switch (Messages.getTemplateId(buffer, offset)) {
+                case OutcomeBatchDecoder.TEMPLATE_ID -> onOutcomeBatch(buffer, offset, length);
+                case RouteDecoder.TEMPLATE_ID -> onRoute(Messages.wrapMessage(routeDecoder, buffer, offset));
+                case SubscriptionRejectedDecoder.TEMPLATE_ID ->
+                    onRejection(Messages.wrapMessage(rejectionDecoder, buffer, offset));
+                default -> {} // A newer partition may send messages that this version does not know.
+            }
+        }
+
+        private void onOutcomeBatch(DirectBuffer buffer, int offset, int length) {
+            OutcomeBatchDecoder batch = Messages.wrapMessage(outcomeBatchDecoder, buffer, offset);
+            PairSubscription subscription = subscriptionsByPairId.get(batch.pairId());
+            if (subscription != null) {
+                subscription.onOutcomeBatch(batch, buffer, offset, length);
+            }
+        }
+
+        private void onRoute(RouteDecoder route) {
+            boolean newer = storeRoute(route.pairId(), route.partitionId(), route.epoch());
+            PairSubscription subscription = subscriptionsByPairId.get(route.pairId());
+            if (subscription == null) {
+                return;
+            }
+            if (newer) {
+                subscription.onNewRoute();
+            } else if (route.partitionId() == partitionId) {
+                subscription.onOwnerActive(route.epoch());
+            }
+        }
+
+        private void onRejection(SubscriptionRejectedDecoder rejection) {
+            boolean newer = storeRoute(rejection.pairId(), rejection.partitionId(), rejection.epoch());
+            PairSubscription subscription = subscriptionsByPairId.get(rejection.pairId());
+            if (subscription == null) {
+                return;
+            }
+            if (newer) {
+                subscription.onNewRoute();
+            } else {
+                subscription.onRejection(rejection);
+            }
+        }
+
+        private void notifyDisconnect() {
+            for (PairSubscription subscription : getRoutedSubscriptions()) {
+                subscription.onDisconnect();
+            }
+        }
+
+        /** Returns a copy, because a listener may open or close subscriptions. */
+        private List<PairSubscription> getRoutedSubscriptions() {
+            List<PairSubscription> routed = new ArrayList<>();
+            for (PairSubscription subscription : subscriptionsByPairId.values()) {
+                Route route = routesByPairId.get(subscription.getPairId());
+                if (route != null && route.partitionId() == partitionId) {
+                    routed.add(subscription);
+                }
+            }
+            return routed;
+        }
+    }
+}
