@@ -1,0 +1,82 @@
+package io.beacon.client;
+
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.CancelOrderEncoder;
+import io.beacon.protocol.codec.ExecutionReportDecoder;
+import io.beacon.protocol.codec.HeartbeatEncoder;
+import io.beacon.protocol.codec.ListOrdersEncoder;
+import io.beacon.protocol.codec.MassCancelEncoder;
+import io.beacon.protocol.codec.NewOrderEncoder;
+import io.beacon.protocol.codec.RefusalDecoder;
+import io.beacon.protocol.codec.ReplaceOrderEncoder;
+import io.beacon.runtime.Environment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The codecs and the timer that all sessions and subscribers of one environment share, so that one thread can run
+ * thousands of them. Used only on the environment's thread.
+ */
+public final class ClientContext {
+    static final int TICK_MILLIS = 100;
+
+    /** A tick is spread over several timer events, so that heartbeats do not leave in one burst. */
+    private static final int MAX_SLICE_COUNT = 20;
+
+    private static final int MIN_LINKS_PER_SLICE = 16;
+
+    final Environment environment;
+    final ClientSettings settings;
+    final MessageBuffer message = new MessageBuffer();
+    final NewOrderEncoder newOrder = new NewOrderEncoder();
+    final CancelOrderEncoder cancelOrder = new CancelOrderEncoder();
+    final ReplaceOrderEncoder replaceOrder = new ReplaceOrderEncoder();
+    final MassCancelEncoder massCancel = new MassCancelEncoder();
+    final ListOrdersEncoder listOrders = new ListOrdersEncoder();
+    final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
+    final ExecutionReportDecoder executionReport = new ExecutionReportDecoder();
+    final RefusalDecoder refusal = new RefusalDecoder();
+
+    private final List<FailoverLink> links = new ArrayList<>();
+    private final Runnable sliceTask = this::runSlice;
+    private int nextLinkIndex;
+    private boolean timerScheduled;
+
+    public ClientContext(Environment environment, ClientSettings settings) {
+        this.environment = environment;
+        this.settings = settings;
+    }
+
+    void addLink(FailoverLink link) {
+        links.add(link);
+        if (!timerScheduled) {
+            scheduleSlice();
+        }
+    }
+
+    private int getSliceCount() {
+        return Math.max(1, Math.min(MAX_SLICE_COUNT, links.size() / MIN_LINKS_PER_SLICE));
+    }
+
+    private void scheduleSlice() {
+        timerScheduled = true;
+        environment.schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS) / getSliceCount(), sliceTask);
+    }
+
+    private void runSlice() {
+        int sliceCount = getSliceCount();
+        int endIndex = Math.min(links.size(), nextLinkIndex + (links.size() + sliceCount - 1) / sliceCount);
+        while (nextLinkIndex < endIndex) {
+            links.get(nextLinkIndex++).onTick();
+        }
+        if (nextLinkIndex == links.size()) {
+            links.removeIf(FailoverLink::isClosed);
+            nextLinkIndex = 0;
+        }
+        timerScheduled = false;
+        if (!links.isEmpty()) {
+            scheduleSlice();
+        }
+    }
+}

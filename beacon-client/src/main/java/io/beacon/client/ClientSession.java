@@ -1,0 +1,325 @@
+package io.beacon.client;
+
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.ExecutionReportDecoder;
+import io.beacon.protocol.codec.ListPairsEncoder;
+import io.beacon.protocol.codec.LoginAcceptedDecoder;
+import io.beacon.protocol.codec.LoginEncoder;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.PairListDecoder;
+import io.beacon.protocol.codec.RefusalDecoder;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+import io.beacon.runtime.Address;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * One trading session: it logs in, numbers commands, checks the order of what it receives, and after a failure resumes
+ * on the next gateway, which resolves every outstanding command and delivers every missed report. It never resends a
+ * command. Used only on the environment's thread; sending and receiving allocate nothing.
+ *
+ * <p>Each send method requires {@link #canSend}, returns the command's request sequence, and takes a tag that comes back
+ * with the result.
+ */
+public final class ClientSession {
+    private static final long NO_CURSOR = -1;
+
+    private final ClientContext context;
+    private final String apiKey;
+    private final boolean cancelOnDisconnect;
+    private final SessionListener listener;
+    private final FailoverLink link;
+    private final UnresolvedCommands unresolved = new UnresolvedCommands();
+    private final Long2LongHashMap cursorByPairId = new Long2LongHashMap(NO_CURSOR);
+    private int generation;
+    private int maxUnresolvedCount;
+    private boolean loggedIn;
+
+    /** Logins that were sent and not answered. A slow gateway can still complete one, which supersedes a later one. */
+    private int abandonedLoginCount;
+
+    /** @param gateways client addresses, tried in order and cyclically */
+    public ClientSession(
+            ClientContext context,
+            List<Address> gateways,
+            String apiKey,
+            boolean cancelOnDisconnect,
+            SessionListener listener) {
+        this.context = context;
+        this.apiKey = apiKey;
+        this.cancelOnDisconnect = cancelOnDisconnect;
+        this.listener = listener;
+        this.link = new FailoverLink(context, gateways, new LinkEvents());
+    }
+
+    public void start() {
+        link.start();
+    }
+
+    public boolean isLoggedIn() {
+        return loggedIn;
+    }
+
+    /** Returns whether the session is logged in and below the gateway's limit of unresolved commands. */
+    public boolean canSend() {
+        return loggedIn && unresolved.getCount() < maxUnresolvedCount;
+    }
+
+    public int getUnresolvedCount() {
+        return unresolved.getCount();
+    }
+
+    /** Returns the generation of the last accepted login, or 0. */
+    public int getGeneration() {
+        return generation;
+    }
+
+    /** Returns the sequence of the session's last outcome on a pair, or 0. */
+    public long getCursor(int pairId) {
+        return Math.max(0, cursorByPairId.get(pairId));
+    }
+
+    /** Returns the gateway of the current or next connection. */
+    public Address getGatewayAddress() {
+        return link.getAddress();
+    }
+
+    public long sendNewOrder(
+            int pairId,
+            Side side,
+            OrderType orderType,
+            SelfTradePrevention selfTradePrevention,
+            long clientOrderId,
+            long price,
+            long quantity,
+            long tag) {
+        long requestSequence = addCommand(pairId, tag);
+        context.message
+                .beginMessage(context.newOrder)
+                .requestSequence(requestSequence)
+                .pairId(pairId)
+                .side(side)
+                .orderType(orderType)
+                .selfTradePrevention(selfTradePrevention)
+                .clientOrderId(clientOrderId)
+                .price(price)
+                .quantity(quantity);
+        link.sendMessage();
+        return requestSequence;
+    }
+
+    public long sendCancel(int pairId, long clientOrderId, long tag) {
+        long requestSequence = addCommand(pairId, tag);
+        context.message
+                .beginMessage(context.cancelOrder)
+                .requestSequence(requestSequence)
+                .pairId(pairId)
+                .clientOrderId(clientOrderId);
+        link.sendMessage();
+        return requestSequence;
+    }
+
+    /** quantity is the new total, including what has been filled. newClientOrderId 0 keeps the identifier. */
+    public long sendReplace(
+            int pairId, long clientOrderId, long newClientOrderId, long price, long quantity, long tag) {
+        long requestSequence = addCommand(pairId, tag);
+        context.message
+                .beginMessage(context.replaceOrder)
+                .requestSequence(requestSequence)
+                .pairId(pairId)
+                .clientOrderId(clientOrderId)
+                .newClientOrderId(newClientOrderId)
+                .price(price)
+                .quantity(quantity);
+        link.sendMessage();
+        return requestSequence;
+    }
+
+    /** Side NONE cancels both sides. */
+    public long sendMassCancel(int pairId, Side side, long tag) {
+        long requestSequence = addCommand(pairId, tag);
+        context.message
+                .beginMessage(context.massCancel)
+                .requestSequence(requestSequence)
+                .pairId(pairId)
+                .side(side);
+        link.sendMessage();
+        return requestSequence;
+    }
+
+    /** clientOrderId 0 lists all open orders of the account on the pair. */
+    public long sendListOrders(int pairId, long clientOrderId, long tag) {
+        long requestSequence = addCommand(pairId, tag);
+        context.message
+                .beginMessage(context.listOrders)
+                .requestSequence(requestSequence)
+                .pairId(pairId)
+                .clientOrderId(clientOrderId);
+        link.sendMessage();
+        return requestSequence;
+    }
+
+    /** Asks for the pairs. The request is lost if the connection ends before the answer. */
+    public void requestPairList() {
+        if (!loggedIn) {
+            throw new IllegalStateException("cannot list pairs: the session is not logged in");
+        }
+        context.message.beginMessage(new ListPairsEncoder());
+        link.sendMessage();
+    }
+
+    /** Closes the current connection and resumes on the next gateway. Has no effect between connections. */
+    public void reconnect() {
+        link.failOver("reconnect requested");
+    }
+
+    /** Ends the session. The listener receives no further event. */
+    public void close() {
+        loggedIn = false;
+        link.close();
+    }
+
+    private long addCommand(int pairId, long tag) {
+        if (!canSend()) {
+            throw new IllegalStateException("cannot send: loggedIn=" + loggedIn + ", unresolvedCount="
+                    + unresolved.getCount() + ", maxUnresolvedCount=" + maxUnresolvedCount);
+        }
+        return unresolved.addCommand(pairId, tag);
+    }
+
+    private void sendLogin() {
+        Map<Integer, Long> cursors = new TreeMap<>();
+        for (int index = 0; index < unresolved.getCount(); index++) {
+            cursors.put(unresolved.getPairId(index), 0L);
+        }
+        cursorByPairId.forEachLong((pairId, sequence) -> cursors.put((int) pairId, sequence));
+        LoginEncoder login = context.message
+                .beginMessage(new LoginEncoder())
+                .cancelOnDisconnect(cancelOnDisconnect ? BooleanType.TRUE : BooleanType.FALSE)
+                .previousGeneration(generation)
+                .firstUnresolvedRequestSequence(unresolved.getFirstRequestSequence())
+                .unresolvedCount(unresolved.getCount());
+        LoginEncoder.CursorsEncoder group = login.cursorsCount(cursors.size());
+        cursors.forEach((pairId, sequence) -> group.next().pairId(pairId).sequence(sequence));
+        login.apiKey(apiKey);
+        link.sendMessage();
+        abandonedLoginCount++;
+    }
+
+    private void onLoginAccepted(LoginAcceptedDecoder login) {
+        if (loggedIn || unresolved.getCount() > 0 || login.generation() <= generation) {
+            reportViolation("unexpected LoginAccepted: generation=" + login.generation() + ", previousGeneration="
+                    + generation + ", loggedIn=" + loggedIn + ", unresolvedCount=" + unresolved.getCount());
+            return;
+        }
+        for (LoginAcceptedDecoder.CursorsDecoder cursor : login.cursors()) {
+            cursorByPairId.putIfAbsent(cursor.pairId(), cursor.sequence());
+        }
+        generation = login.generation();
+        maxUnresolvedCount = login.maxUnresolvedCount();
+        unresolved.restartAt(login.firstRequestSequence());
+        abandonedLoginCount--;
+        loggedIn = true;
+        link.recordProgress();
+        listener.onLogin(login.sbeRewind());
+    }
+
+    private void onExecutionReport(ExecutionReportDecoder report) {
+        int pairId = report.pairId();
+        OutcomeDecoder outcome = report.outcome();
+        long cursor = getCursor(pairId);
+        if (outcome.previousSessionSequence() != cursor || outcome.sequence() <= cursor) {
+            reportViolation("broken chain: pairId=" + pairId + ", cursor=" + cursor + ", sequence=" + outcome.sequence()
+                    + ", previousSessionSequence=" + outcome.previousSessionSequence());
+            return;
+        }
+        OutcomeType type = outcome.outcomeType();
+        boolean ack = type == OutcomeType.ACCEPTED || type == OutcomeType.REJECTED;
+        if (ack && !checkResultOrder(outcome.requestSequence())) {
+            return;
+        }
+        cursorByPairId.put(pairId, outcome.sequence());
+        link.recordProgress();
+        if (ack) {
+            listener.onAck(unresolved.removeFirst(), report);
+        } else {
+            listener.onOrderReport(report);
+        }
+    }
+
+    private void onRefusal(RefusalDecoder refusal) {
+        if (checkResultOrder(refusal.requestSequence())) {
+            link.recordProgress();
+            listener.onRefusal(unresolved.removeFirst(), refusal);
+        }
+    }
+
+    private boolean checkResultOrder(long requestSequence) {
+        if (unresolved.getCount() > 0 && requestSequence == unresolved.getFirstRequestSequence()) {
+            return true;
+        }
+        reportViolation("result out of order: requestSequence=" + requestSequence + ", expectedRequestSequence="
+                + unresolved.getFirstRequestSequence() + ", unresolvedCount=" + unresolved.getCount());
+        return false;
+    }
+
+    private void reportViolation(String description) {
+        listener.onProtocolViolation(description);
+        link.failOver(description);
+    }
+
+    private final class LinkEvents implements FailoverLink.Owner {
+        @Override
+        public void onConnected() {
+            sendLogin();
+        }
+
+        @Override
+        public void onFrame(int templateId, DirectBuffer buffer, int offset, int length) {
+            switch (templateId) {
+                case ExecutionReportDecoder.TEMPLATE_ID ->
+                    onExecutionReport(Messages.wrapMessage(context.executionReport, buffer, offset));
+                case RefusalDecoder.TEMPLATE_ID -> onRefusal(Messages.wrapMessage(context.refusal, buffer, offset));
+                case LoginAcceptedDecoder.TEMPLATE_ID ->
+                    onLoginAccepted(Messages.wrapMessage(new LoginAcceptedDecoder(), buffer, offset));
+                case PairListDecoder.TEMPLATE_ID ->
+                    listener.onPairList(Messages.wrapMessage(new PairListDecoder(), buffer, offset));
+                default -> {
+                    // A later protocol version may add messages.
+                }
+            }
+        }
+
+        @Override
+        public void onDisconnectMessage(DisconnectReason reason, boolean retryable, String text) {
+            if (!loggedIn && reason == DisconnectReason.SUPERSEDED) {
+                abandonedLoginCount--; // The current login was answered.
+            }
+            if (reason == DisconnectReason.SUPERSEDED && abandonedLoginCount > 0) {
+                abandonedLoginCount--;
+            } else if (!retryable) {
+                close();
+                listener.onTerminated(reason, text);
+            }
+        }
+
+        @Override
+        public void onConnectionLost(String cause) {
+            loggedIn = false;
+            listener.onConnectionLost(cause);
+        }
+
+        @Override
+        public boolean isWaiting() {
+            return !loggedIn || unresolved.getCount() > 0;
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package io.beacon.client;
+
+/**
+ * Timeouts of a client. They are checked about every 100 ms.
+ *
+ * @param idleHeartbeatMillis silence after which a client with nothing outstanding sends a heartbeat
+ * @param waitingHeartbeatMillis silence after which a client that waits for a result sends a heartbeat
+ * @param heartbeatTimeoutMillis time for a connection attempt, or for any frame after a heartbeat
+ * @param progressTimeoutMillis time after which a client leaves a server that answers heartbeats but delivers no result
+ * @param maxReconnectDelayMillis upper bound of the exponential backoff between connection attempts
+ */
+public record ClientSettings(
+        int idleHeartbeatMillis,
+        int waitingHeartbeatMillis,
+        int heartbeatTimeoutMillis,
+        int progressTimeoutMillis,
+        int maxReconnectDelayMillis) {
+    public static ClientSettings createDefault() {
+        return new ClientSettings(1000, 200, 800, 10_000, 500);
+    }
+}

@@ -1,0 +1,210 @@
+package io.beacon.client;
+
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.DisconnectDecoder;
+import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.HeartbeatDecoder;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.ConnectionHandler;
+import io.beacon.runtime.ConnectionKind;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to one of several equivalent servers. It moves to the next server when the connection closes, a heartbeat
+ * is not answered or its owner makes no progress. Timeouts are counted in ticks and not read from the clock, so a pause
+ * of the client's own process does not make a healthy server look silent.
+ */
+final class FailoverLink {
+    interface Owner {
+        void onConnected();
+
+        /** Receives every frame except Heartbeat and Disconnect. */
+        void onFrame(int templateId, DirectBuffer buffer, int offset, int length);
+
+        /** The server sent Disconnect. Unless the owner closes the link, it then fails over. */
+        void onDisconnectMessage(DisconnectReason reason, boolean retryable, String text);
+
+        /** An open connection has ended and the link is reconnecting. */
+        void onConnectionLost(String cause);
+
+        /** Returns whether the server owes the owner a message. */
+        boolean isWaiting();
+    }
+
+    private static final long MIN_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private final ClientContext context;
+    private final List<Address> addresses;
+    private final Owner owner;
+    private @Nullable Attempt attempt;
+    private @Nullable Connection connection;
+    private int addressIndex;
+    private long reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
+    private int silentMillis;
+    private int stalledMillis;
+    private int unansweredMillis;
+    private boolean awaitingAnswer;
+    private boolean started;
+    private boolean closed;
+
+    FailoverLink(ClientContext context, List<Address> addresses, Owner owner) {
+        if (addresses.isEmpty()) {
+            throw new IllegalArgumentException("addresses is empty");
+        }
+        this.context = context;
+        this.addresses = List.copyOf(addresses);
+        this.owner = owner;
+    }
+
+    void start() {
+        if (started) {
+            throw new IllegalStateException("already started: address=" + getAddress());
+        }
+        started = true;
+        context.addLink(this);
+        connect();
+    }
+
+    Address getAddress() {
+        return addresses.get(addressIndex);
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** Sends the context's current message, or discards it between connections. */
+    void sendMessage() {
+        if (connection != null) {
+            connection.send(context.message.getBuffer(), context.message.getLength());
+        }
+    }
+
+    /** Records that the server did useful work, which resets the progress timeout and the backoff. */
+    void recordProgress() {
+        stalledMillis = 0;
+        reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
+    }
+
+    /** Ends the current connection or attempt, and connects to the next server after a randomized delay. */
+    void failOver(String cause) {
+        if (attempt == null) {
+            return;
+        }
+        boolean wasConnected = connection != null;
+        abandonAttempt();
+        addressIndex = (addressIndex + 1) % addresses.size();
+        long delayNanos = context.environment.getRandom().nextLong(reconnectDelayNanos / 2, reconnectDelayNanos + 1);
+        long maxDelayNanos = TimeUnit.MILLISECONDS.toNanos(context.settings.maxReconnectDelayMillis());
+        reconnectDelayNanos = Math.min(reconnectDelayNanos * 2, maxDelayNanos);
+        context.environment.schedule(delayNanos, this::connect);
+        if (wasConnected) {
+            owner.onConnectionLost(cause);
+        }
+    }
+
+    void close() {
+        closed = true;
+        abandonAttempt();
+    }
+
+    void onTick() {
+        if (attempt == null) {
+            return;
+        }
+        ClientSettings settings = context.settings;
+        boolean waiting = owner.isWaiting();
+        silentMillis += ClientContext.TICK_MILLIS;
+        stalledMillis = waiting ? stalledMillis + ClientContext.TICK_MILLIS : 0;
+        if (stalledMillis > settings.progressTimeoutMillis()) {
+            failOver("no result from " + getAddress() + " for " + stalledMillis + " ms");
+        } else if (awaitingAnswer) {
+            unansweredMillis += ClientContext.TICK_MILLIS;
+            if (unansweredMillis >= settings.heartbeatTimeoutMillis()) {
+                failOver("no frame from " + getAddress() + " for " + silentMillis + " ms");
+            }
+        } else if (silentMillis >= (waiting ? settings.waitingHeartbeatMillis() : settings.idleHeartbeatMillis())) {
+            context.message.beginMessage(context.heartbeat);
+            sendMessage();
+            awaitAnswer();
+        }
+    }
+
+    private void awaitAnswer() {
+        awaitingAnswer = true;
+        unansweredMillis = 0;
+    }
+
+    private void recordAnswer() {
+        awaitingAnswer = false;
+        silentMillis = 0;
+    }
+
+    private void connect() {
+        if (!closed) {
+            attempt = new Attempt();
+            silentMillis = 0;
+            stalledMillis = 0;
+            awaitAnswer();
+            context.environment.connect(getAddress(), ConnectionKind.CLIENT, attempt);
+        }
+    }
+
+    private void abandonAttempt() {
+        attempt = null;
+        if (connection != null) {
+            connection.close();
+            connection = null;
+        }
+    }
+
+    /** The events of one connection. Those of an abandoned attempt are ignored. */
+    private final class Attempt implements ConnectionHandler {
+        @Override
+        public void onOpen(Connection opened) {
+            if (attempt != this) {
+                opened.close();
+                return;
+            }
+            connection = opened;
+            recordAnswer();
+            owner.onConnected();
+        }
+
+        @Override
+        public void onFrame(Connection source, DirectBuffer buffer, int offset, int length) {
+            if (attempt != this) {
+                return;
+            }
+            recordAnswer();
+            int templateId = Messages.getTemplateId(buffer, offset);
+            if (templateId == DisconnectDecoder.TEMPLATE_ID) {
+                DisconnectDecoder disconnect = Messages.wrapMessage(new DisconnectDecoder(), buffer, offset);
+                DisconnectReason reason = disconnect.reason();
+                String text = disconnect.text();
+                owner.onDisconnectMessage(reason, disconnect.retryableRaw() != 0, text);
+                failOver(getAddress() + " sent Disconnect: reason=" + reason + ", text=" + text);
+            } else if (templateId != HeartbeatDecoder.TEMPLATE_ID) {
+                owner.onFrame(templateId, buffer, offset, length);
+            }
+        }
+
+        @Override
+        public void onClose(Connection source) {
+            if (attempt == this) {
+                failOver("the connection to " + getAddress() + " closed");
+            }
+        }
+
+        @Override
+        public void onConnectFailed() {
+            if (attempt == this) {
+                failOver("cannot connect to " + getAddress());
+            }
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package io.beacon.client;
+
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.FeedLoginEncoder;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.StreamOutcomesDecoder;
+import io.beacon.protocol.codec.SubscribeOutcomesEncoder;
+import io.beacon.runtime.Address;
+import java.util.List;
+import org.agrona.DirectBuffer;
+
+/**
+ * Reads one pair's outcome stream from any sequence, without gaps or duplicates, and continues on the next feed after a
+ * failure. Used only on the environment's thread; receiving allocates nothing.
+ */
+public final class OutcomeSubscriber {
+    public interface Listener {
+        /** Receives the next outcome with the partition and epoch that emitted it. outcome is valid during the call. */
+        void onOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome);
+
+        /** The connection has ended. The subscriber continues by itself. */
+        default void onConnectionLost(String cause) {}
+
+        /** The feed skipped or repeated an outcome. The subscriber continues on the next feed. */
+        default void onProtocolViolation(String description) {}
+
+        /** The feed ended the subscription permanently. */
+        default void onTerminated(DisconnectReason reason, String text) {}
+    }
+
+    private final ClientContext context;
+    private final String apiKey;
+    private final int pairId;
+    private final Listener listener;
+    private final FailoverLink link;
+    private final StreamOutcomesDecoder batch = new StreamOutcomesDecoder();
+    private long nextSequence;
+    private long requiredSequence;
+
+    /**
+     * @param feeds client addresses of the feeds that store the pair, tried in order and cyclically
+     * @param apiKey a privileged key
+     */
+    public OutcomeSubscriber(
+            ClientContext context,
+            List<Address> feeds,
+            String apiKey,
+            int pairId,
+            long firstSequence,
+            Listener listener) {
+        if (firstSequence < 1) {
+            throw new IllegalArgumentException("firstSequence must be at least 1: firstSequence=" + firstSequence);
+        }
+        this.context = context;
+        this.apiKey = apiKey;
+        this.pairId = pairId;
+        this.nextSequence = firstSequence;
+        this.listener = listener;
+        this.link = new FailoverLink(context, feeds, new LinkEvents());
+    }
+
+    public void start() {
+        link.start();
+    }
+
+    public long getNextSequence() {
+        return nextSequence;
+    }
+
+    /**
+     * Declares that the stream reaches at least sequence. A feed that stalls before it is left after the progress
+     * timeout; otherwise a stalled feed cannot be told from an idle pair.
+     */
+    public void requireSequence(long sequence) {
+        requiredSequence = Math.max(requiredSequence, sequence);
+    }
+
+    /** Ends the subscription. The listener receives no further event. */
+    public void close() {
+        link.close();
+    }
+
+    private void deliverBatch() {
+        int partitionId = batch.partitionId();
+        long epoch = batch.epoch();
+        StreamOutcomesDecoder.OutcomesDecoder outcomes = batch.outcomes();
+        while (outcomes.hasNext() && !link.isClosed()) {
+            OutcomeDecoder outcome = outcomes.next().outcome();
+            if (batch.pairId() != pairId || outcome.sequence() != nextSequence) {
+                String description = "unexpected outcome: expectedPairId=" + pairId + ", pairId=" + batch.pairId()
+                        + ", expectedSequence=" + nextSequence + ", sequence=" + outcome.sequence();
+                listener.onProtocolViolation(description);
+                link.failOver(description);
+                return;
+            }
+            nextSequence++;
+            link.recordProgress();
+            listener.onOutcome(pairId, partitionId, epoch, outcome);
+        }
+    }
+
+    private final class LinkEvents implements FailoverLink.Owner {
+        @Override
+        public void onConnected() {
+            context.message.beginMessage(new FeedLoginEncoder()).apiKey(apiKey);
+            link.sendMessage();
+            context.message
+                    .beginMessage(new SubscribeOutcomesEncoder())
+                    .pairId(pairId)
+                    .firstSequence(nextSequence);
+            link.sendMessage();
+        }
+
+        @Override
+        public void onFrame(int templateId, DirectBuffer buffer, int offset, int length) {
+            if (templateId == StreamOutcomesDecoder.TEMPLATE_ID) {
+                Messages.wrapMessage(batch, buffer, offset);
+                deliverBatch();
+            }
+        }
+
+        @Override
+        public void onDisconnectMessage(DisconnectReason reason, boolean retryable, String text) {
+            if (!retryable) {
+                close();
+                listener.onTerminated(reason, text);
+            }
+        }
+
+        @Override
+        public void onConnectionLost(String cause) {
+            listener.onConnectionLost(cause);
+        }
+
+        @Override
+        public boolean isWaiting() {
+            return nextSequence <= requiredSequence;
+        }
+    }
+}
