@@ -1,0 +1,80 @@
+package io.beacon.simulatedruntime;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A machine with one disk, one wall clock and any number of processes. */
+public final class SimulatedHost {
+    /** 2026-01-01T00:00:00Z. */
+    private static final long START_EPOCH_NANOS = 1_767_225_600_000_000_000L;
+
+    /** The hosts to which nothing from this host is delivered. Never iterated. */
+    final Set<SimulatedHost> cutDestinations = new HashSet<>();
+
+    private final SimulatedWorld world;
+    private final String name;
+    private final SimulatedDisk disk;
+    private final List<SimulatedProcess> processes = new ArrayList<>();
+    private long clockSkewNanos;
+    private boolean powered = true;
+
+    SimulatedHost(SimulatedWorld world, String name) {
+        this.world = world;
+        this.name = name;
+        disk = new SimulatedDisk(world.random.split());
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public SimulatedDisk getDisk() {
+        return disk;
+    }
+
+    /** Steps the wall clock to skewNanos ahead of true time. The monotonic clock is unaffected. */
+    public void setClockSkewNanos(long skewNanos) {
+        clockSkewNanos = skewNanos;
+    }
+
+    /**
+     * Stops every process without closing its connections, and loses a random subset of the unsynced sectors and
+     * directory operations. The host answers nothing until a process is started on it.
+     */
+    public void losePower() {
+        powered = false;
+        for (SimulatedProcess process : List.copyOf(processes)) {
+            process.kill();
+        }
+        disk.loseUnsyncedData();
+    }
+
+    /**
+     * Calls {@link #losePower} in the middle of a task: after skippedOperationCount more disk writes, syncs and
+     * directory operations, and before the next one.
+     */
+    public void losePowerDuringDiskOperation(int skippedOperationCount) {
+        disk.runBeforeOperation(skippedOperationCount, this::losePower);
+    }
+
+    public boolean isPowered() {
+        return powered;
+    }
+
+    long getEpochNanos() {
+        return START_EPOCH_NANOS + (world.getMonotonicNanos() - EventQueue.START_NANOS) + clockSkewNanos;
+    }
+
+    SimulatedProcess createProcess() {
+        powered = true;
+        SimulatedProcess process = new SimulatedProcess(world, this);
+        processes.add(process);
+        return process;
+    }
+
+    void removeProcess(SimulatedProcess process) {
+        processes.remove(process);
+    }
+}
