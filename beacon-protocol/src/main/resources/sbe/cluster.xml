@@ -240,4 +240,47 @@
   <sbe:message name="SubmitEntry" id="135">
     <field name="pairId" id="1" type="int32"/>
   </sbe:message>
+
+  <!-- Source to target: the first message on the connection of a migration. The target refuses by closing it. -->
+  <sbe:message name="MigrationOffer" id="140">
+    <field name="migrationId" id="1" type="int64"/>
+    <field name="pairId" id="2" type="int32"/>
+    <field name="epoch" id="3" type="int64"/>
+    <field name="sizeBytes" id="4" type="int64"/>
+  </sbe:message>
+
+  <!-- Target to source, once its memory is ready. A standby needs no snapshot. -->
+  <sbe:message name="MigrationAccepted" id="141">
+    <field name="incarnation" id="1" type="int64"/>
+    <field name="needsSnapshot" id="2" type="BooleanType"/>
+  </sbe:message>
+
+  <!-- Source to target: report the state hash after this entry. -->
+  <sbe:message name="MigrationProbe" id="142">
+    <field name="sequence" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Target to source, periodically and on reaching a probe. stepCount grows while the target prepares memory or
+       loads the snapshot. appliedSequence is -1 until the state is loaded. probeSequence is the last probe
+       reached, or -1. -->
+  <sbe:message name="MigrationProgress" id="143">
+    <field name="stepCount" id="1" type="int64"/>
+    <field name="appliedSequence" id="2" type="int64"/>
+    <field name="probeSequence" id="3" type="int64"/>
+    <field name="probeHash" id="4" type="int64"/>
+  </sbe:message>
+
+  <!-- Source to target: the state hashes differ, so the copy must not be kept as a standby. -->
+  <sbe:message name="MigrationDiscard" id="144">
+  </sbe:message>
+
+  <!-- Source to target; the payload is the entries from firstSequence to the SEAL. -->
+  <sbe:message name="Handoff" id="145">
+    <field name="committedSequence" id="1" type="int64"/>
+    <field name="firstSequence" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- Target to source: the EPOCH_START of the new epoch has committed. -->
+  <sbe:message name="HandoffConfirmed" id="146">
+  </sbe:message>
 </sbe:messageSchema>
