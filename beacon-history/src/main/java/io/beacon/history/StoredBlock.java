@@ -1,0 +1,16 @@
+package io.beacon.history;
+
+/** A block that any thread can read. */
+interface StoredBlock {
+    int processIndex();
+
+    BlockHeader header();
+
+    /** Returns the records, which are valid until the next use of codec. */
+    byte[] readRecords(BlockCodec codec) throws DamagedHistoryException;
+
+    /** Returns "processIndex.writerIndex", which is unique in a history. */
+    default String getWriterName() {
+        return processIndex() + "." + header().writerIndex();
+    }
+}

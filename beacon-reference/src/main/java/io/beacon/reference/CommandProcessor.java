@@ -1,0 +1,220 @@
+package io.beacon.reference;
+
+import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.Placement;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+import io.beacon.protocol.codec.TradingStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The section "Commands" of docs/matching-rules.md. Each try method either returns the reason for a rejection without
+ * any effect, or publishes the ack and the reports and returns NONE.
+ */
+final class CommandProcessor {
+    private final EntryDecoder entry;
+    private final OrderBook book;
+    private final OrderExecutor executor;
+    private final OutcomePublisher publisher;
+    private @Nullable PairLimits limits;
+    private TradingStatus tradingStatus = TradingStatus.OPEN;
+
+    CommandProcessor(EntryDecoder entry, OrderBook book, OrderExecutor executor, OutcomePublisher publisher) {
+        this.entry = entry;
+        this.book = book;
+        this.executor = executor;
+        this.publisher = publisher;
+    }
+
+    void setLimits(PairLimits limits) {
+        this.limits = limits;
+    }
+
+    void setTradingStatus(TradingStatus tradingStatus) {
+        this.tradingStatus = tradingStatus;
+    }
+
+    void applyCommand(long entrySequence, Session session) {
+        OutcomeReason reason = tryCommand(entrySequence, session);
+        if (reason != OutcomeReason.NONE) {
+            publisher.beginHead(OutcomeType.REJECTED).reason(reason);
+            publisher.publishInChain(session);
+        }
+    }
+
+    private OutcomeReason tryCommand(long entrySequence, Session session) {
+        EntryType entryType = entry.entryType();
+        if (limits == null) {
+            return OutcomeReason.PAIR_NOT_CONFIGURED;
+        }
+        if (tradingStatus == TradingStatus.HALTED && entryType != EntryType.LIST_ORDERS) {
+            return OutcomeReason.PAIR_HALTED;
+        }
+        if (tradingStatus == TradingStatus.CANCEL_ONLY
+                && (entryType == EntryType.NEW_ORDER || entryType == EntryType.REPLACE)) {
+            return OutcomeReason.PAIR_CANCEL_ONLY;
+        }
+        return switch (entryType) {
+            case NEW_ORDER -> tryNewOrder(entrySequence, session, limits);
+            case CANCEL -> tryCancel(session);
+            case REPLACE -> tryReplace(session, limits);
+            case MASS_CANCEL -> tryMassCancel(session);
+            case LIST_ORDERS -> tryListOrders(session);
+            default -> throw new IllegalArgumentException("not a client command: entryType=" + entryType);
+        };
+    }
+
+    private OutcomeReason tryNewOrder(long orderId, Session session, PairLimits pairLimits) {
+        Order order = new Order(orderId, session, entry.side(), entry.orderType(), entry.selfTradePrevention());
+        order.clientOrderId = entry.clientOrderId();
+        order.price = entry.price();
+        order.quantity = entry.quantity();
+        OutcomeReason reason = checkNewOrder(order, pairLimits);
+        if (reason == OutcomeReason.NONE) {
+            Placement placement = executor.getAckPlacement(order);
+            publisher.beginOrderAck(order, placement);
+            publisher.publishInChain(session);
+            executor.executeOrder(order, placement);
+        }
+        return reason;
+    }
+
+    private OutcomeReason checkNewOrder(Order order, PairLimits pairLimits) {
+        if (order.side != Side.BUY && order.side != Side.SELL) {
+            return OutcomeReason.INVALID_SIDE;
+        }
+        if (order.orderType == OrderType.NONE
+                || order.orderType == OrderType.SBE_UNKNOWN
+                || order.orderType == OrderType.NULL_VAL) {
+            return OutcomeReason.INVALID_ORDER_TYPE;
+        }
+        if (order.selfTradePrevention == SelfTradePrevention.SBE_UNKNOWN
+                || order.selfTradePrevention == SelfTradePrevention.NULL_VAL) {
+            return OutcomeReason.INVALID_SELF_TRADE_PREVENTION;
+        }
+        if (order.clientOrderId <= 0) {
+            return OutcomeReason.INVALID_CLIENT_ORDER_ID;
+        }
+        OutcomeReason reason = pairLimits.checkPriceAndQuantity(order.orderType, order.price, order.quantity);
+        if (reason != OutcomeReason.NONE) {
+            return reason;
+        }
+        if (book.findOrder(order.session.accountId, order.clientOrderId) != null) {
+            return OutcomeReason.DUPLICATE_CLIENT_ORDER_ID;
+        }
+        if (order.canRest()
+                && book.getAccountOrderCount(order.session.accountId) >= pairLimits.maxAccountOrderCount()) {
+            return OutcomeReason.ACCOUNT_ORDER_LIMIT;
+        }
+        if (order.canRest() && book.getOrderCount() >= pairLimits.maxRestingOrderCount()) {
+            return OutcomeReason.BOOK_FULL;
+        }
+        return checkPostOnly(order, order.price);
+    }
+
+    private OutcomeReason checkPostOnly(Order order, long price) {
+        boolean wouldTrade = order.orderType == OrderType.POST_ONLY && book.crossesBook(order, price);
+        return wouldTrade ? OutcomeReason.POST_ONLY_WOULD_TRADE : OutcomeReason.NONE;
+    }
+
+    private OutcomeReason tryCancel(Session session) {
+        Order order = book.findOrder(session.accountId, entry.clientOrderId());
+        if (order == null) {
+            return OutcomeReason.UNKNOWN_ORDER;
+        }
+        book.removeOrder(order);
+        publisher.beginOrderAck(order, Placement.RESTING).remainingQuantity(0);
+        publisher.publishInChain(session);
+        if (order.session != session) {
+            executor.publishCancelled(order, Placement.RESTING, OutcomeReason.REQUESTED);
+        }
+        return OutcomeReason.NONE;
+    }
+
+    private OutcomeReason tryReplace(Session session, PairLimits pairLimits) {
+        Order order = book.findOrder(session.accountId, entry.clientOrderId());
+        if (order == null) {
+            return OutcomeReason.UNKNOWN_ORDER;
+        }
+        long newClientOrderId = entry.relatedId() == 0 ? order.clientOrderId : entry.relatedId();
+        OutcomeReason reason = checkReplace(order, newClientOrderId, pairLimits);
+        if (reason != OutcomeReason.NONE) {
+            return reason;
+        }
+        boolean keepsPriority = entry.price() == order.price && entry.quantity() <= order.quantity;
+        book.changeClientOrderId(order, newClientOrderId);
+        if (!keepsPriority) {
+            book.removeOrder(order);
+        }
+        order.price = entry.price();
+        order.quantity = entry.quantity();
+        Placement placement = keepsPriority ? Placement.RESTING : executor.getAckPlacement(order);
+        publisher.beginOrderAck(order, placement).clientOrderId(entry.clientOrderId());
+        publisher.publishInChain(session);
+        if (order.session != session) {
+            publisher
+                    .beginReport(OutcomeType.REPLACED, order, order.session, placement)
+                    .relatedId(entry.clientOrderId());
+            publisher.publishInChain(order.session);
+        }
+        if (!keepsPriority) {
+            executor.executeOrder(order, placement);
+        }
+        return OutcomeReason.NONE;
+    }
+
+    private OutcomeReason checkReplace(Order order, long newClientOrderId, PairLimits pairLimits) {
+        if (newClientOrderId < 0) {
+            return OutcomeReason.INVALID_CLIENT_ORDER_ID;
+        }
+        OutcomeReason reason = pairLimits.checkPriceAndQuantity(order.orderType, entry.price(), entry.quantity());
+        if (reason != OutcomeReason.NONE) {
+            return reason;
+        }
+        if (entry.quantity() <= order.filledQuantity) {
+            return OutcomeReason.QUANTITY_NOT_ABOVE_FILLED;
+        }
+        if (newClientOrderId != order.clientOrderId
+                && book.findOrder(order.session.accountId, newClientOrderId) != null) {
+            return OutcomeReason.DUPLICATE_CLIENT_ORDER_ID;
+        }
+        return checkPostOnly(order, entry.price());
+    }
+
+    private OutcomeReason tryMassCancel(Session session) {
+        Side side = entry.side();
+        if (side != Side.BUY && side != Side.SELL && side != Side.NONE) {
+            return OutcomeReason.INVALID_SIDE;
+        }
+        publisher.beginHead(OutcomeType.ACCEPTED);
+        publisher.publishInChain(session);
+        executor.cancelAccountOrders(
+                session.accountId, order -> side == Side.NONE || order.side == side, OutcomeReason.MASS_CANCEL);
+        return OutcomeReason.NONE;
+    }
+
+    private OutcomeReason tryListOrders(Session session) {
+        List<Order> orders;
+        if (entry.clientOrderId() == 0) {
+            orders = book.listOrders(session.accountId);
+        } else {
+            Order order = book.findOrder(session.accountId, entry.clientOrderId());
+            if (order == null) {
+                return OutcomeReason.UNKNOWN_ORDER;
+            }
+            orders = List.of(order);
+        }
+        publisher.beginHead(OutcomeType.ACCEPTED).remainingQuantity(orders.size());
+        publisher.publishInChain(session);
+        for (Order order : orders) {
+            publisher.beginReport(OutcomeType.OPEN_ORDER, order, session, Placement.RESTING);
+            publisher.publishInChain(session);
+        }
+        return OutcomeReason.NONE;
+    }
+}

@@ -1,0 +1,36 @@
+package io.beacon.reference;
+
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+
+/** An incoming or resting order. */
+final class Order {
+    final long orderId;
+    final Session session;
+    final Side side;
+    final OrderType orderType;
+    final SelfTradePrevention selfTradePrevention;
+    long clientOrderId;
+    long price;
+    long quantity;
+    long filledQuantity;
+    /** Increases each time that an order enters the book. */
+    long insertionNumber;
+
+    Order(long orderId, Session session, Side side, OrderType orderType, SelfTradePrevention selfTradePrevention) {
+        this.orderId = orderId;
+        this.session = session;
+        this.side = side;
+        this.orderType = orderType;
+        this.selfTradePrevention = selfTradePrevention;
+    }
+
+    long getRemainingQuantity() {
+        return quantity - filledQuantity;
+    }
+
+    boolean canRest() {
+        return orderType == OrderType.GOOD_TILL_CANCELLED || orderType == OrderType.POST_ONLY;
+    }
+}

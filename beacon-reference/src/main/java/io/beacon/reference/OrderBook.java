@@ -1,0 +1,125 @@
+package io.beacon.reference;
+
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The resting orders of a pair, by price-time priority and by account. */
+final class OrderBook {
+    // Price levels, best first. Each level iterates oldest first.
+    private final NavigableMap<Long, Set<Order>> bids = new TreeMap<>(Comparator.reverseOrder());
+    private final NavigableMap<Long, Set<Order>> asks = new TreeMap<>();
+    /** accountId to clientOrderId to order. */
+    private final Map<Integer, Map<Long, Order>> ordersByAccount = new HashMap<>();
+
+    private long insertionCount;
+    private long orderCount;
+
+    void addOrder(Order order) {
+        order.insertionNumber = ++insertionCount;
+        getLevels(order.side)
+                .computeIfAbsent(order.price, price -> new LinkedHashSet<>())
+                .add(order);
+        getAccountOrders(order.session.accountId).put(order.clientOrderId, order);
+        orderCount++;
+    }
+
+    void removeOrder(Order order) {
+        Set<Order> level = Objects.requireNonNull(getLevels(order.side).get(order.price));
+        level.remove(order);
+        if (level.isEmpty()) {
+            getLevels(order.side).remove(order.price);
+        }
+        getAccountOrders(order.session.accountId).remove(order.clientOrderId);
+        orderCount--;
+    }
+
+    void changeClientOrderId(Order order, long clientOrderId) {
+        Map<Long, Order> accountOrders = getAccountOrders(order.session.accountId);
+        accountOrders.remove(order.clientOrderId);
+        order.clientOrderId = clientOrderId;
+        accountOrders.put(clientOrderId, order);
+    }
+
+    @Nullable
+    Order findOrder(int accountId, long clientOrderId) {
+        return getAccountOrders(accountId).get(clientOrderId);
+    }
+
+    /** Returns a copy of the account's orders, in the order in which they entered the book. */
+    List<Order> listOrders(int accountId) {
+        List<Order> orders = new ArrayList<>(getAccountOrders(accountId).values());
+        orders.sort(Comparator.comparingLong(order -> order.insertionNumber));
+        return orders;
+    }
+
+    int getAccountOrderCount(int accountId) {
+        return getAccountOrders(accountId).size();
+    }
+
+    long getOrderCount() {
+        return orderCount;
+    }
+
+    /** Returns whether taker would cross the book if its price were limitPrice. */
+    boolean crossesBook(Order taker, long limitPrice) {
+        NavigableMap<Long, Set<Order>> levels = getOppositeLevels(taker);
+        return !levels.isEmpty() && isWithinLimit(taker, limitPrice, levels.firstKey());
+    }
+
+    /** Returns the opposite order with the highest priority; the opposite side must not be empty. */
+    Order getBestMaker(Order taker) {
+        return getOppositeLevels(taker).firstEntry().getValue().iterator().next();
+    }
+
+    boolean canFillCompletely(Order taker) {
+        long missingQuantity = taker.quantity;
+        for (Map.Entry<Long, Set<Order>> level : getOppositeLevels(taker).entrySet()) {
+            if (!isWithinLimit(taker, taker.price, level.getKey())) {
+                return false;
+            }
+            for (Order maker : level.getValue()) {
+                if (maker.session.accountId != taker.session.accountId) {
+                    missingQuantity -= maker.getRemainingQuantity();
+                } else if (taker.selfTradePrevention != SelfTradePrevention.CANCEL_MAKER) {
+                    return false;
+                }
+                if (missingQuantity <= 0) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static boolean isWithinLimit(Order taker, long limitPrice, long makerPrice) {
+        if (taker.orderType == OrderType.MARKET) {
+            return true;
+        }
+        return taker.side == Side.BUY ? makerPrice <= limitPrice : makerPrice >= limitPrice;
+    }
+
+    private NavigableMap<Long, Set<Order>> getLevels(Side side) {
+        return side == Side.BUY ? bids : asks;
+    }
+
+    private NavigableMap<Long, Set<Order>> getOppositeLevels(Order taker) {
+        return taker.side == Side.BUY ? asks : bids;
+    }
+
+    private Map<Long, Order> getAccountOrders(int accountId) {
+        return ordersByAccount.computeIfAbsent(accountId, key -> new LinkedHashMap<>());
+    }
+}

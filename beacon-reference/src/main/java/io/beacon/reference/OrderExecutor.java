@@ -1,0 +1,101 @@
+package io.beacon.reference;
+
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.Placement;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import java.util.function.Predicate;
+
+/** Trades and cancels orders, and publishes the order reports. */
+final class OrderExecutor {
+    private final OrderBook book;
+    private final OutcomePublisher publisher;
+
+    OrderExecutor(OrderBook book, OutcomePublisher publisher) {
+        this.book = book;
+        this.publisher = publisher;
+    }
+
+    /** Returns the placement in the ack of an accepted order that is not in the book. */
+    Placement getAckPlacement(Order order) {
+        return order.canRest() && !book.crossesBook(order, order.price) ? Placement.RESTING : Placement.NONE;
+    }
+
+    /** Processes an order that is not in the book, after its ack. */
+    void executeOrder(Order taker, Placement ackPlacement) {
+        if (ackPlacement == Placement.RESTING) {
+            book.addOrder(taker);
+            return;
+        }
+        if (taker.orderType == OrderType.FILL_OR_KILL && !book.canFillCompletely(taker)) {
+            publishCancelled(taker, Placement.NONE, OutcomeReason.UNFILLED);
+            return;
+        }
+        while (taker.getRemainingQuantity() > 0 && book.crossesBook(taker, taker.price)) {
+            Order maker = book.getBestMaker(taker);
+            if (maker.session.accountId != taker.session.accountId) {
+                executeTrade(maker, taker);
+                continue;
+            }
+            if (taker.selfTradePrevention != SelfTradePrevention.CANCEL_TAKER) {
+                cancelRestingOrder(maker, OutcomeReason.SELF_TRADE);
+            }
+            if (taker.selfTradePrevention != SelfTradePrevention.CANCEL_MAKER) {
+                publishCancelled(taker, Placement.NONE, OutcomeReason.SELF_TRADE);
+                return;
+            }
+        }
+        if (taker.getRemainingQuantity() == 0) {
+            return;
+        }
+        if (taker.canRest()) {
+            book.addOrder(taker);
+            publisher.beginReport(OutcomeType.RESTED, taker, taker.session, Placement.RESTING);
+            publisher.publishInChain(taker.session);
+        } else {
+            publishCancelled(taker, Placement.NONE, OutcomeReason.UNFILLED);
+        }
+    }
+
+    void cancelAccountOrders(int accountId, Predicate<Order> filter, OutcomeReason reason) {
+        for (Order order : book.listOrders(accountId)) {
+            if (filter.test(order)) {
+                cancelRestingOrder(order, reason);
+            }
+        }
+    }
+
+    void publishCancelled(Order order, Placement placement, OutcomeReason reason) {
+        publisher
+                .beginReport(OutcomeType.CANCELLED, order, order.session, placement)
+                .reason(reason)
+                .remainingQuantity(0);
+        publisher.publishInChain(order.session);
+    }
+
+    private void cancelRestingOrder(Order order, OutcomeReason reason) {
+        book.removeOrder(order);
+        publishCancelled(order, Placement.RESTING, reason);
+    }
+
+    private void executeTrade(Order maker, Order taker) {
+        long quantity = Math.min(maker.getRemainingQuantity(), taker.getRemainingQuantity());
+        maker.filledQuantity += quantity;
+        taker.filledQuantity += quantity;
+        if (maker.getRemainingQuantity() == 0) {
+            book.removeOrder(maker);
+        }
+        publishFill(maker, Placement.RESTING, taker, maker.price, quantity);
+        publishFill(taker, Placement.NONE, maker, maker.price, quantity);
+    }
+
+    private void publishFill(Order order, Placement placement, Order otherOrder, long price, long quantity) {
+        publisher
+                .beginReport(OutcomeType.FILL, order, order.session, placement)
+                .price(price)
+                .quantity(quantity)
+                .relatedId(otherOrder.orderId);
+        publisher.publishInChain(order.session);
+    }
+}

@@ -1,0 +1,93 @@
+package io.beacon.reference;
+
+import io.beacon.protocol.Records;
+import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.codec.OutcomeEncoder;
+import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.Placement;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Encodes and numbers the outcomes of the current entry. A begin method starts one, and a publish method ends it. */
+final class OutcomePublisher {
+    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[Records.OUTCOME_LENGTH]);
+    private final OutcomeEncoder outcome = new OutcomeEncoder().wrap(buffer, 0);
+    private final EntryDecoder entry;
+    private OutcomeListener listener = (outcomeBuffer, offset) -> {};
+    private long entrySequence;
+    private long outcomeSequence;
+
+    OutcomePublisher(EntryDecoder entry) {
+        this.entry = entry;
+    }
+
+    void beginEntry(long entrySequence, OutcomeListener listener) {
+        this.entrySequence = entrySequence;
+        this.listener = listener;
+    }
+
+    long getOutcomeSequence() {
+        return outcomeSequence;
+    }
+
+    OutcomeEncoder beginHead(OutcomeType outcomeType) {
+        beginOutcome();
+        buffer.putBytes(0, entry.buffer(), entry.offset(), Records.ENTRY_LENGTH);
+        return outcome.outcomeType(outcomeType).reason(OutcomeReason.NONE).placement(Placement.NONE);
+    }
+
+    /** Begins an ACCEPTED head outcome with the order fields. */
+    OutcomeEncoder beginOrderAck(Order order, Placement placement) {
+        beginHead(OutcomeType.ACCEPTED);
+        return setOrderFields(order).placement(placement);
+    }
+
+    OutcomeEncoder beginReport(OutcomeType outcomeType, Order order, Session recipient, Placement placement) {
+        beginOutcome();
+        return setOrderFields(order)
+                .outcomeType(outcomeType)
+                .placement(placement)
+                .accountId(order.session.accountId)
+                .sessionId(recipient.sessionId)
+                .gatewayId(recipient.gatewayId);
+    }
+
+    void publishSuperseded(Session session, int gatewayId) {
+        beginOutcome();
+        outcome.outcomeType(OutcomeType.SESSION_SUPERSEDED)
+                .sessionId(session.sessionId)
+                .gatewayId(gatewayId)
+                .requestSequence(RequestSequences.createRequestSequence(session.getGeneration(), 0));
+        publishOutsideChain();
+    }
+
+    void publishInChain(Session session) {
+        outcome.previousSessionSequence(session.chainEndSequence);
+        publishOutsideChain();
+        session.chainEndSequence = outcomeSequence;
+    }
+
+    void publishOutsideChain() {
+        outcome.sequence(++outcomeSequence);
+        listener.onOutcome(buffer, 0);
+    }
+
+    private void beginOutcome() {
+        buffer.setMemory(0, Records.OUTCOME_LENGTH, (byte) 0);
+        buffer.putByte(OutcomeEncoder.entryTypeEncodingOffset(), (byte) entry.entryTypeRaw());
+        outcome.entrySequence(entrySequence).timestampNanos(entry.timestampNanos());
+    }
+
+    private OutcomeEncoder setOrderFields(Order order) {
+        return outcome.orderId(order.orderId)
+                .clientOrderId(order.clientOrderId)
+                .side(order.side)
+                .orderType(order.orderType)
+                .selfTradePrevention(order.selfTradePrevention)
+                .price(order.price)
+                .quantity(order.quantity)
+                .remainingQuantity(order.getRemainingQuantity())
+                .filledQuantity(order.filledQuantity);
+    }
+}

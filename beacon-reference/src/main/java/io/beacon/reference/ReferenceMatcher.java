@@ -1,0 +1,188 @@
+package io.beacon.reference;
+
+import io.beacon.protocol.Records;
+import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.ConfigurationEntryDecoder;
+import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.StatusEntryDecoder;
+import io.beacon.protocol.codec.TradingStatus;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+
+/**
+ * A direct transcription of docs/matching-rules.md for one pair, on standard collections. It is the oracle for the
+ * production matcher and must share no code with it. Not thread safe.
+ */
+public final class ReferenceMatcher {
+    private final EntryDecoder entry = new EntryDecoder();
+    private final OrderBook book = new OrderBook();
+    private final OutcomePublisher publisher = new OutcomePublisher(entry);
+    private final OrderExecutor executor = new OrderExecutor(book, publisher);
+    private final CommandProcessor commands = new CommandProcessor(entry, book, executor, publisher);
+    /** Iterates in the order in which the pair first saw the sessions. */
+    private final Map<Integer, Session> sessions = new LinkedHashMap<>();
+
+    /** Applies the entry at offset and returns its outcomes; a duplicate has none. */
+    public List<byte[]> applyEntry(long entrySequence, DirectBuffer buffer, int offset) {
+        List<byte[]> outcomes = new ArrayList<>();
+        applyEntry(entrySequence, buffer, offset, (outcomeBuffer, outcomeOffset) -> {
+            byte[] outcome = new byte[Records.OUTCOME_LENGTH];
+            outcomeBuffer.getBytes(outcomeOffset, outcome);
+            outcomes.add(outcome);
+        });
+        return outcomes;
+    }
+
+    /** Applies the entry at offset, which must not change during the call, and passes its outcomes to listener. */
+    public void applyEntry(long entrySequence, DirectBuffer buffer, int offset, OutcomeListener listener) {
+        entry.wrap(buffer, offset);
+        publisher.beginEntry(entrySequence, listener);
+        switch (entry.entryType()) {
+            case NEW_ORDER, CANCEL, REPLACE, MASS_CANCEL, LIST_ORDERS -> applyCommand(entrySequence);
+            case SESSION_LOGIN -> applySessionLogin();
+            case SESSION_FENCE -> applySessionFence();
+            case SESSION_END -> applySessionEnd();
+            case GATEWAY_LOST -> applyGatewayLost();
+            case EPOCH_START, SEAL -> publishControl(OutcomeReason.NONE);
+            case PAIR_CONFIGURATION -> applyConfiguration(new ConfigurationEntryDecoder().wrap(buffer, offset));
+            case TRADING_STATUS ->
+                applyTradingStatus(new StatusEntryDecoder().wrap(buffer, offset).tradingStatus());
+            case CANCEL_ACCOUNT -> applyCancelAccount();
+            case SBE_UNKNOWN, NULL_VAL -> publishControl(OutcomeReason.INVALID_ENTRY_TYPE);
+        }
+    }
+
+    /** Returns the sequence of the last outcome, or 0. */
+    public long getOutcomeSequence() {
+        return publisher.getOutcomeSequence();
+    }
+
+    public long getRestingOrderCount() {
+        return book.getOrderCount();
+    }
+
+    private void applyCommand(long entrySequence) {
+        Session session = getOrCreateSession();
+        if (admitRequest(session)) {
+            commands.applyCommand(entrySequence, session);
+        }
+    }
+
+    private Session getOrCreateSession() {
+        Session session = sessions.get(entry.sessionId());
+        if (session == null) {
+            session = new Session(entry.sessionId(), entry.accountId());
+            sessions.put(session.sessionId, session);
+        }
+        return session;
+    }
+
+    /** Returns false if the entry is superseded or a duplicate. */
+    private boolean admitRequest(Session session) {
+        if (RequestSequences.getGeneration(entry.requestSequence()) < session.getGeneration()) {
+            publisher.publishSuperseded(session, entry.gatewayId());
+            return false;
+        }
+        if (entry.requestSequence() <= session.highestRequestSequence) {
+            return false;
+        }
+        session.highestRequestSequence = entry.requestSequence();
+        session.gatewayId = entry.gatewayId();
+        session.cancelOnDisconnect = entry.cancelOnDisconnect() == BooleanType.TRUE;
+        return true;
+    }
+
+    private void applySessionLogin() {
+        Session session = getOrCreateSession();
+        if (session.lastLoginNonce != null && session.lastLoginNonce == entry.clientOrderId()) {
+            return;
+        }
+        if (session.accountId != entry.accountId()) {
+            publishControl(OutcomeReason.ACCOUNT_MISMATCH);
+            return;
+        }
+        int previousGeneration = session.getGeneration();
+        int previousGatewayId = session.gatewayId;
+        session.lastLoginNonce = entry.clientOrderId();
+        session.gatewayId = entry.gatewayId();
+        session.highestRequestSequence = RequestSequences.createRequestSequence(previousGeneration + 1, 0);
+        publisher.beginHead(OutcomeType.CONTROL).requestSequence(session.highestRequestSequence);
+        publisher.publishOutsideChain();
+        if (previousGeneration > 0) {
+            publisher.publishSuperseded(session, previousGatewayId);
+        }
+    }
+
+    private void applySessionFence() {
+        Session session = getOrCreateSession();
+        boolean previousCancelOnDisconnect = session.cancelOnDisconnect;
+        if (admitRequest(session)) {
+            publisher.beginHead(OutcomeType.CONTROL).previousSessionSequence(session.chainEndSequence);
+            publisher.publishOutsideChain();
+            if (previousCancelOnDisconnect) {
+                cancelSessionOrders(session);
+            }
+        }
+    }
+
+    private void applySessionEnd() {
+        Session session = getOrCreateSession();
+        if (admitRequest(session)) {
+            publishControl(OutcomeReason.NONE);
+            disconnectSession(session);
+        }
+    }
+
+    private void applyGatewayLost() {
+        publishControl(OutcomeReason.NONE);
+        for (Session session : sessions.values()) {
+            if (session.gatewayId == entry.gatewayId()) {
+                disconnectSession(session);
+            }
+        }
+    }
+
+    private void disconnectSession(Session session) {
+        if (session.cancelOnDisconnect) {
+            session.cancelOnDisconnect = false;
+            cancelSessionOrders(session);
+        }
+    }
+
+    private void cancelSessionOrders(Session session) {
+        executor.cancelAccountOrders(session.accountId, order -> order.session == session, OutcomeReason.DISCONNECTED);
+    }
+
+    private void applyConfiguration(ConfigurationEntryDecoder configuration) {
+        publishControl(OutcomeReason.NONE);
+        commands.setLimits(new PairLimits(
+                configuration.maxPrice(),
+                configuration.minQuantity(),
+                configuration.maxQuantity(),
+                configuration.maxAccountOrderCount(),
+                configuration.maxRestingOrderCount()));
+    }
+
+    private void applyTradingStatus(TradingStatus status) {
+        publishControl(OutcomeReason.NONE);
+        if (status == TradingStatus.OPEN || status == TradingStatus.CANCEL_ONLY || status == TradingStatus.HALTED) {
+            commands.setTradingStatus(status);
+        }
+    }
+
+    private void applyCancelAccount() {
+        publishControl(OutcomeReason.NONE);
+        executor.cancelAccountOrders(entry.accountId(), order -> true, OutcomeReason.OPERATOR);
+    }
+
+    private void publishControl(OutcomeReason reason) {
+        publisher.beginHead(OutcomeType.CONTROL).reason(reason);
+        publisher.publishOutsideChain();
+    }
+}

@@ -1,0 +1,26 @@
+package io.beacon.reference;
+
+import io.beacon.protocol.RequestSequences;
+import org.jspecify.annotations.Nullable;
+
+/** What a pair stores about one session. */
+final class Session {
+    final int sessionId;
+    final int accountId;
+    long highestRequestSequence;
+    int gatewayId;
+    boolean cancelOnDisconnect;
+    long chainEndSequence;
+
+    @Nullable
+    Long lastLoginNonce;
+
+    Session(int sessionId, int accountId) {
+        this.sessionId = sessionId;
+        this.accountId = accountId;
+    }
+
+    int getGeneration() {
+        return RequestSequences.getGeneration(highestRequestSequence);
+    }
+}
