@@ -1,0 +1,175 @@
+package io.beacon.coordinator.admin;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminException.Kind;
+import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
+import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
+import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
+import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
+import io.beacon.coordinator.admin.AdminMessages.MigrateRequest;
+import io.beacon.coordinator.admin.AdminMessages.PolicyRequest;
+import io.beacon.coordinator.admin.AdminMessages.TradingStatusRequest;
+import io.beacon.protocol.codec.TradingStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A blocking client of the admin API. Every method throws {@link AdminException} on failure. Thread safe. */
+public final class AdminClient {
+    private static final Duration DEFAULT_LEADER_TIMEOUT = Duration.ofSeconds(10);
+    private static final long POLL_INTERVAL_MILLIS = 50;
+
+    private final AdminTransport transport;
+
+    public AdminClient(Catalog catalog, byte[] clusterSecret) {
+        this(catalog, clusterSecret, DEFAULT_LEADER_TIMEOUT);
+    }
+
+    /** Each call except getStatus waits up to leaderTimeout for a leader. */
+    public AdminClient(Catalog catalog, byte[] clusterSecret, Duration leaderTimeout) {
+        transport = new AdminTransport(
+                catalog.getMembers(Role.COORDINATOR).stream()
+                        .map(Member::getHttpAddress)
+                        .toList(),
+                AdminTokens.createToken(clusterSecret),
+                leaderTimeout);
+    }
+
+    /** Returns the leader's view, or a follower's if there is no leader. Does not wait for an election. */
+    public ClusterStatus getStatus() {
+        return transport.readFromAny("/v1/status", ClusterStatus.class);
+    }
+
+    /** Polls until the cluster is ready. The TIMEOUT exception lists the remaining problems. */
+    public ClusterStatus waitUntilReady(Duration timeout) {
+        return pollUntil(
+                timeout,
+                this::getStatus,
+                status -> status.ready() ? null : "the cluster is not ready: " + String.join("; ", status.problems()));
+    }
+
+    /** Returns the active migrations and the retained history, oldest first. */
+    public List<MigrationRecord> getMigrations() {
+        return transport
+                .callLeader("GET", "/v1/migrations", null, MigrationRecord.History.class)
+                .migrations();
+    }
+
+    public MigrationRecord getMigration(long migrationId) {
+        return transport.callLeader("GET", "/v1/migrations/" + migrationId, null, MigrationRecord.class);
+    }
+
+    /** Starts a migration. If targetPartitionId is null, the coordinator chooses and prefers an empty spare. */
+    public MigrationRecord migratePair(int pairId, @Nullable Integer targetPartitionId) {
+        return transport.callLeader(
+                "POST",
+                "/v1/pairs/" + pairId + "/migrate",
+                new MigrateRequest(targetPartitionId),
+                MigrationRecord.class);
+    }
+
+    /** Asks the source to abort the pair's migration. A migration that has sealed the epoch still completes. */
+    public MigrationRecord abortMigration(int pairId) {
+        return transport.callLeader("POST", "/v1/pairs/" + pairId + "/abort", null, MigrationRecord.class);
+    }
+
+    /** Polls until the migration has completed or was aborted. */
+    public MigrationRecord waitUntilFinished(long migrationId, Duration timeout) {
+        return pollUntil(
+                timeout,
+                () -> getMigration(migrationId),
+                migration -> migration.isFinished()
+                        ? null
+                        : "migration " + migrationId + " is in phase "
+                                + migration.progress().phase());
+    }
+
+    /** Turns automatic migration on or off. The setting is stored. Failover, drains and requests are unaffected. */
+    public Acknowledgement setPolicyEnabled(boolean enabled) {
+        return transport.callLeader("PUT", "/v1/policy", new PolicyRequest(enabled), Acknowledgement.class);
+    }
+
+    /** Returns once the owner has applied the status. */
+    public Acknowledgement setTradingStatus(int pairId, TradingStatus status) {
+        return transport.callLeader(
+                "PUT",
+                "/v1/pairs/" + pairId + "/trading-status",
+                new TradingStatusRequest(status),
+                Acknowledgement.class);
+    }
+
+    /** Returns once the pair is stored; it becomes available shortly afterwards. */
+    public PairDefinition addPair(AddPairRequest request) {
+        return transport.callLeader("POST", "/v1/pairs", request, PairDefinition.class);
+    }
+
+    public Member addPartition(AddPartitionRequest request) {
+        return transport.callLeader("POST", "/v1/partitions", request, Member.class);
+    }
+
+    /** Returns once the setting is stored; the pairs move afterwards. */
+    public Acknowledgement setDraining(int partitionId, boolean draining) {
+        String path = "/v1/partitions/" + partitionId + (draining ? "/drain" : "/undrain");
+        return transport.callLeader("POST", path, null, Acknowledgement.class);
+    }
+
+    /** Polls until the partition owns no pair and takes part in no migration. */
+    public ClusterStatus waitUntilDrained(int partitionId, Duration timeout) {
+        return pollUntil(timeout, this::getStatus, status -> {
+            List<Integer> pairIds = status.pairs().stream()
+                    .filter(pair -> pair.ownerPartitionId() == partitionId)
+                    .map(ClusterStatus.PairStatus::pairId)
+                    .toList();
+            boolean migrating = status.activeMigrations().stream()
+                    .anyMatch(migration -> migration.sourcePartitionId() == partitionId
+                            || migration.targetPartitionId() == partitionId);
+            return status.leader() && pairIds.isEmpty() && !migrating
+                    ? null
+                    : "partition " + partitionId + " is not drained: pairIds=" + pairIds + ", migrating=" + migrating
+                            + ", leader=" + status.leader();
+        });
+    }
+
+    public CreatedKey createKey(int accountId, boolean privileged) {
+        return transport.callLeader("POST", "/v1/keys", new CreateKeyRequest(accountId, privileged), CreatedKey.class);
+    }
+
+    public Acknowledgement revokeKey(int sessionId) {
+        return transport.callLeader("POST", "/v1/keys/" + sessionId + "/revoke", null, Acknowledgement.class);
+    }
+
+    /** Disabling returns once the account's orders are cancelled on every pair. */
+    public Acknowledgement setAccountDisabled(int accountId, boolean disabled) {
+        String path = "/v1/accounts/" + accountId + (disabled ? "/disable" : "/enable");
+        return transport.callLeader("POST", path, null, Acknowledgement.class);
+    }
+
+    private static <T> T pollUntil(Duration timeout, Supplier<T> read, Function<T, @Nullable String> getPendingReason) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (true) {
+            String pendingReason;
+            try {
+                T value = read.get();
+                pendingReason = getPendingReason.apply(value);
+                if (pendingReason == null) {
+                    return value;
+                }
+            } catch (AdminException e) {
+                if (e.getKind() != Kind.UNAVAILABLE) {
+                    throw e;
+                }
+                pendingReason = e.getMessage();
+            }
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new AdminException(Kind.TIMEOUT, "after " + timeout.toMillis() + " ms, " + pendingReason);
+            }
+            AdminTransport.sleepMillis(POLL_INTERVAL_MILLIS);
+        }
+    }
+}

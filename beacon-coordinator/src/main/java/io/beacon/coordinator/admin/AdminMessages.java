@@ -1,0 +1,37 @@
+package io.beacon.coordinator.admin;
+
+import io.beacon.protocol.codec.TradingStatus;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
+/** The small request and response bodies of the admin API. A request's component is null if its key is absent. */
+public final class AdminMessages {
+    /** Without targetPartitionId the coordinator chooses, and prefers an empty spare. */
+    public record MigrateRequest(@Nullable Integer targetPartitionId) {}
+
+    public record TradingStatusRequest(@Nullable TradingStatus tradingStatus) {}
+
+    public record PolicyRequest(@Nullable Boolean enabled) {}
+
+    /** Only symbol is required. The coordinator chooses the least used journal group and home partition. */
+    public record AddPairRequest(
+            @Nullable String symbol,
+            @Nullable Integer journalGroup,
+            @Nullable Integer homePartitionId,
+            @Nullable BigDecimal tickSize,
+            @Nullable BigDecimal lotSize) {}
+
+    public record AddPartitionRequest(@Nullable String host, int port, boolean spare) {}
+
+    public record CreateKeyRequest(int accountId, boolean privileged) {}
+
+    public record CreatedKey(String key, int sessionId, int accountId, boolean privileged) {}
+
+    public record Acknowledgement(String message) {}
+
+    public record Leadership(String coordinator, boolean leader) {}
+
+    public record ErrorResponse(AdminException.Kind error, String message) {}
+
+    private AdminMessages() {}
+}

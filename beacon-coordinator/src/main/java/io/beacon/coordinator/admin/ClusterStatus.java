@@ -1,0 +1,81 @@
+package io.beacon.coordinator.admin;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One coordinator's view of the cluster.
+ *
+ * @param ready whether problems is empty: there is a leader, every node is ready and every pair is available
+ * @param coordinator the name of the coordinator that answered
+ * @param leader whether that coordinator is the leader
+ * @param problems one line for each thing that is unavailable or misconfigured, with the reason
+ * @param nodes every member except those of ZooKeeper
+ * @param pairs every log, including the session registry
+ */
+public record ClusterStatus(
+        boolean ready,
+        String coordinator,
+        boolean leader,
+        boolean policyEnabled,
+        long catalogVersion,
+        List<String> problems,
+        List<NodeStatus> nodes,
+        List<PartitionStatus> partitions,
+        List<PairStatus> pairs,
+        List<MigrationRecord> activeMigrations) {
+
+    /** unavailableReason is null if the node is ready. */
+    public record NodeStatus(
+            String name,
+            String role,
+            int index,
+            String address,
+            boolean connected,
+            boolean ready,
+            @Nullable String unavailableReason) {}
+
+    /** utilization is the busy fraction of the matcher thread, from 0 to 1. */
+    public record PartitionStatus(
+            int partitionId,
+            boolean spare,
+            boolean ready,
+            boolean draining,
+            double utilization,
+            long commandsPerSecond,
+            long queueDelayNanos,
+            List<Integer> ownedPairIds,
+            List<Integer> standbyPairIds) {}
+
+    /**
+     * The placement and load of one log.
+     *
+     * @param ownerPartitionId -1 while no running partition owns the pair
+     * @param unavailableReason null if the pair is available
+     * @param tradingStatus OPEN, CANCEL_ONLY or HALTED
+     * @param standbyPartitionId -1 without a standby that has finished loading
+     * @param migrationId 0 outside a migration
+     */
+    public record PairStatus(
+            int pairId,
+            String symbol,
+            int journalGroup,
+            int homePartitionId,
+            int ownerPartitionId,
+            long epoch,
+            boolean available,
+            @Nullable String unavailableReason,
+            String tradingStatus,
+            boolean hot,
+            long commandsPerSecond,
+            long queueDelayNanos,
+            long appliedSequence,
+            long restingOrderCount,
+            long sizeBytes,
+            int standbyPartitionId,
+            long migrationId) {}
+
+    public @Nullable PairStatus findPair(int pairId) {
+        return pairs.stream().filter(pair -> pair.pairId() == pairId).findAny().orElse(null);
+    }
+}
