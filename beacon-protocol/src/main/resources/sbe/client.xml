@@ -119,6 +119,7 @@
       <validValue name="UNAVAILABLE">7</validValue>
       <validValue name="KEY_REVOKED">8</validValue>
       <validValue name="UNKNOWN_PAIR">9</validValue>
+      <validValue name="IDLE_TIMEOUT">10</validValue>
     </enum>
     <!-- RESTING: the order was in the book at this event, or this event put it there. -->
     <enum name="Placement" encodingType="uint8">

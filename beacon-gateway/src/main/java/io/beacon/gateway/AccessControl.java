@@ -1,0 +1,36 @@
+package io.beacon.gateway;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** API keys, with the revocations and disabled accounts of the newest catalog. */
+final class AccessControl {
+    private final ApiKeys apiKeys;
+    private final IntHashSet revokedSessionIds = new IntHashSet();
+    private final IntHashSet disabledAccountIds = new IntHashSet();
+
+    AccessControl(ApiKeys apiKeys) {
+        this.apiKeys = apiKeys;
+    }
+
+    void updateCatalog(Catalog catalog) {
+        revokedSessionIds.clear();
+        revokedSessionIds.addAll(catalog.revokedSessionIds());
+        disabledAccountIds.clear();
+        disabledAccountIds.addAll(catalog.disabledAccountIds());
+    }
+
+    ApiKeys.@Nullable Identity authenticateKey(String apiKey) {
+        return apiKeys.authenticateKey(apiKey);
+    }
+
+    boolean isSessionRevoked(int sessionId) {
+        return revokedSessionIds.contains(sessionId);
+    }
+
+    boolean isAccountDisabled(int accountId) {
+        return disabledAccountIds.contains(accountId);
+    }
+}

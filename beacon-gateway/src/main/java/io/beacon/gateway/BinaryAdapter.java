@@ -1,0 +1,133 @@
+package io.beacon.gateway;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.RefusalReason;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.ConnectionHandler;
+import java.util.List;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the clients of the binary protocol (docs/binary-protocol.md) to sessions. */
+final class BinaryAdapter {
+    /** A pair list is thousands of times larger than its request. */
+    private static final int MAX_PAIR_LISTS_PER_SECOND = 100;
+
+    private final SessionManager sessionManager;
+    private final BinaryDecoder decoder = new BinaryDecoder();
+    private final BinaryEncoder encoder = new BinaryEncoder();
+
+    BinaryAdapter(SessionManager sessionManager) {
+        this.sessionManager = sessionManager;
+    }
+
+    void updateCatalog(Catalog catalog) {
+        encoder.updateCatalog(catalog);
+    }
+
+    ConnectionHandler createHandler() {
+        return new Handler();
+    }
+
+    private final class Handler implements ConnectionHandler {
+        private @Nullable Client client;
+
+        @Override
+        public void onOpen(Connection connection) {
+            client = new Client(connection);
+        }
+
+        @Override
+        public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+            Client sender = Objects.requireNonNull(client);
+            sender.session.recordInput();
+            try {
+                decoder.decodeFrame(buffer, offset, length, sender);
+            } catch (BinaryDecoder.MalformedFrameException e) {
+                sender.session.disconnect(DisconnectReason.PROTOCOL_ERROR, String.valueOf(e.getMessage()));
+            }
+        }
+
+        @Override
+        public void onClose(Connection connection) {
+            if (client != null) {
+                client.session.close();
+            }
+        }
+    }
+
+    private final class Client implements BinaryDecoder.Listener, SessionTransport {
+        private final RoundClock clock = sessionManager.getResources().clock();
+        private final RateLimiter pairListLimiter = new RateLimiter(MAX_PAIR_LISTS_PER_SECOND, clock.getNanos());
+        private final Connection connection;
+        private final Session session;
+
+        Client(Connection connection) {
+            this.connection = connection;
+            session = sessionManager.openSession(this);
+        }
+
+        @Override
+        public void onLogin(LoginRequest request) {
+            session.startLogin(request);
+        }
+
+        @Override
+        public void onCommand(CommandFields fields) {
+            session.submitCommand(fields);
+        }
+
+        @Override
+        public void onHeartbeat() {
+            encoder.sendHeartbeat(connection);
+            session.checkBufferLimit();
+        }
+
+        @Override
+        public void onListPairs() {
+            if (!session.isAuthenticated()) {
+                session.disconnect(DisconnectReason.PROTOCOL_ERROR, "ListPairs before Login");
+            } else if (!pairListLimiter.tryAcquirePermit(clock.getNanos())) {
+                session.disconnect(
+                        DisconnectReason.PROTOCOL_ERROR,
+                        "more than " + MAX_PAIR_LISTS_PER_SECOND + " ListPairs per second");
+            } else {
+                encoder.sendPairList(connection);
+                session.checkBufferLimit();
+            }
+        }
+
+        @Override
+        public void sendLoginAccepted(Session acceptedSession, List<PairCursor> cursors) {
+            encoder.sendLoginAccepted(connection, acceptedSession, cursors);
+        }
+
+        @Override
+        public void sendReport(int pairId, int partitionId, long epoch, DirectBuffer outcome, int offset) {
+            encoder.sendReport(connection, pairId, partitionId, epoch, outcome, offset);
+        }
+
+        @Override
+        public void sendRefusal(long requestSequence, RefusalReason reason, boolean retryable) {
+            encoder.sendRefusal(connection, requestSequence, reason, retryable);
+        }
+
+        @Override
+        public void disconnect(DisconnectReason reason, boolean retryable, String text) {
+            encoder.sendDisconnect(connection, reason, retryable, text);
+            connection.close();
+        }
+
+        @Override
+        public long getQueuedBytes() {
+            return connection.getQueuedBytes();
+        }
+
+        @Override
+        public void setReadPaused(boolean paused) {
+            connection.setReadPaused(paused);
+        }
+    }
+}

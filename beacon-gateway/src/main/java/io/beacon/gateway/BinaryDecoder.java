@@ -1,0 +1,163 @@
+package io.beacon.gateway;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.CancelOrderDecoder;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.GroupSizeEncodingDecoder;
+import io.beacon.protocol.codec.HeartbeatDecoder;
+import io.beacon.protocol.codec.ListOrdersDecoder;
+import io.beacon.protocol.codec.ListPairsDecoder;
+import io.beacon.protocol.codec.LoginDecoder;
+import io.beacon.protocol.codec.MassCancelDecoder;
+import io.beacon.protocol.codec.MessageHeaderDecoder;
+import io.beacon.protocol.codec.NewOrderDecoder;
+import io.beacon.protocol.codec.ReplaceOrderDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+
+/**
+ * Decodes the untrusted frames of the binary protocol. Generated codecs do not know where a frame ends, so every length
+ * is checked here first. One instance serves all connections of a shard.
+ */
+final class BinaryDecoder {
+    interface Listener {
+        void onLogin(LoginRequest request);
+
+        /** The fields are valid only during the call. */
+        void onCommand(CommandFields fields);
+
+        void onHeartbeat();
+
+        void onListPairs();
+    }
+
+    /** A frame that violates the protocol. */
+    static final class MalformedFrameException extends Exception {
+        private static final long serialVersionUID = 1;
+
+        MalformedFrameException(String message) {
+            super(message, null, false, false);
+        }
+    }
+
+    private static final int MAX_API_KEY_LENGTH = 256;
+
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final NewOrderDecoder newOrder = new NewOrderDecoder();
+    private final CancelOrderDecoder cancelOrder = new CancelOrderDecoder();
+    private final ReplaceOrderDecoder replaceOrder = new ReplaceOrderDecoder();
+    private final MassCancelDecoder massCancel = new MassCancelDecoder();
+    private final ListOrdersDecoder listOrders = new ListOrdersDecoder();
+    private final LoginDecoder login = new LoginDecoder();
+    private final CommandFields fields = new CommandFields();
+
+    void decodeFrame(DirectBuffer buffer, int offset, int length, Listener listener) throws MalformedFrameException {
+        requireBytes("header", Messages.HEADER_LENGTH, length);
+        header.wrap(buffer, offset);
+        if (header.schemaId() != LoginDecoder.SCHEMA_ID) {
+            throw new MalformedFrameException(
+                    "expectedSchemaId=" + LoginDecoder.SCHEMA_ID + ", actualSchemaId=" + header.schemaId());
+        }
+        requireBytes("block", header.blockLength(), length - Messages.HEADER_LENGTH);
+        switch (header.templateId()) {
+            case NewOrderDecoder.TEMPLATE_ID -> listener.onCommand(decodeNewOrder());
+            case CancelOrderDecoder.TEMPLATE_ID -> listener.onCommand(decodeCancelOrder());
+            case ReplaceOrderDecoder.TEMPLATE_ID -> listener.onCommand(decodeReplaceOrder());
+            case MassCancelDecoder.TEMPLATE_ID -> listener.onCommand(decodeMassCancel());
+            case ListOrdersDecoder.TEMPLATE_ID -> listener.onCommand(decodeListOrders());
+            case LoginDecoder.TEMPLATE_ID -> listener.onLogin(decodeLogin(buffer, offset + length));
+            case HeartbeatDecoder.TEMPLATE_ID -> listener.onHeartbeat();
+            case ListPairsDecoder.TEMPLATE_ID -> listener.onListPairs();
+            default -> throw new MalformedFrameException("unexpected templateId=" + header.templateId());
+        }
+    }
+
+    private CommandFields decodeNewOrder() throws MalformedFrameException {
+        wrapBlock(newOrder, NewOrderDecoder.BLOCK_LENGTH);
+        fields.reset(EntryType.NEW_ORDER, newOrder.requestSequence(), newOrder.pairId());
+        fields.side = newOrder.sideRaw();
+        fields.orderType = newOrder.orderTypeRaw();
+        fields.selfTradePrevention = newOrder.selfTradePreventionRaw();
+        fields.clientOrderId = newOrder.clientOrderId();
+        fields.price = newOrder.price();
+        fields.quantity = newOrder.quantity();
+        return fields;
+    }
+
+    private CommandFields decodeCancelOrder() throws MalformedFrameException {
+        wrapBlock(cancelOrder, CancelOrderDecoder.BLOCK_LENGTH);
+        fields.reset(EntryType.CANCEL, cancelOrder.requestSequence(), cancelOrder.pairId());
+        fields.clientOrderId = cancelOrder.clientOrderId();
+        return fields;
+    }
+
+    private CommandFields decodeReplaceOrder() throws MalformedFrameException {
+        wrapBlock(replaceOrder, ReplaceOrderDecoder.BLOCK_LENGTH);
+        fields.reset(EntryType.REPLACE, replaceOrder.requestSequence(), replaceOrder.pairId());
+        fields.clientOrderId = replaceOrder.clientOrderId();
+        fields.relatedId = replaceOrder.newClientOrderId();
+        fields.price = replaceOrder.price();
+        fields.quantity = replaceOrder.quantity();
+        return fields;
+    }
+
+    private CommandFields decodeMassCancel() throws MalformedFrameException {
+        wrapBlock(massCancel, MassCancelDecoder.BLOCK_LENGTH);
+        fields.reset(EntryType.MASS_CANCEL, massCancel.requestSequence(), massCancel.pairId());
+        fields.side = massCancel.sideRaw();
+        return fields;
+    }
+
+    private CommandFields decodeListOrders() throws MalformedFrameException {
+        wrapBlock(listOrders, ListOrdersDecoder.BLOCK_LENGTH);
+        fields.reset(EntryType.LIST_ORDERS, listOrders.requestSequence(), listOrders.pairId());
+        fields.clientOrderId = listOrders.clientOrderId();
+        return fields;
+    }
+
+    private LoginRequest decodeLogin(DirectBuffer buffer, int endOffset) throws MalformedFrameException {
+        wrapBlock(login, LoginDecoder.BLOCK_LENGTH);
+        if (login.cancelOnDisconnectRaw() > 1) {
+            throw new MalformedFrameException("cancelOnDisconnect=" + login.cancelOnDisconnectRaw() + " is not 0 or 1");
+        }
+        requireBytes("cursors header", GroupSizeEncodingDecoder.ENCODED_LENGTH, endOffset - login.limit());
+        GroupSizeEncodingDecoder group = new GroupSizeEncodingDecoder().wrap(buffer, login.limit());
+        if (group.numInGroup() > 0) {
+            requireBytes("cursor", LoginDecoder.CursorsDecoder.sbeBlockLength(), group.blockLength());
+        }
+        long groupLength = group.encodedLength() + (long) group.blockLength() * group.numInGroup();
+        requireBytes("cursors", groupLength, endOffset - login.limit());
+        List<PairCursor> cursors = new ArrayList<>();
+        for (LoginDecoder.CursorsDecoder cursor : login.cursors()) {
+            cursors.add(new PairCursor(cursor.pairId(), cursor.sequence()));
+        }
+        requireBytes("apiKey length", LoginDecoder.apiKeyHeaderLength(), endOffset - login.limit());
+        int availableBytes = endOffset - login.limit() - LoginDecoder.apiKeyHeaderLength();
+        long keyLength = Integer.toUnsignedLong(buffer.getInt(login.limit(), LITTLE_ENDIAN));
+        requireBytes("apiKey", keyLength, Math.min(availableBytes, MAX_API_KEY_LENGTH));
+        return new LoginRequest(
+                login.apiKey(),
+                login.cancelOnDisconnectRaw() == 1,
+                login.previousGeneration(),
+                login.firstUnresolvedRequestSequence(),
+                login.unresolvedCount(),
+                cursors);
+    }
+
+    private void wrapBlock(MessageDecoderFlyweight decoder, int blockLength) throws MalformedFrameException {
+        requireBytes("fields", blockLength, header.blockLength());
+        decoder.wrap(header.buffer(), header.offset() + Messages.HEADER_LENGTH, header.blockLength(), header.version());
+    }
+
+    private static void requireBytes(String part, long requiredBytes, int availableBytes)
+            throws MalformedFrameException {
+        if (requiredBytes > availableBytes) {
+            throw new MalformedFrameException("invalid length of " + part + ": requiredBytes=" + requiredBytes
+                    + ", availableBytes=" + availableBytes);
+        }
+    }
+}

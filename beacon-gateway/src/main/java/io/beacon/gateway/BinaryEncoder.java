@@ -1,0 +1,104 @@
+package io.beacon.gateway;
+
+import static io.beacon.protocol.Records.OUTCOME_LENGTH;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.DisconnectEncoder;
+import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.ExecutionReportEncoder;
+import io.beacon.protocol.codec.HeartbeatEncoder;
+import io.beacon.protocol.codec.LoginAcceptedEncoder;
+import io.beacon.protocol.codec.PairListEncoder;
+import io.beacon.protocol.codec.RefusalEncoder;
+import io.beacon.protocol.codec.RefusalReason;
+import io.beacon.runtime.Connection;
+import java.util.List;
+import org.agrona.DirectBuffer;
+
+/** Sends the gateway's messages of the binary protocol. One instance serves all connections of a shard. */
+final class BinaryEncoder {
+    /** The outcome is the last field of a report, so it is sent from where it lies, as the frame's payload. */
+    private static final int REPORT_PREFIX_LENGTH =
+            Messages.HEADER_LENGTH + ExecutionReportEncoder.outcomeEncodingOffset();
+
+    private final MessageBuffer message = new MessageBuffer();
+    private final MessageBuffer reportMessage = new MessageBuffer();
+    private final MessageBuffer pairListMessage = new MessageBuffer();
+    private final ExecutionReportEncoder report = reportMessage.beginMessage(new ExecutionReportEncoder());
+    private final RefusalEncoder refusal = new RefusalEncoder();
+    private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
+
+    void updateCatalog(Catalog catalog) {
+        List<PairDefinition> pairs = catalog.getTradingPairs();
+        PairListEncoder.PairsEncoder group =
+                pairListMessage.beginMessage(new PairListEncoder()).pairsCount(pairs.size());
+        for (PairDefinition pair : pairs) {
+            group.next()
+                    .pairId(pair.pairId())
+                    .tickUnscaledValue(pair.tickSize().unscaledValue().intValueExact())
+                    .tickScale((byte) pair.tickSize().scale())
+                    .lotUnscaledValue(pair.lotSize().unscaledValue().intValueExact())
+                    .lotScale((byte) pair.lotSize().scale())
+                    .maxPrice(pair.maxPrice())
+                    .minQuantity(pair.minQuantity())
+                    .maxQuantity(pair.maxQuantity())
+                    .symbol(pair.symbol());
+        }
+    }
+
+    void sendPairList(Connection connection) {
+        connection.send(pairListMessage.getBuffer(), pairListMessage.getLength());
+    }
+
+    void sendReport(Connection connection, int pairId, int partitionId, long epoch, DirectBuffer outcome, int offset) {
+        report.pairId(pairId).partitionId(partitionId).epoch(epoch);
+        connection.send(reportMessage.getBuffer(), REPORT_PREFIX_LENGTH, outcome, offset, OUTCOME_LENGTH);
+    }
+
+    void sendRefusal(Connection connection, long requestSequence, RefusalReason reason, boolean retryable) {
+        message.beginMessage(refusal)
+                .requestSequence(requestSequence)
+                .reason(reason)
+                .retryable(encodeBoolean(retryable));
+        sendMessage(connection);
+    }
+
+    void sendHeartbeat(Connection connection) {
+        message.beginMessage(heartbeat);
+        sendMessage(connection);
+    }
+
+    void sendLoginAccepted(Connection connection, Session session, List<PairCursor> cursors) {
+        LoginAcceptedEncoder.CursorsEncoder group = message.beginMessage(new LoginAcceptedEncoder())
+                .sessionId(session.getSessionId())
+                .accountId(session.getAccountId())
+                .generation(session.getGeneration())
+                .firstRequestSequence(session.getNextRequestSequence())
+                .maxUnresolvedCount(session.getMaxUnresolvedCount())
+                .cursorsCount(cursors.size());
+        for (PairCursor cursor : cursors) {
+            group.next().pairId(cursor.pairId()).sequence(cursor.sequence());
+        }
+        sendMessage(connection);
+    }
+
+    void sendDisconnect(Connection connection, DisconnectReason reason, boolean retryable, String text) {
+        message.beginMessage(new DisconnectEncoder())
+                .reason(reason)
+                .retryable(encodeBoolean(retryable))
+                .text(text);
+        sendMessage(connection);
+    }
+
+    private void sendMessage(Connection connection) {
+        connection.send(message.getBuffer(), message.getLength());
+    }
+
+    private static BooleanType encodeBoolean(boolean value) {
+        return value ? BooleanType.TRUE : BooleanType.FALSE;
+    }
+}

@@ -1,0 +1,70 @@
+package io.beacon.gateway;
+
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.EntryEncoder;
+import io.beacon.protocol.codec.EntryType;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * The fields of one command, reused for every command of a shard. The enum fields are raw bytes, so that an invalid
+ * value reaches the matcher, which rejects it with a specific reason.
+ */
+final class CommandFields {
+    private final EntryEncoder encoder = new EntryEncoder();
+
+    EntryType entryType = EntryType.NULL_VAL;
+    long requestSequence;
+    int pairId;
+    short side;
+    short orderType;
+    short selfTradePrevention;
+    long clientOrderId;
+    long price;
+    long quantity;
+    long relatedId;
+
+    /** Starts the next command; all other fields become 0. */
+    CommandFields reset(EntryType newEntryType, long newRequestSequence, int newPairId) {
+        entryType = newEntryType;
+        requestSequence = newRequestSequence;
+        pairId = newPairId;
+        side = 0;
+        orderType = 0;
+        selfTradePrevention = 0;
+        clientOrderId = 0;
+        price = 0;
+        quantity = 0;
+        relatedId = 0;
+        return this;
+    }
+
+    /** Returns whether admission control applies. Cancels and session entries are never refused for load. */
+    boolean isRefusable() {
+        return isOrder() || entryType == EntryType.LIST_ORDERS;
+    }
+
+    /** Returns whether the command can trade. */
+    boolean isOrder() {
+        return entryType == EntryType.NEW_ORDER || entryType == EntryType.REPLACE;
+    }
+
+    /** Writes every byte of an entry at offset 0. */
+    void encodeEntry(MutableDirectBuffer entry, int gatewayId, Session session) {
+        entry.putLong(0, 0);
+        entry.putByte(EntryEncoder.sideEncodingOffset(), (byte) side);
+        entry.putByte(EntryEncoder.orderTypeEncodingOffset(), (byte) orderType);
+        entry.putByte(EntryEncoder.selfTradePreventionEncodingOffset(), (byte) selfTradePrevention);
+        encoder.wrap(entry, 0)
+                .entryType(entryType)
+                .cancelOnDisconnect(session.hasCancelOnDisconnect() ? BooleanType.TRUE : BooleanType.FALSE)
+                .gatewayId(gatewayId)
+                .sessionId(session.getSessionId())
+                .accountId(session.getAccountId())
+                .requestSequence(requestSequence)
+                .clientOrderId(clientOrderId)
+                .price(price)
+                .quantity(quantity)
+                .relatedId(relatedId)
+                .timestampNanos(0);
+    }
+}

@@ -1,0 +1,169 @@
+package io.beacon.gateway;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.OutcomeBatchDecoder;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.ConnectionHandler;
+import io.beacon.runtime.Environment;
+import io.beacon.runtime.Link;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Reads stored outcomes from feeds. A request moves to the pair's next feed on a disconnect or a timeout. */
+final class FeedLinks {
+    interface Reader {
+        /** Encodes a request for the outcomes after the reader's current cursor. */
+        void encodeRequest(MessageBuffer message, int requestId);
+
+        /** Receives the batches of every attempt, so they may repeat outcomes or start after the reader's cursor. */
+        void onBatch(OutcomeBatchDecoder batch, DirectBuffer buffer, int offset, int length);
+    }
+
+    private static final int MAX_TIMEOUT_DOUBLING_COUNT = 4;
+
+    private final Environment environment;
+    private final long timeoutNanos;
+    private final Map<Address, Link> linksByAddress = new HashMap<>();
+    private final Int2ObjectHashMap<List<Link>> linksByPairId = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<Read> readsByRequestId = new Int2ObjectHashMap<>();
+    private final MessageBuffer message = new MessageBuffer();
+    private final OutcomeBatchDecoder batchDecoder = new OutcomeBatchDecoder();
+    private Catalog catalog;
+    private int lastRequestId;
+
+    FeedLinks(Environment environment, Catalog catalog, GatewaySettings settings) {
+        this.environment = environment;
+        this.catalog = catalog;
+        timeoutNanos = TimeUnit.MILLISECONDS.toNanos(settings.feedTimeoutMillis());
+        updateCatalog(catalog);
+    }
+
+    void updateCatalog(Catalog newCatalog) {
+        catalog = newCatalog;
+        linksByPairId.clear();
+        for (Member feed : catalog.getMembers(Role.FEED)) {
+            linksByAddress.computeIfAbsent(
+                    feed.getInternalAddress(), address -> new Link(environment, address, new Events()));
+        }
+    }
+
+    /** The read is idle until {@link Read#sendRequest}. */
+    Read openRead(int pairId, Reader reader) {
+        Read read = new Read(pairId, ++lastRequestId, reader);
+        readsByRequestId.put(read.requestId, read);
+        return read;
+    }
+
+    private List<Link> getPairLinks(int pairId) {
+        return linksByPairId.computeIfAbsent(pairId, (int key) -> catalog.getFeeds(key).stream()
+                .map(feed -> linksByAddress.get(feed.getInternalAddress()))
+                .toList());
+    }
+
+    /** All attempts of a read share one requestId, so the answer of a slow feed is still used. */
+    final class Read {
+        private final int pairId;
+        private final int requestId;
+        private final Reader reader;
+        private int feedIndex;
+        private int timeoutCount;
+        private @Nullable Connection connection;
+        private Environment.@Nullable Cancellable timer;
+
+        private Read(int pairId, int requestId, Reader reader) {
+            this.pairId = pairId;
+            this.requestId = requestId;
+            this.reader = reader;
+        }
+
+        /** Sends the reader's request, and repeats it until progress is recorded or the read is suspended. */
+        void sendRequest() {
+            List<Link> links = getPairLinks(pairId);
+            connection = null;
+            for (int attempt = 0; attempt < links.size() && connection == null; attempt++) {
+                connection = links.get(feedIndex % links.size()).getConnection();
+                if (connection == null) {
+                    feedIndex++;
+                }
+            }
+            if (connection != null) {
+                reader.encodeRequest(message, requestId);
+                connection.send(message.getBuffer(), message.getLength());
+            }
+            restartTimer();
+        }
+
+        void recordProgress() {
+            timeoutCount = 0;
+            restartTimer();
+        }
+
+        /** Stops repeating the request until the next {@link #sendRequest}. */
+        void suspend() {
+            if (timer != null) {
+                timer.cancel();
+                timer = null;
+            }
+        }
+
+        void close() {
+            suspend();
+            readsByRequestId.remove(requestId);
+        }
+
+        private void restartTimer() {
+            suspend();
+            timer = environment.schedule(timeoutNanos << timeoutCount, this::onTimeout);
+        }
+
+        private void onTimeout() {
+            if (connection != null) {
+                timeoutCount = Math.min(timeoutCount + 1, MAX_TIMEOUT_DOUBLING_COUNT);
+                feedIndex++;
+            }
+            sendRequest();
+        }
+    }
+
+    private final class Events implements ConnectionHandler {
+        @Override
+        public void onOpen(Connection connection) {
+            resendRequests(null);
+        }
+
+        @Override
+        public void onClose(Connection connection) {
+            resendRequests(connection);
+        }
+
+        @Override
+        public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+            if (Messages.getTemplateId(buffer, offset) == OutcomeBatchDecoder.TEMPLATE_ID) {
+                OutcomeBatchDecoder batch = Messages.wrapMessage(batchDecoder, buffer, offset);
+                Read read = readsByRequestId.get(batch.subscriptionId());
+                if (read != null && read.pairId == batch.pairId()) {
+                    read.reader.onBatch(batch, buffer, offset, length);
+                }
+            }
+        }
+
+        private void resendRequests(@Nullable Connection previousConnection) {
+            for (Read read : new ArrayList<>(readsByRequestId.values())) {
+                if (read.timer != null && read.connection == previousConnection) {
+                    read.sendRequest();
+                }
+            }
+        }
+    }
+}

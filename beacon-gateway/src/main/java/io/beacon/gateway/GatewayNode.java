@@ -1,0 +1,136 @@
+package io.beacon.gateway;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.Member;
+import io.beacon.runtime.ConnectionKind;
+import io.beacon.runtime.Environment;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One shard of a gateway: client sessions, and the routing of their commands to the owners of pairs. A gateway process
+ * runs {@link GatewaySettings#shardCount} shards, each on its own environment; they share only the client port. Every
+ * method is called on the environment's thread.
+ */
+public final class GatewayNode {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GatewayNode.class);
+    private static final int RANDOM_ID_BITS = 17;
+    private static final int MAX_MEMBER_COUNT =
+            (1 << (Integer.SIZE - 1 - RANDOM_ID_BITS)) / GatewaySettings.MAX_SHARD_COUNT;
+
+    private final Catalog initialCatalog;
+    private final Member self;
+    private final long incarnation;
+    private final ShardResources resources;
+    private final Router router;
+    private final SessionManager sessionManager;
+    private final BinaryAdapter binaryAdapter;
+
+    /** Creates the only shard of a gateway. */
+    public GatewayNode(
+            Environment environment, Catalog catalog, Member self, ApiKeys apiKeys, GatewaySettings settings) {
+        this(
+                environment,
+                catalog,
+                self,
+                apiKeys,
+                settings,
+                0,
+                environment.getRandom().nextLong(1, Long.MAX_VALUE));
+    }
+
+    /** Creates one of several shards. incarnation identifies the process, and is the same for all its shards. */
+    public GatewayNode(
+            Environment environment,
+            Catalog catalog,
+            Member self,
+            ApiKeys apiKeys,
+            GatewaySettings settings,
+            int shardIndex,
+            long incarnation) {
+        initialCatalog = catalog;
+        this.self = self;
+        this.incarnation = incarnation;
+        resources = new ShardResources(
+                environment,
+                settings,
+                createGatewayId(environment, self.index(), shardIndex),
+                new RoundClock(environment),
+                new SlotPool(),
+                new SessionTable(),
+                new FeedLinks(environment, catalog, settings));
+        router = new Router(resources, catalog);
+        sessionManager = new SessionManager(resources, router, apiKeys);
+        binaryAdapter = new BinaryAdapter(sessionManager);
+    }
+
+    public void start() {
+        Environment environment = resources.environment();
+        updateCatalog(initialCatalog);
+        environment.addPoller(this::poll);
+        environment.scheduleRepeating(
+                TimeUnit.MILLISECONDS.toNanos(SessionManager.TICK_MILLIS), sessionManager::onTick);
+        environment.listen(self.getClientAddress(), ConnectionKind.CLIENT, binaryAdapter::createHandler);
+        new CoordinatorClient(environment, initialCatalog, self, incarnation, new CoordinatorClient.Listener() {
+            @Override
+            public void onCatalog(Catalog catalog) {
+                updateCatalog(catalog);
+            }
+
+            @Override
+            public @Nullable String getNotReadyReason() {
+                return GatewayNode.this.getNotReadyReason();
+            }
+        });
+        LOGGER.info("{} accepts clients at {}: gatewayId={}", self.getName(), self.getClientAddress(), getGatewayId());
+    }
+
+    public int getGatewayId() {
+        return resources.gatewayId();
+    }
+
+    /** Returns the first pair without a reachable owner, or null. Clients are served on all other pairs meanwhile. */
+    public @Nullable String getNotReadyReason() {
+        return router.getNotReadyReason();
+    }
+
+    public int getConnectionCount() {
+        return resources.sessionTable().getSessionCount();
+    }
+
+    /** Returns the number of unresolved entries and held reports; it is 0 when all clients are idle. */
+    public int getBufferedRecordCount() {
+        return resources.slotPool().getUsedCount();
+    }
+
+    void updateCatalog(Catalog catalog) {
+        resources.feedLinks().updateCatalog(catalog);
+        router.updateCatalog(catalog);
+        sessionManager.updateCatalog(catalog);
+        binaryAdapter.updateCatalog(catalog);
+    }
+
+    private boolean poll() {
+        boolean workRemains = sessionManager.pollSessions();
+        router.pollChannels();
+        resources.clock().endRound();
+        return workRemains;
+    }
+
+    /**
+     * Member and shard index make the identifier unique among live shards. The random bits distinguish a restarted
+     * shard from its predecessor, so that owners notice the predecessor's loss and cancel its sessions' orders.
+     */
+    private static int createGatewayId(Environment environment, int memberIndex, int shardIndex) {
+        if (memberIndex >= MAX_MEMBER_COUNT || shardIndex < 0 || shardIndex >= GatewaySettings.MAX_SHARD_COUNT) {
+            throw new IllegalArgumentException("memberIndex=" + memberIndex + " must be below " + MAX_MEMBER_COUNT
+                    + " and shardIndex=" + shardIndex + " below " + GatewaySettings.MAX_SHARD_COUNT);
+        }
+        int shardNumber = memberIndex * GatewaySettings.MAX_SHARD_COUNT + shardIndex;
+        return shardNumber << RANDOM_ID_BITS | environment.getRandom().nextInt(1, 1 << RANDOM_ID_BITS);
+    }
+}

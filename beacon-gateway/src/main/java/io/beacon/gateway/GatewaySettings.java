@@ -1,0 +1,62 @@
+package io.beacon.gateway;
+
+/**
+ * Limits and timeouts of a gateway. docs/binary-protocol.md describes what a client sees of them.
+ *
+ * @param shardCount threads of one gateway process, each with its own sessions and partition links
+ * @param maxQueueDelayMillis how long a new order may wait for a credit or a route before it is refused
+ * @param overloadIntervalMillis a session whose queue on a pair has not been empty for this long is overloading it
+ * @param overloadQueueDelayMillis replaces maxQueueDelayMillis while the session is overloading the pair
+ * @param maxUnresolvedCount commands without a result that one session may have
+ * @param maxOrdersPerSecond rate limit of one session, with a burst of one second; cancels are exempt
+ * @param maxSessionBufferBytes memory for the commands and undelivered reports of one session
+ * @param maxShardBufferBytes the same for all sessions of a shard; beyond it, the largest users are disconnected
+ * @param maxPendingFenceCount session fences in flight in a shard; further logins wait
+ * @param loginTimeoutMillis how long a connection may make no progress toward LoginAccepted
+ * @param idleTimeoutMillis how long a logged-in client may be silent
+ * @param feedTimeoutMillis how long a feed may leave a request unanswered before the pair's next feed is asked
+ */
+public record GatewaySettings(
+        int shardCount,
+        int maxQueueDelayMillis,
+        int overloadIntervalMillis,
+        int overloadQueueDelayMillis,
+        int maxUnresolvedCount,
+        int maxOrdersPerSecond,
+        long maxSessionBufferBytes,
+        long maxShardBufferBytes,
+        int maxPendingFenceCount,
+        int loginTimeoutMillis,
+        int idleTimeoutMillis,
+        int feedTimeoutMillis) {
+    public static final int MAX_SHARD_COUNT = 16;
+
+    public GatewaySettings {
+        requirePositive("shard_count", shardCount);
+        requirePositive("max_queue_delay_millis", maxQueueDelayMillis);
+        requirePositive("overload_interval_millis", overloadIntervalMillis);
+        requirePositive("overload_queue_delay_millis", overloadQueueDelayMillis);
+        requirePositive("max_unresolved_count", maxUnresolvedCount);
+        requirePositive("max_orders_per_second", maxOrdersPerSecond);
+        requirePositive("max_session_buffer_bytes", maxSessionBufferBytes);
+        requirePositive("max_shard_buffer_bytes", maxShardBufferBytes);
+        requirePositive("max_pending_fence_count", maxPendingFenceCount);
+        requirePositive("login_timeout_millis", loginTimeoutMillis);
+        requirePositive("idle_timeout_millis", idleTimeoutMillis);
+        requirePositive("feed_timeout_millis", feedTimeoutMillis);
+        if (shardCount > MAX_SHARD_COUNT) {
+            throw new IllegalArgumentException("shard_count=" + shardCount + " is above " + MAX_SHARD_COUNT);
+        }
+    }
+
+    public static GatewaySettings createDefault() {
+        return new GatewaySettings(
+                2, 50, 250, 10, 65_536, 2_000_000, 48L << 20, 192L << 20, 32_768, 10_000, 10_000, 200);
+    }
+
+    private static void requirePositive(String name, long value) {
+        if (value <= 0) {
+            throw new IllegalArgumentException(name + "=" + value + " must be positive");
+        }
+    }
+}

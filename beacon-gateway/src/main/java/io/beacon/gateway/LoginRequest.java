@@ -1,0 +1,48 @@
+package io.beacon.gateway;
+
+import io.beacon.protocol.RequestSequences;
+import java.util.List;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** The untrusted fields of a login, in any client protocol. */
+record LoginRequest(
+        String apiKey,
+        boolean cancelOnDisconnect,
+        int previousGeneration,
+        long firstUnresolvedRequestSequence,
+        int unresolvedCount,
+        List<PairCursor> cursors) {
+    static final int MAX_UNRESOLVED_COUNT = 1 << 24;
+
+    /** Returns why the fields contradict each other, or null if they do not. */
+    @Nullable
+    String findError() {
+        if (previousGeneration < 0 || previousGeneration > RequestSequences.MAX_GENERATION) {
+            return "previousGeneration=" + previousGeneration + " is out of range";
+        }
+        if (unresolvedCount < 0 || unresolvedCount > MAX_UNRESOLVED_COUNT) {
+            return "unresolvedCount=" + unresolvedCount + " is not between 0 and " + MAX_UNRESOLVED_COUNT;
+        }
+        if (unresolvedCount > 0 && !isUnresolvedRangeValid()) {
+            return "firstUnresolvedRequestSequence=" + firstUnresolvedRequestSequence + " and unresolvedCount="
+                    + unresolvedCount + " are not commands of previousGeneration=" + previousGeneration;
+        }
+        IntHashSet pairIds = new IntHashSet();
+        for (PairCursor cursor : cursors) {
+            if (cursor.sequence() < 0 || !pairIds.add(cursor.pairId())) {
+                return "negative or repeated cursor: pairId=" + cursor.pairId() + ", sequence=" + cursor.sequence();
+            }
+        }
+        return null;
+    }
+
+    private boolean isUnresolvedRangeValid() {
+        long firstCounter = RequestSequences.getCounter(firstUnresolvedRequestSequence);
+        return previousGeneration > 0
+                && firstUnresolvedRequestSequence
+                        == RequestSequences.createRequestSequence(previousGeneration, firstCounter)
+                && firstCounter > 0
+                && firstCounter + unresolvedCount <= RequestSequences.MAX_COUNTER;
+    }
+}

@@ -1,0 +1,116 @@
+package io.beacon.gateway;
+
+import static io.beacon.protocol.Records.OUTCOME_LENGTH;
+
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.OutcomeBatchDecoder;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.ReadSessionOutcomesEncoder;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a session's chain on one pair that the client missed, read from a feed through a bounded buffer. What
+ * does not fit is discarded, and requested again when the buffer is empty.
+ */
+final class MissedOutcomes implements FeedLinks.Reader {
+    /** The outcomes in (cursor, lastSequence] of a pair. */
+    record Range(int pairId, long cursor, long lastSequence) {}
+
+    private final SlotPool slotPool;
+    private final int sessionId;
+    private final Range range;
+    private final int maxSlotCount;
+    private final Runnable progressListener;
+    private final FeedLinks.Read read;
+    private final SlotQueue outcomes = new SlotQueue();
+    private final OutcomeDecoder outcome = new OutcomeDecoder();
+    private long cursor;
+    private boolean suspended;
+
+    MissedOutcomes(ShardResources resources, int sessionId, Range range, int maxSlotCount, Runnable progressListener) {
+        slotPool = resources.slotPool();
+        this.sessionId = sessionId;
+        this.range = range;
+        this.maxSlotCount = maxSlotCount;
+        this.progressListener = progressListener;
+        cursor = range.cursor();
+        read = resources.feedLinks().openRead(range.pairId(), this);
+        read.sendRequest();
+    }
+
+    boolean isExhausted() {
+        return outcomes.isEmpty() && cursor == range.lastSequence();
+    }
+
+    int getSlotCount() {
+        return outcomes.getSlotCount();
+    }
+
+    /** Returns the next outcome, or null if there is none or it has not arrived. */
+    @Nullable
+    Slot peekOutcome() {
+        return outcomes.peekFirst();
+    }
+
+    void removeOutcome() {
+        slotPool.releaseSlot(outcomes.removeFirst());
+        if (suspended && outcomes.isEmpty()) {
+            suspended = false;
+            read.sendRequest();
+        }
+    }
+
+    void close() {
+        read.close();
+        slotPool.releaseSlots(outcomes);
+    }
+
+    @Override
+    public void encodeRequest(MessageBuffer message, int requestId) {
+        message.beginMessage(new ReadSessionOutcomesEncoder())
+                .pairId(range.pairId())
+                .requestId(requestId)
+                .sessionId(sessionId)
+                .cursor(cursor)
+                .lastSequence(range.lastSequence());
+    }
+
+    @Override
+    public void onBatch(OutcomeBatchDecoder batch, DirectBuffer buffer, int offset, int length) {
+        long previousCursor = cursor;
+        int endOffset = offset + length;
+        int outcomeOffset = Messages.getPayloadOffset(buffer, offset);
+        for (; outcomeOffset < endOffset && outcomes.getSlotCount() < maxSlotCount; outcomeOffset += OUTCOME_LENGTH) {
+            outcome.wrap(buffer, outcomeOffset);
+            // A refusal rests on the absence of an ack, so the chain links are checked instead of the batch's cursors.
+            if (outcome.sequence() > cursor && outcome.previousSessionSequence() <= cursor) {
+                storeOutcome(batch);
+            }
+        }
+        if (cursor == previousCursor) {
+            return;
+        }
+        suspended = cursor < range.lastSequence() && outcomes.getSlotCount() == maxSlotCount;
+        if (cursor == range.lastSequence()) {
+            read.close();
+        } else if (suspended) {
+            read.suspend();
+        } else {
+            read.recordProgress();
+        }
+        progressListener.run();
+    }
+
+    private void storeOutcome(OutcomeBatchDecoder batch) {
+        Slot slot = slotPool.acquireSlot();
+        slot.storeOutcome(range.pairId(), batch.partitionId(), batch.epoch(), outcome.buffer(), outcome.offset());
+        slot.requestSequence = switch (outcome.outcomeType()) {
+            case ACCEPTED, REJECTED -> outcome.requestSequence();
+            default -> 0;
+        };
+        outcomes.addLast(slot);
+        cursor = outcome.sequence();
+    }
+}

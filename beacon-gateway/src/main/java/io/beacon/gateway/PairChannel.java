@@ -1,0 +1,265 @@
+package io.beacon.gateway;
+
+import static io.beacon.protocol.Records.ENTRY_LENGTH;
+import static io.beacon.protocol.Records.OUTCOME_LENGTH;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.beacon.cluster.PairSubscription;
+import io.beacon.cluster.PartitionLinks;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.RefusalReason;
+import java.util.ArrayDeque;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's traffic on one pair. The window holds the forwarded entries that have no outcome yet, in the order in which
+ * they were first sent; the owner's credit limit bounds it, and every new subscription resends it. Other entries wait
+ * with their sessions, which get free credits in round-robin order.
+ */
+final class PairChannel implements PairSubscription.Listener {
+    private static final int MAX_BATCH_ENTRY_COUNT = 16_384;
+
+    private final Router router;
+    private final ShardResources resources;
+    private final int pairId;
+    private final PairSubscription subscription;
+    private final OutcomeDecoder outcome = new OutcomeDecoder();
+    private final SlotQueue window = new SlotQueue();
+    private final ArrayDeque<SessionPair> waitingSessions = new ArrayDeque<>();
+    private @Nullable Slot firstUnsent;
+    private @Nullable GapRecovery gapRecovery;
+
+    /** Whether the router's list of channels to flush contains this channel. */
+    boolean flushScheduled;
+
+    /** Whether the router's list of channels with waiting sessions contains this channel. */
+    boolean expiryScheduled;
+
+    PairChannel(Router router, ShardResources resources, PartitionLinks partitionLinks, int pairId) {
+        this.router = router;
+        this.resources = resources;
+        this.pairId = pairId;
+        subscription = partitionLinks.subscribe(pairId, Records.NEWEST_CURSOR, this);
+    }
+
+    int getPairId() {
+        return pairId;
+    }
+
+    boolean hasOwner() {
+        return subscription.canSendCommands();
+    }
+
+    boolean hasWaitingSessions() {
+        return !waitingSessions.isEmpty();
+    }
+
+    /** Takes a slot that holds an entry. It is sent at the end of this round if a credit is free. */
+    void submitEntry(SessionPair sessionPair, Slot slot, boolean refusable) {
+        if (waitingSessions.isEmpty() && hasCredit()) {
+            forwardEntry(sessionPair, slot);
+            router.scheduleFlush(this);
+            return;
+        }
+        slot.state = Slot.State.QUEUED;
+        slot.queuedNanos = resources.clock().getNanos();
+        (refusable ? sessionPair.refusableCommands : sessionPair.unrefusableCommands).addLast(slot);
+        if (!sessionPair.scheduled) {
+            sessionPair.scheduled = true;
+            sessionPair.backlogStartNanos = slot.queuedNanos;
+            waitingSessions.addLast(sessionPair);
+            router.scheduleExpiry(this);
+        }
+    }
+
+    /** Gives free credits to waiting sessions, and sends the unsent part of the window through batchBuffer. */
+    void flushEntries(MutableDirectBuffer batchBuffer) {
+        while (!waitingSessions.isEmpty() && hasCredit()) {
+            SessionPair sessionPair = waitingSessions.removeFirst();
+            if (sessionPair.hasQueuedCommands()) {
+                forwardEntry(sessionPair, sessionPair.removeOldestCommand());
+            }
+            rescheduleSession(sessionPair);
+        }
+        while (firstUnsent != null && subscription.canSendCommands()) {
+            int entryCount = 0;
+            for (; firstUnsent != null && entryCount < MAX_BATCH_ENTRY_COUNT; firstUnsent = firstUnsent.next) {
+                batchBuffer.putBytes(entryCount++ * ENTRY_LENGTH, firstUnsent.record, 0, ENTRY_LENGTH);
+            }
+            subscription.sendCommands(batchBuffer, 0, entryCount);
+        }
+    }
+
+    /** Refuses the queued orders that have waited longer than their session's bound. */
+    void expireOrders() {
+        GatewaySettings settings = resources.settings();
+        long nowNanos = resources.clock().getNanos();
+        RefusalReason reason = subscription.isActive() ? RefusalReason.OVERLOADED : RefusalReason.PAIR_UNAVAILABLE;
+        for (int remainingCount = waitingSessions.size(); remainingCount > 0; remainingCount--) {
+            SessionPair sessionPair = waitingSessions.removeFirst();
+            boolean overloading =
+                    nowNanos - sessionPair.backlogStartNanos > MILLISECONDS.toNanos(settings.overloadIntervalMillis());
+            long maxDelayNanos = MILLISECONDS.toNanos(
+                    overloading ? settings.overloadQueueDelayMillis() : settings.maxQueueDelayMillis());
+            SlotQueue orders = sessionPair.refusableCommands;
+            Slot oldest = orders.peekFirst();
+            while (oldest != null && nowNanos - oldest.queuedNanos >= maxDelayNanos) {
+                sessionPair.session.refuseCommand(orders.removeFirst(), reason);
+                oldest = orders.peekFirst();
+            }
+            rescheduleSession(sessionPair);
+        }
+    }
+
+    @Override
+    public void onCommandStreamStart() {
+        if (pairId == Records.SESSION_REGISTRY_PAIR_ID) {
+            dropAbandonedLogins();
+        }
+        firstUnsent = window.peekFirst();
+        router.scheduleFlush(this);
+    }
+
+    @Override
+    public void onCursorNotRetained(long firstRetainedSequence) {
+        if (gapRecovery != null) {
+            gapRecovery.close();
+        }
+        gapRecovery = new GapRecovery(resources.feedLinks(), subscription, resources.gatewayId());
+    }
+
+    @Override
+    public void onOutcomes(int partitionId, long epoch, DirectBuffer buffer, int offset, int outcomeCount) {
+        for (int index = 0; index < outcomeCount; index++) {
+            outcome.wrap(buffer, offset + index * OUTCOME_LENGTH);
+            switch (outcome.outcomeType()) {
+                case ACCEPTED, REJECTED -> onAck(partitionId, epoch);
+                case CONTROL -> onControlOutcome();
+                case SESSION_SUPERSEDED -> onSessionSuperseded();
+                default -> onOrderReport(partitionId, epoch);
+            }
+        }
+        if (!waitingSessions.isEmpty()) {
+            router.scheduleFlush(this);
+        }
+    }
+
+    private boolean hasCredit() {
+        return subscription.canSendCommands() && window.getSlotCount() < subscription.getCreditLimit();
+    }
+
+    private void forwardEntry(SessionPair sessionPair, Slot slot) {
+        slot.state = Slot.State.FORWARDED;
+        sessionPair.forwarded = true;
+        window.addLast(slot);
+        if (firstUnsent == null) {
+            firstUnsent = slot;
+        }
+    }
+
+    private void rescheduleSession(SessionPair sessionPair) {
+        sessionPair.scheduled = sessionPair.hasQueuedCommands();
+        if (sessionPair.scheduled) {
+            waitingSessions.addLast(sessionPair);
+        }
+    }
+
+    private void onAck(int partitionId, long epoch) {
+        Slot command = removeAnsweredEntry();
+        if (command != null) {
+            command.getSessionPair().session.onAck(command, partitionId, epoch, outcome.buffer(), outcome.offset());
+        }
+    }
+
+    private void onControlOutcome() {
+        EntryType entryType = outcome.entryType();
+        boolean sentByGateway = entryType == EntryType.SESSION_LOGIN
+                || entryType == EntryType.SESSION_FENCE
+                || entryType == EntryType.SESSION_END;
+        Slot slot = sentByGateway ? removeAnsweredEntry() : null;
+        if (slot != null) {
+            SessionPair sessionPair = slot.getSessionPair();
+            resources.slotPool().releaseSlot(slot);
+            sessionPair.session.onControlOutcome(sessionPair, outcome);
+        }
+    }
+
+    private void onOrderReport(int partitionId, long epoch) {
+        Session session = resources.sessionTable().findSession(outcome.sessionId());
+        if (session != null) {
+            session.onOrderReport(pairId, partitionId, epoch, outcome.buffer(), outcome.offset());
+        }
+    }
+
+    /**
+     * Each entry of a superseded login yields this outcome in place of its own, and outcomes arrive in window order. It
+     * therefore suffices to drop such entries from the front of the window.
+     */
+    private void onSessionSuperseded() {
+        int generation = RequestSequences.getGeneration(outcome.requestSequence());
+        Session current = resources.sessionTable().findSession(outcome.sessionId());
+        if (current != null && current.getGeneration() < generation) {
+            current.supersede(generation);
+        }
+        if (pairId == Records.SESSION_REGISTRY_PAIR_ID) {
+            return;
+        }
+        for (Slot slot = window.peekFirst(); slot != null; slot = window.peekFirst()) {
+            Session session = slot.getSessionPair().session;
+            if (session.getSessionId() != outcome.sessionId() || session.getGeneration() >= generation) {
+                return;
+            }
+            resources.slotPool().releaseSlot(removeFromWindow(null));
+        }
+    }
+
+    /** Removes the entry that the current outcome answers. It is the first, unless a dropped login is answered. */
+    private @Nullable Slot removeAnsweredEntry() {
+        Slot previous = null;
+        for (Slot slot = window.peekFirst(); slot != null; slot = slot.next) {
+            if (isAnsweredByOutcome(slot)) {
+                return removeFromWindow(previous);
+            }
+            previous = slot;
+        }
+        return null;
+    }
+
+    private boolean isAnsweredByOutcome(Slot slot) {
+        if (slot.record.getInt(EntryDecoder.sessionIdEncodingOffset(), LITTLE_ENDIAN) != outcome.sessionId()) {
+            return false;
+        }
+        if (pairId == Records.SESSION_REGISTRY_PAIR_ID) {
+            long nonce = slot.record.getLong(EntryDecoder.clientOrderIdEncodingOffset(), LITTLE_ENDIAN);
+            return nonce == outcome.clientOrderId();
+        }
+        return slot.requestSequence == outcome.requestSequence();
+    }
+
+    private Slot removeFromWindow(@Nullable Slot previous) {
+        Slot candidate = previous == null ? window.peekFirst() : previous.next;
+        if (candidate != null && candidate == firstUnsent) {
+            firstUnsent = candidate.next;
+        }
+        return window.removeAfter(previous);
+    }
+
+    /** Resending the login of a closed connection could supersede the client's next login on another gateway. */
+    private void dropAbandonedLogins() {
+        for (int remainingCount = window.getSlotCount(); remainingCount > 0; remainingCount--) {
+            Slot slot = window.removeFirst();
+            if (slot.getSessionPair().session.isClosed()) {
+                resources.slotPool().releaseSlot(slot);
+            } else {
+                window.addLast(slot);
+            }
+        }
+    }
+}

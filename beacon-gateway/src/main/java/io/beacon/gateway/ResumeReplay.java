@@ -1,0 +1,99 @@
+package io.beacon.gateway;
+
+import io.beacon.protocol.codec.RefusalReason;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Merges the missed chains of a resuming session into one ordered stream: each unresolved command gets its original ack
+ * or a refusal, in submission order, and each pair's outcomes stay in sequence order. Acks ascend within a chain, so a
+ * command was not sequenced once every chain has ended or continues with a later ack. The pairs must be fenced.
+ */
+final class ResumeReplay {
+    enum Result {
+        COMPLETE,
+        WAITING_FOR_FEED,
+        /** The message budget is used up; more messages may be ready. */
+        BUDGET_EXHAUSTED
+    }
+
+    private final SessionTransport transport;
+    private final List<MissedOutcomes> chains = new ArrayList<>();
+    private final long endRequestSequence;
+    private long nextRequestSequence;
+    private int messageBudget;
+
+    ResumeReplay(
+            ShardResources resources,
+            Session session,
+            LoginRequest request,
+            List<MissedOutcomes.Range> ranges,
+            Runnable progressListener) {
+        transport = session.getTransport();
+        nextRequestSequence = request.unresolvedCount() == 0 ? 1 : request.firstUnresolvedRequestSequence();
+        endRequestSequence = nextRequestSequence + request.unresolvedCount();
+        long totalSlotCount = resources.settings().maxSessionBufferBytes() / 4 / Slot.SIZE_BYTES;
+        for (MissedOutcomes.Range range : ranges) {
+            int slotCount = (int) Math.max(1, Math.min(totalSlotCount / ranges.size(), Integer.MAX_VALUE));
+            chains.add(new MissedOutcomes(resources, session.getSessionId(), range, slotCount, progressListener));
+        }
+    }
+
+    int getSlotCount() {
+        int slotCount = 0;
+        for (int index = 0; index < chains.size(); index++) {
+            slotCount += chains.get(index).getSlotCount();
+        }
+        return slotCount;
+    }
+
+    Result sendMessages(int maxMessageCount) {
+        messageBudget = maxMessageCount;
+        while (messageBudget > 0) {
+            int previousBudget = messageBudget;
+            chains.forEach(this::sendReadyOutcomes);
+            chains.removeIf(MissedOutcomes::isExhausted);
+            refuseAbsentCommands();
+            if (chains.isEmpty() && nextRequestSequence == endRequestSequence) {
+                return Result.COMPLETE;
+            }
+            if (messageBudget == previousBudget) {
+                return Result.WAITING_FOR_FEED;
+            }
+        }
+        return Result.BUDGET_EXHAUSTED;
+    }
+
+    void close() {
+        chains.forEach(MissedOutcomes::close);
+        chains.clear();
+    }
+
+    /** Sends outcomes up to the first ack that has to wait for the result of an earlier command. */
+    private void sendReadyOutcomes(MissedOutcomes chain) {
+        for (Slot outcome = chain.peekOutcome(); outcome != null && messageBudget > 0; outcome = chain.peekOutcome()) {
+            if (nextRequestSequence < endRequestSequence) {
+                if (outcome.requestSequence > nextRequestSequence) {
+                    return;
+                }
+                if (outcome.requestSequence == nextRequestSequence) {
+                    nextRequestSequence++;
+                }
+            }
+            transport.sendReport(outcome.pairId, outcome.partitionId, outcome.epoch, outcome.record, 0);
+            chain.removeOutcome();
+            messageBudget--;
+        }
+    }
+
+    private void refuseAbsentCommands() {
+        long lowestPossibleAck = endRequestSequence;
+        for (int index = 0; index < chains.size(); index++) {
+            Slot outcome = chains.get(index).peekOutcome();
+            lowestPossibleAck = Math.min(lowestPossibleAck, outcome == null ? 0 : outcome.requestSequence);
+        }
+        for (; nextRequestSequence < lowestPossibleAck && messageBudget > 0; messageBudget--) {
+            transport.sendRefusal(nextRequestSequence++, RefusalReason.NOT_SEQUENCED, true);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package io.beacon.gateway;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.PartitionLinks;
+import io.beacon.protocol.Records;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The channels of all pairs. A round visits only the channels that have work. */
+final class Router {
+    private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+    private final ShardResources resources;
+    private final PartitionLinks partitionLinks;
+    private final PairChannel registryChannel;
+    private final List<PairChannel> tradingChannels = new ArrayList<>();
+    private final Int2ObjectHashMap<PairChannel> tradingChannelsByPairId = new Int2ObjectHashMap<>();
+    private final ArrayDeque<PairChannel> channelsToFlush = new ArrayDeque<>();
+    private final ArrayDeque<PairChannel> channelsToExpire = new ArrayDeque<>();
+    private final ExpandableArrayBuffer batchBuffer = new ExpandableArrayBuffer();
+    private boolean expiryTimerRunning;
+    private boolean expiryDue;
+
+    Router(ShardResources resources, Catalog catalog) {
+        this.resources = resources;
+        partitionLinks = new PartitionLinks(resources.environment(), catalog, resources.gatewayId());
+        registryChannel = new PairChannel(this, resources, partitionLinks, Records.SESSION_REGISTRY_PAIR_ID);
+        updateCatalog(catalog);
+    }
+
+    void updateCatalog(Catalog catalog) {
+        partitionLinks.updateCatalog(catalog);
+        for (PairDefinition pair : catalog.getTradingPairs()) {
+            if (!tradingChannelsByPairId.containsKey(pair.pairId())) {
+                PairChannel channel = new PairChannel(this, resources, partitionLinks, pair.pairId());
+                tradingChannels.add(channel);
+                tradingChannelsByPairId.put(pair.pairId(), channel);
+            }
+        }
+    }
+
+    PairChannel getRegistryChannel() {
+        return registryChannel;
+    }
+
+    List<PairChannel> getTradingChannels() {
+        return tradingChannels;
+    }
+
+    @Nullable
+    PairChannel findTradingChannel(int pairId) {
+        return tradingChannelsByPairId.get(pairId);
+    }
+
+    PairChannel getTradingChannel(int pairId) {
+        return Objects.requireNonNull(findTradingChannel(pairId));
+    }
+
+    @Nullable
+    String getNotReadyReason() {
+        if (!registryChannel.hasOwner()) {
+            return "no route to the session registry";
+        }
+        for (PairChannel channel : tradingChannels) {
+            if (!channel.hasOwner()) {
+                return "no route to pairId=" + channel.getPairId();
+            }
+        }
+        return null;
+    }
+
+    void scheduleFlush(PairChannel channel) {
+        if (!channel.flushScheduled) {
+            channel.flushScheduled = true;
+            channelsToFlush.addLast(channel);
+        }
+    }
+
+    void scheduleExpiry(PairChannel channel) {
+        if (!channel.expiryScheduled) {
+            channel.expiryScheduled = true;
+            channelsToExpire.addLast(channel);
+        }
+    }
+
+    /** Ends a round. Credits are used before orders expire, so a pause of this thread alone refuses little. */
+    void pollChannels() {
+        flushChannels();
+        if (expiryDue) {
+            expiryDue = false;
+            expireOrders();
+            flushChannels(); // A refusal can overflow a session, whose close submits SESSION_END entries.
+        }
+        if (!expiryTimerRunning && !channelsToExpire.isEmpty()) {
+            expiryTimerRunning = true;
+            resources.environment().schedule(EXPIRY_INTERVAL_NANOS, this::onExpiryTimer);
+        }
+    }
+
+    private void onExpiryTimer() {
+        expiryTimerRunning = false;
+        expiryDue = true;
+    }
+
+    private void flushChannels() {
+        while (!channelsToFlush.isEmpty()) {
+            PairChannel channel = channelsToFlush.removeFirst();
+            channel.flushScheduled = false;
+            channel.flushEntries(batchBuffer);
+        }
+    }
+
+    private void expireOrders() {
+        for (int remainingCount = channelsToExpire.size(); remainingCount > 0; remainingCount--) {
+            PairChannel channel = channelsToExpire.removeFirst();
+            channel.expiryScheduled = false;
+            channel.expireOrders();
+            if (channel.hasWaitingSessions()) {
+                scheduleExpiry(channel);
+            }
+        }
+    }
+}

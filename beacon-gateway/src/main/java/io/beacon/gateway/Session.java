@@ -1,0 +1,351 @@
+package io.beacon.gateway;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.RefusalReason;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * One client connection and its login, independent of the client protocol. An adapter calls {@link #recordInput}, {@link
+ * #startLogin}, {@link #submitCommand}, {@link #disconnect} and {@link #close}, and receives the results through its
+ * {@link SessionTransport}. Every method may be called after the session has closed.
+ */
+final class Session {
+    private enum State {
+        AWAITING_LOGIN,
+        LOGGING_IN,
+        ACTIVE,
+        CLOSED
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
+    private static final int MAX_ROUND_INPUT_COUNT = 2048;
+
+    private final SessionManager manager;
+    private final ShardResources resources;
+    private final SessionTransport transport;
+    private final ReorderBuffer reorderBuffer;
+    private final RateLimiter rateLimiter;
+    private final Int2ObjectHashMap<SessionPair> pairsById = new Int2ObjectHashMap<>(8, 0.65f, false);
+
+    private State state = State.AWAITING_LOGIN;
+    private @Nullable SessionLogin login;
+    private int sessionId;
+    private int accountId;
+    private int generation;
+    private boolean cancelOnDisconnect;
+    private boolean accountDisabled;
+    private long nextRequestSequence;
+    private int idleTickCount;
+    private long inputRoundNumber;
+    private int roundInputCount;
+
+    Session(SessionManager manager, SessionTransport transport) {
+        this.manager = manager;
+        this.transport = transport;
+        resources = manager.getResources();
+        reorderBuffer = new ReorderBuffer(resources.slotPool(), transport);
+        rateLimiter = new RateLimiter(
+                resources.settings().maxOrdersPerSecond(), resources.clock().getNanos());
+    }
+
+    SessionTransport getTransport() {
+        return transport;
+    }
+
+    int getSessionId() {
+        return sessionId;
+    }
+
+    int getAccountId() {
+        return accountId;
+    }
+
+    int getGeneration() {
+        return generation;
+    }
+
+    long getNextRequestSequence() {
+        return nextRequestSequence;
+    }
+
+    int getMaxUnresolvedCount() {
+        return resources.settings().maxUnresolvedCount();
+    }
+
+    boolean hasCancelOnDisconnect() {
+        return cancelOnDisconnect;
+    }
+
+    boolean isAuthenticated() {
+        return state == State.LOGGING_IN || state == State.ACTIVE;
+    }
+
+    boolean isClosed() {
+        return state == State.CLOSED;
+    }
+
+    long getBufferedBytes() {
+        if (isClosed()) {
+            return 0;
+        }
+        long slotCount = (long) reorderBuffer.getSlotCount() + (login == null ? 0 : login.getSlotCount());
+        return slotCount * Slot.SIZE_BYTES + transport.getQueuedBytes();
+    }
+
+    /** Records one message from the client, of any type. */
+    void recordInput() {
+        if (state == State.ACTIVE) {
+            idleTickCount = 0;
+        }
+        if (inputRoundNumber != resources.clock().getRoundNumber()) {
+            inputRoundNumber = resources.clock().getRoundNumber();
+            roundInputCount = 0;
+        }
+        if (++roundInputCount == MAX_ROUND_INPUT_COUNT) {
+            manager.pauseForRound(transport);
+        }
+    }
+
+    void startLogin(LoginRequest request) {
+        String error = state == State.AWAITING_LOGIN ? request.findError() : "a connection has only one login";
+        if (error != null) {
+            disconnect(DisconnectReason.PROTOCOL_ERROR, error);
+            return;
+        }
+        ApiKeys.Identity identity = manager.getAccessControl().authenticateKey(request.apiKey());
+        if (identity == null) {
+            disconnect(DisconnectReason.AUTHENTICATION_FAILED, "apiKey is not valid for this cluster");
+            return;
+        }
+        state = State.LOGGING_IN;
+        sessionId = identity.sessionId();
+        accountId = identity.accountId();
+        cancelOnDisconnect = request.cancelOnDisconnect();
+        checkAccess();
+        for (PairCursor cursor : request.cursors()) {
+            // This catalog may be older than the client's last gateway's, so the pair may hold unresolved commands.
+            if (manager.getRouter().findTradingChannel(cursor.pairId()) == null) {
+                disconnect(DisconnectReason.UNKNOWN_PAIR, "cursor names an unknown pair: pairId=" + cursor.pairId());
+            }
+        }
+        if (!isClosed()) {
+            recordLoginProgress();
+            login = new SessionLogin(manager, this, request);
+            login.requestGeneration();
+        }
+    }
+
+    void submitCommand(CommandFields fields) {
+        if (!checkCommand(fields.requestSequence)) {
+            return;
+        }
+        nextRequestSequence++;
+        SessionPair sessionPair = findTradingPair(fields.pairId);
+        Slot command = createSlot(sessionPair, fields);
+        reorderBuffer.addCommand(command);
+        boolean refusable = fields.isRefusable();
+        if (sessionPair == null) {
+            refuseCommand(command, RefusalReason.UNKNOWN_PAIR);
+        } else if (accountDisabled && fields.isOrder()) {
+            refuseCommand(command, RefusalReason.ACCOUNT_DISABLED);
+        } else if (refusable && !rateLimiter.tryAcquirePermit(resources.clock().getNanos())) {
+            refuseCommand(command, RefusalReason.RATE_LIMIT);
+        } else {
+            sessionPair.channel.submitEntry(sessionPair, command, refusable);
+        }
+    }
+
+    /** Disconnects the client if it has more undelivered data than its limit. */
+    void checkBufferLimit() {
+        long bufferedBytes = getBufferedBytes();
+        if (bufferedBytes > resources.settings().maxSessionBufferBytes()) {
+            disconnect(
+                    DisconnectReason.SLOW_CONSUMER,
+                    "bufferedBytes=" + bufferedBytes + " is above maxSessionBufferBytes="
+                            + resources.settings().maxSessionBufferBytes());
+        }
+    }
+
+    void disconnect(DisconnectReason reason, String text) {
+        if (isClosed()) {
+            return;
+        }
+        // Anyone can open a connection, so only authenticated clients can add to the log.
+        LOGGER.atLevel(isAuthenticated() ? Level.INFO : Level.DEBUG)
+                .log("disconnecting sessionId={}, generation={}: {}: {}", sessionId, generation, reason, text);
+        close();
+        boolean retryable =
+                switch (reason) {
+                    case AUTHENTICATION_FAILED, PROTOCOL_ERROR, SUPERSEDED, KEY_REVOKED -> false;
+                    default -> true;
+                };
+        transport.disconnect(reason, retryable, text);
+    }
+
+    /** Drops queued commands and undelivered reports. The client learns the result of each command when it resumes. */
+    void close() {
+        if (isClosed()) {
+            return;
+        }
+        state = State.CLOSED;
+        resources.sessionTable().removeSession(this);
+        if (login != null) {
+            login.close();
+            login = null;
+        }
+        reorderBuffer.discardResults();
+        long endRequestSequence = RequestSequences.createRequestSequence(generation, RequestSequences.MAX_COUNTER);
+        for (SessionPair sessionPair : pairsById.values()) {
+            resources.slotPool().releaseSlots(sessionPair.refusableCommands);
+            resources.slotPool().releaseSlots(sessionPair.unrefusableCommands);
+            int pairId = sessionPair.channel.getPairId();
+            if (cancelOnDisconnect && sessionPair.forwarded && pairId != Records.SESSION_REGISTRY_PAIR_ID) {
+                CommandFields fields =
+                        manager.getControlFields().reset(EntryType.SESSION_END, endRequestSequence, pairId);
+                sessionPair.channel.submitEntry(sessionPair, createSlot(sessionPair, fields), false);
+            }
+        }
+        pairsById.clear();
+    }
+
+    void supersede(int newGeneration) {
+        disconnect(DisconnectReason.SUPERSEDED, "the session has a later login: generation=" + newGeneration);
+    }
+
+    /** Applies the current revocations and disabled accounts. */
+    void checkAccess() {
+        accountDisabled = manager.getAccessControl().isAccountDisabled(accountId);
+        if (isAuthenticated() && manager.getAccessControl().isSessionRevoked(sessionId)) {
+            disconnect(DisconnectReason.KEY_REVOKED, "apiKey is revoked: sessionId=" + sessionId);
+        }
+    }
+
+    void onTick() {
+        boolean active = state == State.ACTIVE;
+        GatewaySettings settings = resources.settings();
+        int timeoutMillis = active ? settings.idleTimeoutMillis() : settings.loginTimeoutMillis();
+        if ((long) idleTickCount++ * SessionManager.TICK_MILLIS >= timeoutMillis) {
+            disconnect(
+                    active ? DisconnectReason.IDLE_TIMEOUT : DisconnectReason.LOGIN_TIMEOUT,
+                    (active ? "no message" : "no login progress") + " for timeoutMillis=" + timeoutMillis);
+        }
+    }
+
+    void recordLoginProgress() {
+        idleTickCount = 0;
+    }
+
+    void assignGeneration(int newGeneration) {
+        generation = newGeneration;
+        nextRequestSequence = RequestSequences.createRequestSequence(generation, 1);
+        removeUnusedPair(Records.SESSION_REGISTRY_PAIR_ID);
+        recordLoginProgress();
+        resources.sessionTable().registerLogin(this);
+    }
+
+    void activate() {
+        state = State.ACTIVE;
+        login = null;
+    }
+
+    void submitControlEntry(PairChannel channel, CommandFields fields) {
+        SessionPair sessionPair = addPair(channel);
+        channel.submitEntry(sessionPair, createSlot(sessionPair, fields), false);
+    }
+
+    /** Frees the state of a pair on which the session has no command and no order. */
+    void removeUnusedPair(int pairId) {
+        pairsById.remove(pairId);
+    }
+
+    void onControlOutcome(SessionPair sessionPair, OutcomeDecoder outcome) {
+        if (login == null) {
+            return;
+        }
+        if (outcome.entryType() == EntryType.SESSION_LOGIN) {
+            login.onRegistryOutcome(outcome);
+        } else {
+            sessionPair.attached = true;
+            login.onFenceOutcome(sessionPair, outcome.previousSessionSequence());
+        }
+    }
+
+    /** Takes over the command's slot from its channel. */
+    void onAck(Slot command, int partitionId, long epoch, DirectBuffer buffer, int offset) {
+        if (isClosed()) {
+            resources.slotPool().releaseSlot(command);
+            return;
+        }
+        command.getSessionPair().attached = true;
+        reorderBuffer.acknowledgeCommand(command, partitionId, epoch, buffer, offset);
+        checkBufferLimit();
+    }
+
+    void onOrderReport(int pairId, int partitionId, long epoch, DirectBuffer buffer, int offset) {
+        SessionPair sessionPair = pairsById.get(pairId);
+        if (sessionPair == null || !sessionPair.attached) {
+            return;
+        }
+        if (login == null) {
+            reorderBuffer.addReport(sessionPair, partitionId, epoch, buffer, offset);
+        } else {
+            login.deferReport(pairId, partitionId, epoch, buffer, offset);
+        }
+        checkBufferLimit();
+    }
+
+    void refuseCommand(Slot command, RefusalReason reason) {
+        reorderBuffer.refuseCommand(command, reason);
+        checkBufferLimit();
+    }
+
+    private boolean checkCommand(long requestSequence) {
+        if (state != State.ACTIVE) {
+            disconnect(DisconnectReason.PROTOCOL_ERROR, "command before LoginAccepted");
+        } else if (requestSequence != nextRequestSequence) {
+            disconnect(
+                    DisconnectReason.PROTOCOL_ERROR,
+                    "expectedRequestSequence=" + nextRequestSequence + ", actualRequestSequence=" + requestSequence);
+        } else if (reorderBuffer.getCommandCount() >= getMaxUnresolvedCount()) {
+            disconnect(DisconnectReason.TOO_MANY_UNRESOLVED, "maxUnresolvedCount=" + getMaxUnresolvedCount());
+        } else if (RequestSequences.getCounter(requestSequence)
+                >= RequestSequences.MAX_COUNTER - LoginRequest.MAX_UNRESOLVED_COUNT) {
+            disconnect(DisconnectReason.UNAVAILABLE, "request sequences of generation=" + generation + " are used up");
+        }
+        return state == State.ACTIVE;
+    }
+
+    private @Nullable SessionPair findTradingPair(int pairId) {
+        SessionPair sessionPair = pairsById.get(pairId);
+        if (sessionPair != null) {
+            return sessionPair;
+        }
+        PairChannel channel = manager.getRouter().findTradingChannel(pairId);
+        return channel == null ? null : addPair(channel);
+    }
+
+    private SessionPair addPair(PairChannel channel) {
+        SessionPair sessionPair = new SessionPair(this, channel);
+        pairsById.put(channel.getPairId(), sessionPair);
+        return sessionPair;
+    }
+
+    private Slot createSlot(@Nullable SessionPair sessionPair, CommandFields fields) {
+        Slot slot = resources.slotPool().acquireSlot();
+        slot.sessionPair = sessionPair;
+        slot.pairId = fields.pairId;
+        slot.requestSequence = fields.requestSequence;
+        fields.encodeEntry(slot.record, resources.gatewayId(), this);
+        return slot;
+    }
+}

@@ -1,0 +1,186 @@
+package io.beacon.gateway;
+
+import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeReason;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes an authenticated session to LoginAccepted: obtains a generation from the session registry, fences earlier
+ * logins on the pairs concerned, and replays what the client missed before the fences. Reports that follow a fence are
+ * deferred until after LoginAccepted.
+ */
+final class SessionLogin {
+    private static final long NO_CURSOR = -1;
+    private static final int MAX_ROUND_MESSAGE_COUNT = 1024;
+    /** An upper estimate of one message in any client protocol. */
+    private static final int MESSAGE_BYTES = 512;
+
+    private final SessionManager manager;
+    private final ShardResources resources;
+    private final Session session;
+    private final LoginRequest request;
+    private final Long2LongHashMap cursorsByPairId = new Long2LongHashMap(NO_CURSOR);
+    private final List<PairCursor> unnamedCursors = new ArrayList<>();
+    private final List<MissedOutcomes.Range> missedRanges = new ArrayList<>();
+    private final SlotQueue deferredReports = new SlotQueue();
+    private int pendingFenceCount;
+    private @Nullable ResumeReplay replay;
+
+    /** Whether the scheduler's list of replays contains this login. */
+    boolean replayScheduled;
+
+    SessionLogin(SessionManager manager, Session session, LoginRequest request) {
+        this.manager = manager;
+        this.session = session;
+        this.request = request;
+        resources = manager.getResources();
+        for (PairCursor cursor : request.cursors()) {
+            cursorsByPairId.put(cursor.pairId(), cursor.sequence());
+        }
+    }
+
+    int getSlotCount() {
+        return deferredReports.getSlotCount() + (replay == null ? 0 : replay.getSlotCount());
+    }
+
+    boolean isAbandoned() {
+        return session.isClosed();
+    }
+
+    void requestGeneration() {
+        PairChannel registry = manager.getRouter().getRegistryChannel();
+        CommandFields fields = manager.getControlFields().reset(EntryType.SESSION_LOGIN, 0, registry.getPairId());
+        fields.clientOrderId = resources.environment().getRandom().nextLong(1, Long.MAX_VALUE);
+        session.submitControlEntry(registry, fields);
+    }
+
+    void onRegistryOutcome(OutcomeDecoder outcome) {
+        int generation = RequestSequences.getGeneration(outcome.requestSequence());
+        if (outcome.reason() != OutcomeReason.NONE) {
+            session.disconnect(
+                    DisconnectReason.AUTHENTICATION_FAILED, "registry refused the login: reason=" + outcome.reason());
+        } else if (request.previousGeneration() >= generation) {
+            session.disconnect(
+                    DisconnectReason.PROTOCOL_ERROR,
+                    "previousGeneration=" + request.previousGeneration() + " is not below generation=" + generation);
+        } else {
+            session.assignGeneration(generation);
+            manager.getLoginScheduler().scheduleFences(this);
+        }
+    }
+
+    /**
+     * A client that held the preceding generation knows every pair on which the session has entries. Otherwise another
+     * login may have used any pair.
+     */
+    void sendFences() {
+        Router router = manager.getRouter();
+        List<PairChannel> channels = request.previousGeneration() == session.getGeneration() - 1
+                ? request.cursors().stream()
+                        .map(cursor -> router.getTradingChannel(cursor.pairId()))
+                        .toList()
+                : router.getTradingChannels();
+        long requestSequence = RequestSequences.createRequestSequence(session.getGeneration(), 0);
+        for (PairChannel channel : channels) {
+            session.submitControlEntry(
+                    channel,
+                    manager.getControlFields().reset(EntryType.SESSION_FENCE, requestSequence, channel.getPairId()));
+        }
+        addPendingFences(channels.size());
+        if (pendingFenceCount == 0) {
+            startReplay();
+        }
+    }
+
+    void onFenceOutcome(SessionPair sessionPair, long chainEnd) {
+        int pairId = sessionPair.channel.getPairId();
+        long cursor = cursorsByPairId.get(pairId);
+        if (cursor > chainEnd) {
+            session.disconnect(
+                    DisconnectReason.PROTOCOL_ERROR,
+                    "cursor is past the session's last outcome: pairId=" + pairId + ", sequence=" + cursor
+                            + ", lastSequence=" + chainEnd);
+            return;
+        }
+        if (chainEnd == 0) {
+            session.removeUnusedPair(pairId);
+        } else if (cursor == NO_CURSOR) {
+            unnamedCursors.add(new PairCursor(pairId, chainEnd));
+        } else if (cursor < chainEnd) {
+            missedRanges.add(new MissedOutcomes.Range(pairId, cursor, chainEnd));
+        }
+        addPendingFences(-1);
+        if (pendingFenceCount == 0) {
+            startReplay();
+        }
+    }
+
+    void deferReport(int pairId, int partitionId, long epoch, DirectBuffer buffer, int offset) {
+        Slot report = resources.slotPool().acquireSlot();
+        report.storeOutcome(pairId, partitionId, epoch, buffer, offset);
+        deferredReports.addLast(report);
+    }
+
+    /** Returns whether the client reads fast enough for another step of the replay. */
+    boolean canSendMessages() {
+        return session.getTransport().getQueuedBytes() <= getReplayOutputBytes();
+    }
+
+    /** Sends the next messages of the replay. Returns true if more may be ready without further input. */
+    boolean continueReplay() {
+        if (replay == null) {
+            return false;
+        }
+        if (!canSendMessages()) {
+            return true;
+        }
+        session.recordLoginProgress();
+        int messageCount = (int) Math.max(1, Math.min(MAX_ROUND_MESSAGE_COUNT, getReplayOutputBytes() / MESSAGE_BYTES));
+        ResumeReplay.Result result = replay.sendMessages(messageCount);
+        if (result == ResumeReplay.Result.COMPLETE) {
+            acceptLogin();
+        }
+        return result == ResumeReplay.Result.BUDGET_EXHAUSTED;
+    }
+
+    void close() {
+        addPendingFences(-pendingFenceCount);
+        resources.slotPool().releaseSlots(deferredReports);
+        if (replay != null) {
+            replay.close();
+            replay = null;
+        }
+    }
+
+    private long getReplayOutputBytes() {
+        return resources.settings().maxSessionBufferBytes() / 32;
+    }
+
+    private void addPendingFences(int fenceCount) {
+        pendingFenceCount += fenceCount;
+        manager.getLoginScheduler().addPendingFences(fenceCount);
+    }
+
+    private void startReplay() {
+        LoginScheduler scheduler = manager.getLoginScheduler();
+        replay = new ResumeReplay(resources, session, request, missedRanges, () -> scheduler.scheduleReplay(this));
+        scheduler.scheduleReplay(this);
+    }
+
+    private void acceptLogin() {
+        SessionTransport transport = session.getTransport();
+        transport.sendLoginAccepted(session, unnamedCursors);
+        for (Slot report = deferredReports.peekFirst(); report != null; report = report.next) {
+            transport.sendReport(report.pairId, report.partitionId, report.epoch, report.record, 0);
+        }
+        close();
+        session.activate();
+    }
+}

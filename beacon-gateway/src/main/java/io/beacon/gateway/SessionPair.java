@@ -1,0 +1,47 @@
+package io.beacon.gateway;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one login on one pair. Its commands wait in two queues, so that expiry never walks over cancels; they
+ * leave in submission order.
+ */
+final class SessionPair {
+    final Session session;
+    final PairChannel channel;
+    final SlotQueue refusableCommands = new SlotQueue();
+    final SlotQueue unrefusableCommands = new SlotQueue();
+
+    /** Whether the channel's round-robin queue contains this object. */
+    boolean scheduled;
+
+    /** When the queues were last empty. */
+    long backlogStartNanos;
+
+    /** Whether an entry of this login may have reached the pair. */
+    boolean forwarded;
+
+    /** Whether the pair has answered this login. Earlier reports belong to an earlier login, and are replayed. */
+    boolean attached;
+
+    /** The newest outcome of this pair that the session's {@link ReorderBuffer} holds. */
+    @Nullable
+    Slot lastHeldOutcome;
+
+    SessionPair(Session session, PairChannel channel) {
+        this.session = session;
+        this.channel = channel;
+    }
+
+    boolean hasQueuedCommands() {
+        return !refusableCommands.isEmpty() || !unrefusableCommands.isEmpty();
+    }
+
+    Slot removeOldestCommand() {
+        Slot refusable = refusableCommands.peekFirst();
+        Slot unrefusable = unrefusableCommands.peekFirst();
+        boolean refusableIsOldest =
+                unrefusable == null || (refusable != null && refusable.requestSequence < unrefusable.requestSequence);
+        return (refusableIsOldest ? refusableCommands : unrefusableCommands).removeFirst();
+    }
+}

@@ -1,0 +1,28 @@
+package io.beacon.gateway;
+
+import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.RefusalReason;
+import java.util.List;
+import org.agrona.DirectBuffer;
+
+/**
+ * What a {@link Session} needs from a client protocol. Messages reach the client in the order of the calls. No method
+ * blocks or calls the session.
+ */
+interface SessionTransport {
+    /** cursors are the chain ends of the pairs that the login request did not name. */
+    void sendLoginAccepted(Session session, List<PairCursor> cursors);
+
+    /** Sends an ack or an order report. The outcome is valid only during the call. */
+    void sendReport(int pairId, int partitionId, long epoch, DirectBuffer outcome, int offset);
+
+    void sendRefusal(long requestSequence, RefusalReason reason, boolean retryable);
+
+    /** Sends a last message and closes the connection. */
+    void disconnect(DisconnectReason reason, boolean retryable, String text);
+
+    /** Returns the bytes that were sent and that the operating system has not accepted yet. */
+    long getQueuedBytes();
+
+    void setReadPaused(boolean paused);
+}

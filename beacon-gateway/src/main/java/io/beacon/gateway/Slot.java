@@ -1,0 +1,60 @@
+package io.beacon.gateway;
+
+import static io.beacon.protocol.Records.OUTCOME_LENGTH;
+
+import io.beacon.protocol.codec.RefusalReason;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pooled storage for one entry or outcome. A command's slot holds its entry until the ack arrives, and then the ack if
+ * it cannot be delivered yet. Slots carry their own list links, so queues allocate nothing.
+ */
+final class Slot {
+    /** The heap memory of a slot, for buffer limits. */
+    static final int SIZE_BYTES = 256;
+
+    enum State {
+        /** In a queue of its {@link SessionPair}; never sent, so it can still be refused. */
+        QUEUED,
+        /** In the window of its {@link PairChannel}, which owns the slot until the outcome arrives. */
+        FORWARDED,
+        /** Holds an outcome. */
+        REPORTED,
+        REFUSED
+    }
+
+    final UnsafeBuffer record = new UnsafeBuffer(new byte[OUTCOME_LENGTH]);
+    State state = State.QUEUED;
+    long requestSequence;
+    long queuedNanos;
+    int pairId;
+    int partitionId;
+    long epoch;
+    RefusalReason refusalReason = RefusalReason.NULL_VAL;
+
+    @Nullable
+    SessionPair sessionPair;
+
+    /** The next slot of a {@link SlotQueue} or, after a held ack, the next report that waits for that ack. */
+    @Nullable
+    Slot next;
+
+    /** The session's next command, in submission order. */
+    @Nullable
+    Slot nextSubmitted;
+
+    SessionPair getSessionPair() {
+        return Objects.requireNonNull(sessionPair);
+    }
+
+    void storeOutcome(int outcomePairId, int outcomePartitionId, long outcomeEpoch, DirectBuffer buffer, int offset) {
+        state = State.REPORTED;
+        pairId = outcomePairId;
+        partitionId = outcomePartitionId;
+        epoch = outcomeEpoch;
+        record.putBytes(0, buffer, offset, OUTCOME_LENGTH);
+    }
+}
