@@ -1,0 +1,202 @@
+package io.beacon.runtime;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread of a {@link NettyEnvironment}. Each iteration handles ready sockets, then due timers and submitted tasks,
+ * then runs one round. After an exception escapes a callback, no other callback runs and nothing more is flushed.
+ */
+final class EventLoop {
+    private static final Logger LOG = LoggerFactory.getLogger(EventLoop.class);
+    private static final long BLOCK_UNTIL_EVENT = 0;
+    private static final long DO_NOT_BLOCK = -1;
+    /** Keeps a thread that submits tasks continuously from starving sockets and pollers. */
+    private static final long MAX_TASK_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final String threadName;
+    private final ManualIoEventLoop netty = new ManualIoEventLoop(null, Transport.createIoHandlerFactory());
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private final Queue<CompletableFuture<?>> pendingCalls = new ConcurrentLinkedQueue<>();
+    private volatile long spinNanos;
+    private @Nullable Throwable failure;
+    private boolean running = true;
+    private boolean busy;
+    private long busyStartNanos;
+    private long busyNanos;
+
+    EventLoop(String threadName) {
+        this.threadName = threadName;
+    }
+
+    /** round returns true to be called again without waiting. onStop runs last, on the thread. */
+    void start(BooleanSupplier round, Runnable onStop) {
+        Thread thread = new FastThreadLocalThread(() -> runThread(round, onStop), threadName);
+        thread.setDaemon(true);
+        netty.setOwningThread(thread);
+        thread.start();
+    }
+
+    void stop() {
+        execute(() -> running = false);
+        if (!netty.inEventLoop()) {
+            termination.exceptionally(ignored -> null).join();
+        }
+    }
+
+    CompletableFuture<Void> getTermination() {
+        return termination.copy();
+    }
+
+    void setSpinNanos(long nanos) {
+        spinNanos = nanos;
+    }
+
+    boolean isRunning() {
+        return running;
+    }
+
+    long getBusyNanos() {
+        return busy ? busyNanos + System.nanoTime() - busyStartNanos : busyNanos;
+    }
+
+    /** Ends the idle period. Called by whatever runs first after the thread wakes. */
+    void markBusy() {
+        if (!busy) {
+            busy = true;
+            busyStartNanos = System.nanoTime();
+        }
+    }
+
+    void requireOwnThread() {
+        if (!netty.inEventLoop()) {
+            throw new IllegalStateException("environment used from another thread: expectedThread=" + threadName
+                    + ", actualThread=" + Thread.currentThread().getName());
+        }
+    }
+
+    ChannelFuture register(Channel channel) {
+        EventLoopGroup group = netty;
+        return group.register(channel);
+    }
+
+    /** Callable from any thread. */
+    void execute(Runnable task) {
+        try {
+            netty.execute(() -> runCallback(task));
+        } catch (RejectedExecutionException e) {
+            LOG.debug("task discarded after stop: threadName={}", threadName);
+        }
+    }
+
+    <T> CompletableFuture<T> call(Supplier<T> task) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        pendingCalls.add(result);
+        execute(() -> {
+            result.complete(task.get());
+            pendingCalls.removeIf(Future::isDone);
+        });
+        if (termination.isDone()) {
+            failPendingCalls();
+        }
+        return result;
+    }
+
+    Environment.Cancellable schedule(long delayNanos, Runnable task) {
+        requireOwnThread();
+        Future<?> timer = netty.schedule(() -> runCallback(task), delayNanos, TimeUnit.NANOSECONDS);
+        return () -> timer.cancel(false);
+    }
+
+    /** The interval starts when the task ends, so a pause causes no burst of calls. */
+    Environment.Cancellable scheduleRepeating(long intervalNanos, Runnable task) {
+        requireOwnThread();
+        Future<?> timer = netty.scheduleWithFixedDelay(
+                () -> runCallback(task), intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+        return () -> timer.cancel(false);
+    }
+
+    void fail(Throwable cause) {
+        if (failure == null) {
+            failure = cause;
+            running = false;
+            LOG.error("exception escaped a callback; stopping: threadName={}", threadName, cause);
+        }
+    }
+
+    private void runCallback(Runnable callback) {
+        if (running) {
+            markBusy();
+            try {
+                callback.run();
+            } catch (RuntimeException | Error e) {
+                fail(e);
+            }
+        }
+    }
+
+    private void runThread(BooleanSupplier round, Runnable onStop) {
+        try {
+            runIterations(round);
+        } catch (RuntimeException | Error e) {
+            fail(e);
+        }
+        try {
+            closeChannels();
+            onStop.run();
+        } finally {
+            if (failure == null) {
+                termination.complete(null);
+            } else {
+                termination.completeExceptionally(failure);
+            }
+            failPendingCalls();
+        }
+    }
+
+    private void runIterations(BooleanSupplier round) {
+        long idleStartNanos = System.nanoTime();
+        while (running) {
+            boolean spinning = spinNanos > 0 && System.nanoTime() - idleStartNanos < spinNanos;
+            int eventCount = netty.run(busy || spinning ? DO_NOT_BLOCK : BLOCK_UNTIL_EVENT, MAX_TASK_BATCH_NANOS);
+            if (failure == null && (busy || eventCount > 0)) {
+                markBusy();
+                if (!round.getAsBoolean()) {
+                    busy = false;
+                    idleStartNanos = System.nanoTime();
+                    busyNanos += idleStartNanos - busyStartNanos;
+                }
+            }
+        }
+    }
+
+    private void closeChannels() {
+        Future<?> shutdown = netty.shutdownGracefully(0, 0, TimeUnit.NANOSECONDS);
+        while (!shutdown.isDone()) {
+            netty.runNow();
+        }
+    }
+
+    private void failPendingCalls() {
+        for (CompletableFuture<?> call = pendingCalls.poll(); call != null; call = pendingCalls.poll()) {
+            call.completeExceptionally(
+                    failure != null
+                            ? failure
+                            : new IllegalStateException("environment is closed: threadName=" + threadName));
+        }
+    }
+}

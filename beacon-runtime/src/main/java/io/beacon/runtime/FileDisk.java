@@ -1,0 +1,180 @@
+package io.beacon.runtime;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** A directory of the file system, locked so that no other node uses it. The lock ends with the process. */
+public final class FileDisk implements Disk, AutoCloseable {
+    private static final String LOCK_FILE_NAME = ".lock";
+    /** Closing any descriptor of a file releases the process's POSIX lock, so a second open must fail before that. */
+    private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
+
+    private final Path root;
+    private final FileChannel lockFile;
+
+    private FileDisk(Path root, FileChannel lockFile) {
+        this.root = root;
+        this.lockFile = lockFile;
+    }
+
+    /** Creates the directory if needed, and locks it. */
+    public static FileDisk open(Path directory) throws IOException {
+        createDirectories(directory.toAbsolutePath());
+        Path root = directory.toRealPath();
+        if (LOCKED_DIRECTORIES.add(root)) {
+            FileChannel lockFile = null;
+            boolean locked = false;
+            try {
+                lockFile = FileChannel.open(root.resolve(LOCK_FILE_NAME), CREATE, WRITE);
+                locked = lockFile.tryLock() != null;
+                if (locked) {
+                    return new FileDisk(root, lockFile);
+                }
+                lockFile.close();
+            } finally {
+                if (!locked) {
+                    LOCKED_DIRECTORIES.remove(root);
+                }
+            }
+        }
+        throw new IOException("data directory is in use by another node: directory=" + root);
+    }
+
+    @Override
+    public DiskFile openFile(String path) throws IOException {
+        Path file = resolvePath(path);
+        createDirectories(file.resolve("..").normalize());
+        return new OpenFile(FileChannel.open(file, CREATE, READ, WRITE));
+    }
+
+    @Override
+    public List<String> listFiles(String directory) throws IOException {
+        try (Stream<Path> entries = Files.list(resolvePath(directory))) {
+            return entries.filter(Files::isRegularFile)
+                    .map(entry -> entry.getFileName().toString())
+                    .filter(name -> !name.equals(LOCK_FILE_NAME))
+                    .sorted()
+                    .toList();
+        } catch (NoSuchFileException e) {
+            return List.of();
+        }
+    }
+
+    @Override
+    public void renameFile(String sourcePath, String targetPath) throws IOException {
+        Path target = resolvePath(targetPath);
+        createDirectories(target.resolve("..").normalize());
+        Files.move(resolvePath(sourcePath), target, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void deleteFile(String path) throws IOException {
+        Files.deleteIfExists(resolvePath(path));
+    }
+
+    @Override
+    public void syncDirectory(String directory) throws IOException {
+        Path path = resolvePath(directory);
+        if (Files.exists(path)) {
+            forceDirectory(path);
+        }
+    }
+
+    @Override
+    public long getFreeBytes() throws IOException {
+        return root.toFile().getUsableSpace();
+    }
+
+    @Override
+    public void close() {
+        if (lockFile.isOpen()) {
+            try {
+                lockFile.close();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            } finally {
+                LOCKED_DIRECTORIES.remove(root);
+            }
+        }
+    }
+
+    private Path resolvePath(String path) throws IOException {
+        Path resolved = root.resolve(path).normalize();
+        if (!resolved.startsWith(root)) {
+            throw new IOException("path is outside the data directory: path=" + path + ", directory=" + root);
+        }
+        return resolved;
+    }
+
+    private static void createDirectories(Path directory) throws IOException {
+        Path parent = directory.getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectories(parent);
+            Files.createDirectories(directory);
+            forceDirectory(parent);
+        }
+    }
+
+    private static void forceDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private record OpenFile(FileChannel channel) implements DiskFile {
+        @Override
+        public int read(ByteBuffer destination, long position) throws IOException {
+            int totalLength = 0;
+            while (destination.hasRemaining()) {
+                int length = channel.read(destination, position + totalLength);
+                if (length < 0) {
+                    break;
+                }
+                totalLength += length;
+            }
+            return totalLength;
+        }
+
+        @Override
+        public void write(ByteBuffer source, long position) throws IOException {
+            long next = position;
+            while (source.hasRemaining()) {
+                next += channel.write(source, next);
+            }
+        }
+
+        @Override
+        public void sync() throws IOException {
+            channel.force(false);
+        }
+
+        @Override
+        public long getSize() throws IOException {
+            return channel.size();
+        }
+
+        @Override
+        public void truncate(long size) throws IOException {
+            channel.truncate(size);
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package io.beacon.runtime;
+
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Splits a byte stream into frames. It copies only a frame that spans two reads. */
+final class FrameReader {
+    static final int PREFIX_LENGTH = Integer.BYTES;
+    /** The length prefix of a keepalive, which has no body. Only internal connections may send it. */
+    static final int KEEPALIVE_PREFIX = -1;
+
+    private static final int MAX_RETAINED_CLIENT_BYTES = 128 << 10;
+    private static final byte[] EMPTY = new byte[0];
+
+    interface Listener {
+        /** The buffer ends where the frame does. Returns false to discard the remaining input. */
+        boolean onFrame(DirectBuffer buffer, int offset, int length);
+
+        void onInvalidLength(int length);
+    }
+
+    private final ConnectionKind kind;
+    private final Listener listener;
+    private final UnsafeBuffer frameView = new UnsafeBuffer();
+    private final UnsafeBuffer partialView = new UnsafeBuffer(EMPTY);
+    private byte[] partialBytes = EMPTY;
+    private int partialLength;
+
+    FrameReader(ConnectionKind kind, Listener listener) {
+        this.kind = kind;
+        this.listener = listener;
+    }
+
+    void readBytes(UnsafeBuffer input, int length) {
+        int offset = 0;
+        while (partialLength > 0 && offset < length) {
+            int missingLength = partialLength < PREFIX_LENGTH
+                    ? PREFIX_LENGTH - partialLength
+                    : PREFIX_LENGTH + partialView.getInt(0, ByteOrder.LITTLE_ENDIAN) - partialLength;
+            int copiedLength = Math.min(missingLength, length - offset);
+            appendPartial(input, offset, copiedLength);
+            offset += copiedLength;
+            int end = deliverFrames(partialView, 0, partialLength);
+            if (end < 0) {
+                return;
+            }
+            if (end > 0) {
+                clearPartial();
+            }
+        }
+        offset = deliverFrames(input, offset, length);
+        if (offset >= 0 && offset < length) {
+            appendPartial(input, offset, length - offset);
+        }
+    }
+
+    /** Returns the offset after the last complete frame, or -1 if reading must stop. */
+    private int deliverFrames(UnsafeBuffer input, int start, int end) {
+        int offset = start;
+        while (end - offset >= PREFIX_LENGTH) {
+            int length = input.getInt(offset, ByteOrder.LITTLE_ENDIAN);
+            int bodyOffset = offset + PREFIX_LENGTH;
+            if (length == KEEPALIVE_PREFIX && kind == ConnectionKind.INTERNAL) {
+                offset = bodyOffset;
+            } else if (length < 0 || length > kind.getMaxFrameLength()) {
+                listener.onInvalidLength(length);
+                return -1;
+            } else if (length > end - bodyOffset) {
+                break;
+            } else {
+                offset = bodyOffset + length;
+                // The limit keeps a malformed frame from exposing other connections' bytes in the shared buffer.
+                frameView.wrap(input, 0, offset);
+                if (!listener.onFrame(frameView, bodyOffset, length)) {
+                    return -1;
+                }
+            }
+        }
+        return offset;
+    }
+
+    /** Memory grows with the bytes received, not with the length that the peer announces. */
+    private void appendPartial(DirectBuffer input, int offset, int length) {
+        if (partialLength + length > partialBytes.length) {
+            partialBytes = Arrays.copyOf(partialBytes, Math.max(partialLength + length, 2 * partialBytes.length));
+            partialView.wrap(partialBytes);
+        }
+        input.getBytes(offset, partialBytes, partialLength, length);
+        partialLength += length;
+    }
+
+    private void clearPartial() {
+        partialLength = 0;
+        if (kind == ConnectionKind.CLIENT && partialBytes.length > MAX_RETAINED_CLIENT_BYTES) {
+            partialBytes = EMPTY;
+            partialView.wrap(EMPTY);
+        }
+    }
+}

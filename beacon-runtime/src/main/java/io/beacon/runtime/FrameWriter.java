@@ -1,0 +1,101 @@
+package io.beacon.runtime;
+
+import io.beacon.runtime.BufferPool.PooledBuffer;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Copies a connection's frames into pooled buffers, from which the socket writes them. A frame may span buffers. */
+final class FrameWriter {
+    private final Channel channel;
+    private final List<BufferPool> pools;
+    private final Runnable onUnblocked;
+    private @Nullable PooledBuffer current;
+    private int position;
+    private int nextPoolIndex;
+    /** Whether the socket did not accept the last flush. Frames then accumulate densely until it has. */
+    private boolean blocked;
+
+    /** pools are ordered by buffer size; the output of one round uses successively larger buffers. */
+    FrameWriter(Channel channel, List<BufferPool> pools, Runnable onUnblocked) {
+        this.channel = channel;
+        this.pools = pools;
+        this.onUnblocked = onUnblocked;
+    }
+
+    void writePrefix(int prefix) {
+        PooledBuffer buffer = getBuffer(FrameReader.PREFIX_LENGTH);
+        buffer.view.putInt(position, prefix, ByteOrder.LITTLE_ENDIAN);
+        position += FrameReader.PREFIX_LENGTH;
+    }
+
+    void writeBytes(DirectBuffer source, int offset, int length) {
+        for (int copiedLength = 0; copiedLength < length; ) {
+            PooledBuffer buffer = getBuffer(1);
+            int partLength = Math.min(length - copiedLength, buffer.view.capacity() - position);
+            buffer.view.putBytes(position, source, offset + copiedLength, partLength);
+            position += partLength;
+            copiedLength += partLength;
+        }
+    }
+
+    long getQueuedBytes() {
+        return position + getChannelBytes();
+    }
+
+    void flush() {
+        if (blocked || getQueuedBytes() == 0) {
+            return;
+        }
+        passBufferToChannel();
+        channel.flush();
+        if (getChannelBytes() == 0) {
+            nextPoolIndex = 0;
+        } else {
+            blocked = true;
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(result -> {
+                blocked = false;
+                onUnblocked.run();
+            });
+        }
+    }
+
+    void discardBuffer() {
+        if (current != null) {
+            current.release();
+            current = null;
+            position = 0;
+        }
+    }
+
+    private long getChannelBytes() {
+        ChannelOutboundBuffer outbound = channel.unsafe().outboundBuffer();
+        return outbound == null ? 0 : outbound.totalPendingWriteBytes();
+    }
+
+    private PooledBuffer getBuffer(int requiredLength) {
+        PooledBuffer buffer = current;
+        if (buffer == null || buffer.view.capacity() - position < requiredLength) {
+            passBufferToChannel();
+            buffer = pools.get(nextPoolIndex).acquire();
+            nextPoolIndex = Math.min(nextPoolIndex + 1, pools.size() - 1);
+            current = buffer;
+        }
+        return buffer;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports a failure to the pipeline.
+    private void passBufferToChannel() {
+        PooledBuffer buffer = current;
+        if (buffer != null) {
+            buffer.writerIndex(position);
+            current = null;
+            position = 0;
+            channel.write(buffer, channel.voidPromise());
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package io.beacon.runtime;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/** Finds loopback ports for temporary clusters. They lie below the range that outgoing connections use. */
+public final class FreePorts {
+    public static final String LOOPBACK_HOST = "127.0.0.1";
+
+    private static final int MIN_PORT = 12_000;
+    private static final int MAX_PORT = 32_768;
+    private static final int MAX_ATTEMPT_COUNT = 200;
+
+    /** Successive ranges of one process are adjacent, so they do not overlap even before they are bound. */
+    private static int nextPort = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT);
+
+    private FreePorts() {}
+
+    /** Returns the first of portCount consecutive ports that are free now. */
+    public static synchronized int findRange(int portCount) {
+        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+            int firstPort = nextPort + portCount > MAX_PORT ? MIN_PORT : nextPort;
+            nextPort = firstPort + portCount;
+            if (IntStream.range(firstPort, nextPort).allMatch(port -> isFree(new Address(LOOPBACK_HOST, port)))) {
+                return firstPort;
+            }
+        }
+        throw new IllegalStateException("no free port range: portCount=" + portCount);
+    }
+
+    /** Returns whether this machine can listen on the address now. */
+    public static boolean isFree(Address address) {
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.setReuseAddress(true);
+            socket.bind(new InetSocketAddress(address.host(), address.port()));
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,215 @@
+package io.beacon.runtime;
+
+import io.beacon.runtime.BufferPool.PooledBuffer;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A TCP connection, and the last handler of its channel's pipeline. */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of closing a channel.
+final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection, FrameReader.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
+    private static final long MAX_SILENT_INTERVAL_COUNT =
+            TransportTimeouts.SILENCE_TIMEOUT_NANOS / TransportTimeouts.KEEPALIVE_INTERVAL_NANOS;
+
+    private final NettyNetwork network;
+    private final Channel channel;
+    private final ConnectionKind kind;
+    private final Supplier<ConnectionHandler> handlerFactory;
+    private final FrameReader reader;
+    private final FrameWriter writer;
+    private @Nullable ConnectionHandler handler;
+    private boolean open;
+    private boolean dirty;
+    private boolean queuedBytesObserved;
+    private boolean sentInInterval;
+    /** Counts timer calls instead of elapsed time, so that a pause of this process counts as one interval. */
+    private int silentIntervalCount;
+
+    NettyConnection(
+            NettyNetwork network, Channel channel, ConnectionKind kind, Supplier<ConnectionHandler> handlerFactory) {
+        this.network = network;
+        this.channel = channel;
+        this.kind = kind;
+        this.handlerFactory = handlerFactory;
+        reader = new FrameReader(kind, this);
+        writer = new FrameWriter(channel, network.outputPools, this::requestFlush);
+    }
+
+    @Override
+    public void send(DirectBuffer message, int length) {
+        send(message, length, message, 0, 0);
+    }
+
+    @Override
+    public void send(DirectBuffer message, int length, DirectBuffer payload, int payloadOffset, int payloadLength) {
+        if (open) {
+            writer.writePrefix(length + payloadLength);
+            writer.writeBytes(message, 0, length);
+            writer.writeBytes(payload, payloadOffset, payloadLength);
+            sentInInterval = true;
+            requestFlush();
+        }
+    }
+
+    @Override
+    public void flush() {
+        if (open) {
+            writer.flush();
+        }
+    }
+
+    @Override
+    public long getQueuedBytes() {
+        long queuedBytes = open ? writer.getQueuedBytes() : 0;
+        queuedBytesObserved |= queuedBytes > 0;
+        return queuedBytes;
+    }
+
+    @Override
+    public void setReadPaused(boolean paused) {
+        if (open) {
+            channel.config().setAutoRead(!paused);
+        }
+    }
+
+    @Override
+    public boolean isOpen() {
+        return open;
+    }
+
+    @Override
+    public void close() {
+        flush();
+        open = false;
+        channel.close();
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        if (!network.loop.isRunning()) {
+            return;
+        }
+        network.loop.markBusy();
+        open = true;
+        if (kind == ConnectionKind.INTERNAL) {
+            network.internalConnections.add(this);
+        }
+        try {
+            handler = handlerFactory.get();
+        } catch (RuntimeException | Error e) {
+            network.loop.fail(e);
+        }
+        callHandler(opened -> opened.onOpen(this));
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        PooledBuffer input = (PooledBuffer) message;
+        silentIntervalCount = 0;
+        try {
+            if (open && network.loop.isRunning()) {
+                reader.readBytes(input.view, input.writerIndex());
+            }
+        } catch (RuntimeException | Error e) {
+            handleException(e);
+        } finally {
+            input.release();
+        }
+    }
+
+    @Override
+    public boolean onFrame(DirectBuffer buffer, int offset, int length) {
+        if (handler != null) {
+            handler.onFrame(this, buffer, offset, length);
+        }
+        return open;
+    }
+
+    @Override
+    public void onInvalidLength(int length) {
+        LOG.info(
+                "closing connection with an invalid frame length: remoteAddress={}, length={}, maxLength={}",
+                channel.remoteAddress(),
+                Integer.toUnsignedLong(length),
+                kind.getMaxFrameLength());
+        close();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        open = false;
+        writer.discardBuffer();
+        network.internalConnections.remove(this);
+        callHandler(opened -> opened.onClose(this));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException) {
+            LOG.debug("connection failed: remoteAddress={}, cause={}", channel.remoteAddress(), cause.toString());
+            channel.close();
+        } else {
+            handleException(cause);
+        }
+    }
+
+    /** Returns true if node logic saw queued bytes that this flush may have drained. */
+    boolean flushAfterRound() {
+        dirty = false;
+        flush();
+        boolean observed = queuedBytesObserved;
+        queuedBytesObserved = false;
+        return observed;
+    }
+
+    void onKeepaliveInterval() {
+        if (!open) {
+            return;
+        }
+        silentIntervalCount = channel.config().isAutoRead() ? silentIntervalCount + 1 : 0;
+        if (silentIntervalCount > MAX_SILENT_INTERVAL_COUNT) {
+            LOG.info("closing silent connection: remoteAddress={}", channel.remoteAddress());
+            close();
+        } else if (!sentInInterval && writer.getQueuedBytes() == 0) {
+            writer.writePrefix(FrameReader.KEEPALIVE_PREFIX);
+            requestFlush();
+        }
+        sentInInterval = false;
+    }
+
+    private void requestFlush() {
+        if (!dirty) {
+            dirty = true;
+            network.loop.markBusy();
+            network.requestFlush(this);
+        }
+    }
+
+    private void callHandler(Consumer<ConnectionHandler> call) {
+        if (handler != null && network.loop.isRunning()) {
+            network.loop.markBusy();
+            try {
+                call.accept(handler);
+            } catch (RuntimeException | Error e) {
+                handleException(e);
+            }
+        }
+    }
+
+    private void handleException(Throwable cause) {
+        if (kind == ConnectionKind.CLIENT && cause instanceof RuntimeException) {
+            LOG.warn("closing client connection after an exception: remoteAddress={}", channel.remoteAddress(), cause);
+            close();
+        } else {
+            network.loop.fail(cause);
+        }
+    }
+}

@@ -1,0 +1,181 @@
+package io.beacon.runtime;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The production environment: one daemon thread that runs socket I/O and node logic. {@link #execute}, {@link #call},
+ * {@link #getTermination} and {@link #close} may be called from any thread.
+ */
+public final class NettyEnvironment implements Environment, AutoCloseable {
+    private final String threadName;
+    private final EventLoop loop;
+    private final NettyNetwork network;
+    private final PollerList pollers = new PollerList();
+    private final List<ThreadWorker> workers = new ArrayList<>();
+    private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    private final @Nullable Path dataDirectory;
+    private @Nullable FileDisk ownedDisk;
+    private @Nullable Disk disk;
+
+    private NettyEnvironment(String threadName, @Nullable Path dataDirectory, @Nullable Disk disk) {
+        this.threadName = threadName;
+        this.dataDirectory = dataDirectory;
+        this.disk = disk;
+        loop = new EventLoop(threadName);
+        network = new NettyNetwork(loop, () -> createWorker("resolver"));
+    }
+
+    /** Starts an environment that has no disk, as a client needs. */
+    public static NettyEnvironment start(String threadName) {
+        return new NettyEnvironment(threadName, null, null).startThread();
+    }
+
+    /** Starts an environment that creates and locks dataDirectory at the first call of {@link #getDisk}. */
+    public static NettyEnvironment start(String threadName, Path dataDirectory) {
+        return new NettyEnvironment(threadName, dataDirectory, null).startThread();
+    }
+
+    /** Starts an environment on a disk that the caller owns, and that other environments may share. */
+    public static NettyEnvironment start(String threadName, Disk disk) {
+        return new NettyEnvironment(threadName, null, disk).startThread();
+    }
+
+    /** Runs a task on this environment's thread, and then the pollers. Has no effect once it has stopped. */
+    public void execute(Runnable task) {
+        loop.execute(task);
+    }
+
+    /** Computes a value on this environment's thread. The result fails if the environment stops first. */
+    public <T> CompletableFuture<T> call(Supplier<T> task) {
+        return loop.call(task);
+    }
+
+    /** Completes when the thread has stopped; exceptionally if an exception escaped a callback. */
+    public CompletableFuture<Void> getTermination() {
+        return loop.getTermination();
+    }
+
+    /**
+     * Makes the thread poll its sockets for spinNanos after each event before it blocks. That saves one wake-up per hop
+     * and occupies a core under load, so it is 0 by default; set it where the thread has a core to itself. See
+     * journal/transport.md.
+     */
+    public void setSpinNanos(long spinNanos) {
+        loop.setSpinNanos(spinNanos);
+    }
+
+    /**
+     * Runs the tasks that were already submitted, closes all connections without calling their handlers, and stops the
+     * threads. Waits for that unless it is called on this environment's thread.
+     */
+    @Override
+    public void close() {
+        loop.stop();
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long getEpochNanos() {
+        Instant now = Instant.now();
+        return TimeUnit.SECONDS.toNanos(now.getEpochSecond()) + now.getNano();
+    }
+
+    @Override
+    public long getBusyNanos() {
+        return loop.getBusyNanos();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public Cancellable schedule(long delayNanos, Runnable task) {
+        return loop.schedule(delayNanos, task);
+    }
+
+    @Override
+    public Cancellable scheduleRepeating(long intervalNanos, Runnable task) {
+        return loop.scheduleRepeating(intervalNanos, task);
+    }
+
+    @Override
+    public Cancellable addPoller(Poller poller) {
+        loop.requireOwnThread();
+        return pollers.add(poller);
+    }
+
+    @Override
+    public void connect(Address address, ConnectionKind kind, ConnectionHandler handler) {
+        network.connect(address, kind, handler);
+    }
+
+    @Override
+    public void listen(Address address, ConnectionKind kind, Supplier<ConnectionHandler> handlerFactory) {
+        loop.requireOwnThread();
+        SharedListener.addShare(address, new SharedListener.Share(network, kind, handlerFactory));
+    }
+
+    @Override
+    public Worker createWorker(String name) {
+        loop.requireOwnThread();
+        ThreadWorker worker = new ThreadWorker(threadName + "-" + name, loop);
+        workers.add(worker);
+        return worker;
+    }
+
+    @Override
+    public synchronized Disk getDisk() {
+        if (disk == null) {
+            if (dataDirectory == null) {
+                throw new IllegalStateException("environment has no data directory: threadName=" + threadName);
+            }
+            try {
+                ownedDisk = FileDisk.open(dataDirectory);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            disk = ownedDisk;
+        }
+        return disk;
+    }
+
+    private NettyEnvironment startThread() {
+        loop.start(this::runRound, this::releaseResources);
+        loop.execute(network::startKeepalives);
+        return this;
+    }
+
+    private boolean runRound() {
+        boolean hasMoreWork = pollers.runPollers();
+        boolean hasDrained = network.flushConnections();
+        return hasMoreWork || hasDrained;
+    }
+
+    private void releaseResources() {
+        SharedListener.removeShares(network);
+        workers.forEach(ThreadWorker::close);
+        synchronized (this) {
+            if (ownedDisk != null) {
+                ownedDisk.close();
+            }
+        }
+    }
+}

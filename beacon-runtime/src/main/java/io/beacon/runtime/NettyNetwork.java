@@ -1,0 +1,157 @@
+package io.beacon.runtime;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The connections of one {@link NettyEnvironment}, and the buffers that they share. */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of closing a channel.
+final class NettyNetwork {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+
+    final EventLoop loop;
+    /** By ascending buffer size. An idle connection holds no buffer. */
+    final List<BufferPool> outputPools =
+            List.of(new BufferPool(1 << 10, 64), new BufferPool(8 << 10, 16), new BufferPool(64 << 10, 16));
+
+    final Set<NettyConnection> internalConnections = new LinkedHashSet<>();
+
+    private final ArrayDeque<NettyConnection> dirtyConnections = new ArrayDeque<>();
+    private final RecvByteBufAllocator internalReadAllocator = new ReadAllocator(256 << 10);
+    private final RecvByteBufAllocator clientReadAllocator = new ReadAllocator(32 << 10);
+    private final Supplier<Worker> resolverFactory;
+    private @Nullable Worker resolver;
+
+    NettyNetwork(EventLoop loop, Supplier<Worker> resolverFactory) {
+        this.loop = loop;
+        this.resolverFactory = resolverFactory;
+    }
+
+    void startKeepalives() {
+        loop.scheduleRepeating(
+                TransportTimeouts.KEEPALIVE_INTERVAL_NANOS,
+                () -> internalConnections.forEach(NettyConnection::onKeepaliveInterval));
+    }
+
+    void connect(Address address, ConnectionKind kind, ConnectionHandler handler) {
+        loop.requireOwnThread();
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
+        if (literal != null) {
+            loop.execute(() -> connectResolved(new InetSocketAddress(literal, address.port()), kind, handler));
+            return;
+        }
+        if (resolver == null) {
+            resolver = resolverFactory.get();
+        }
+        AtomicReference<InetSocketAddress> resolved = new AtomicReference<>();
+        resolver.submit(
+                () -> resolved.set(new InetSocketAddress(address.host(), address.port())),
+                failure -> connectResolved(resolved.get(), kind, handler));
+    }
+
+    /** Takes over an accepted channel. Callable from any thread. */
+    void adoptChannel(Channel channel, ConnectionKind kind, Supplier<ConnectionHandler> handlerFactory) {
+        loop.execute(() -> {
+            try {
+                registerChannel(channel, kind, handlerFactory);
+            } catch (ChannelException e) {
+                LOG.debug("accepted connection is unusable: cause={}", e.toString());
+                channel.unsafe().closeForcibly();
+            }
+        });
+    }
+
+    void requestFlush(NettyConnection connection) {
+        dirtyConnections.add(connection);
+    }
+
+    /** Returns true if a poller may be waiting for queued bytes that have now drained. */
+    boolean flushConnections() {
+        boolean hasDrained = false;
+        for (NettyConnection next = dirtyConnections.poll(); next != null; next = dirtyConnections.poll()) {
+            hasDrained |= next.flushAfterRound();
+        }
+        return hasDrained;
+    }
+
+    private void connectResolved(@Nullable InetSocketAddress address, ConnectionKind kind, ConnectionHandler handler) {
+        Channel channel = address == null || address.isUnresolved() ? null : createChannel();
+        if (channel == null) {
+            loop.execute(handler::onConnectFailed);
+            return;
+        }
+        channel.config()
+                .setConnectTimeoutMillis((int) TimeUnit.NANOSECONDS.toMillis(TransportTimeouts.CONNECT_TIMEOUT_NANOS));
+        ChannelFuture registration = registerChannel(channel, kind, () -> handler);
+        (registration.isSuccess() ? channel.connect(address) : registration).addListener(result -> {
+            if (!result.isSuccess()) {
+                channel.close();
+                loop.execute(handler::onConnectFailed);
+            }
+        });
+    }
+
+    private static @Nullable Channel createChannel() {
+        try {
+            return Transport.createSocketChannel();
+        } catch (ChannelException e) {
+            LOG.warn("cannot create a socket: cause={}", e.toString());
+            return null;
+        }
+    }
+
+    private ChannelFuture registerChannel(
+            Channel channel, ConnectionKind kind, Supplier<ConnectionHandler> handlerFactory) {
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config()
+                .setRecvByteBufAllocator(kind == ConnectionKind.INTERNAL ? internalReadAllocator : clientReadAllocator);
+        channel.pipeline().addLast(new NettyConnection(this, channel, kind, handlerFactory));
+        return loop.register(channel);
+    }
+
+    /** Reads once per connection and iteration, which bounds the delay that one connection causes the others. */
+    private final class ReadAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
+        private final int bufferLength;
+        private final BufferPool pool;
+
+        ReadAllocator(int bufferLength) {
+            super(1);
+            this.bufferLength = bufferLength;
+            pool = new BufferPool(bufferLength, 1);
+        }
+
+        @Override
+        public ExtendedHandle newHandle() {
+            return new MaxMessageHandle() {
+                @Override
+                public ByteBuf allocate(ByteBufAllocator unused) {
+                    loop.markBusy();
+                    return pool.acquire();
+                }
+
+                @Override
+                public int guess() {
+                    return bufferLength;
+                }
+            };
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package io.beacon.simulatedruntime;
+
+import static io.beacon.simulatedruntime.RecordingHandler.sendText;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.beacon.runtime.Address;
+import io.beacon.runtime.ConnectionKind;
+import io.beacon.runtime.Environment;
+import io.beacon.runtime.NettyEnvironment;
+import io.beacon.runtime.TransportTimeouts;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class NettyEnvironmentTest extends EnvironmentContract {
+    private final List<NettyEnvironment> environments = new ArrayList<>();
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void closeEnvironments() {
+        environments.forEach(NettyEnvironment::close);
+    }
+
+    @Override
+    Environment startEnvironment(String processName) {
+        NettyEnvironment environment = NettyEnvironment.start(processName, directory.resolve(processName));
+        environments.add(environment);
+        return environment;
+    }
+
+    @Override
+    void runTask(Environment environment, Runnable task) {
+        ((NettyEnvironment) environment)
+                .call(() -> {
+                    task.run();
+                    return true;
+                })
+                .join();
+    }
+
+    @Override
+    void waitUntil(BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + SECONDS.toNanos(30);
+        while (!condition.getAsBoolean()) {
+            assertThat(System.nanoTime()).as("condition timed out").isLessThan(deadlineNanos);
+            LockSupport.parkNanos(MILLISECONDS.toNanos(1));
+        }
+    }
+
+    @Override
+    Throwable getFailure(Environment environment) {
+        return ((NettyEnvironment) environment)
+                .getTermination()
+                .handle((ignored, failure) -> failure == null ? null : failure.getCause())
+                .getNow(null);
+    }
+
+    @Test
+    void shouldFailToListenOnPortThatAnotherSocketUses() throws IOException {
+        try (ServerSocket other = new ServerSocket(address.port(), 1, InetAddress.getByName(address.host()))) {
+            assertThatThrownBy(() ->
+                            runTask(server, () -> server.listen(address, ConnectionKind.CLIENT, RecordingHandler::new)))
+                    .hasMessageContaining("cannot listen: address=127.0.0.1:" + other.getLocalPort());
+        }
+    }
+
+    @Test
+    void shouldCloseInternalConnectionToSilentPeer() throws IOException {
+        runTask(server, () -> server.listen(address, ConnectionKind.INTERNAL, () -> serverHandler));
+        try (Socket silent = new Socket(address.host(), address.port())) {
+            assertThat(silent.getInputStream().readAllBytes()).isNotEmpty().containsOnly(-1);
+        }
+        waitUntil(serverHandler::isClosed);
+    }
+
+    @Test
+    void shouldKeepConnectionWhenBothEndsPauseForLongerThanSilenceTimeout() {
+        client = server;
+        openConnection(ConnectionKind.INTERNAL);
+        long resumeNanos = System.nanoTime() + TransportTimeouts.SILENCE_TIMEOUT_NANOS + SECONDS.toNanos(1);
+        runTask(server, () -> waitUntil(() -> System.nanoTime() > resumeNanos));
+        waitFor(MILLISECONDS.toNanos(10));
+        runTask(client, () -> sendText(clientHandler.connection, "resumed"));
+        waitUntil(() -> !serverHandler.frames.isEmpty());
+        assertThat(serverHandler.events).containsExactly("open");
+    }
+
+    @Test
+    void shouldResolveHostName() {
+        runTask(server, () -> server.listen(address, ConnectionKind.CLIENT, () -> serverHandler));
+        runTask(
+                client,
+                () -> client.connect(new Address("localhost", address.port()), ConnectionKind.CLIENT, clientHandler));
+        waitUntil(() -> !clientHandler.events.isEmpty());
+        assertThat(clientHandler.events).containsExactly("open");
+    }
+
+    @Test
+    void shouldReleasePortAndDataDirectoryOnClose() throws IOException {
+        openConnection(ConnectionKind.INTERNAL);
+        server.getDisk().openFile("state").close();
+        Environment restarted = startEnvironment("server");
+        assertThatThrownBy(restarted::getDisk).hasMessageContaining("data directory is in use by another node");
+
+        ((NettyEnvironment) server).close();
+        waitUntil(clientHandler::isClosed);
+        runTask(restarted, () -> restarted.listen(address, ConnectionKind.INTERNAL, RecordingHandler::new));
+        assertThat(restarted.getDisk().listFiles("")).containsExactly("state");
+        assertThatThrownBy(() -> runTask(server, () -> {})).hasMessageContaining("environment is closed");
+    }
+}
