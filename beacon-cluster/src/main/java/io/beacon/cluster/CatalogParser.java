@@ -1,0 +1,161 @@
+package io.beacon.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.beacon.cluster.ClusterDocument.PairEntry;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Validates the members and pairs of a cluster file, and builds version 0 of the catalog from them. */
+final class CatalogParser {
+    private static final int MAX_MEMBER_COUNT = 1_000;
+    private static final int MAX_PAIR_COUNT = 10_000;
+    private static final int MAX_FIRST_PORT = 65_536 - Member.PORT_COUNT;
+    private static final Pattern ADDRESS = Pattern.compile("([\\w.-]+)(?::(\\d{1,5}))?");
+    private static final Pattern SYMBOL = Pattern.compile("[A-Za-z][\\w./-]{0,31}");
+
+    private final ClusterDocument document;
+    private final String sourceName;
+    private final List<Member> members = new ArrayList<>();
+    private final List<PairDefinition> pairs = new ArrayList<>(List.of(PairDefinition.createSessionRegistry(0)));
+    private final Set<String> symbols = new HashSet<>(Set.of(pairs.get(0).symbol()));
+
+    CatalogParser(ClusterDocument document, String sourceName) {
+        this.document = document;
+        this.sourceName = sourceName;
+    }
+
+    Catalog parseCatalog() {
+        requireRange("base_port", document.basePort, 1, MAX_FIRST_PORT);
+        requireRange("feed_copy_count", document.feedCopyCount, 1, MAX_MEMBER_COUNT);
+        for (MemberGroup group : MemberGroup.values()) {
+            addMembers(group);
+        }
+        int journalCount = countMembers(MemberGroup.JOURNALS);
+        if (journalCount % Catalog.JOURNAL_GROUP_SIZE != 0) {
+            throw createError("journals", "expected a multiple of 3 members, found " + journalCount);
+        }
+        if (document.pairs.isArray()) {
+            for (int index = 0; index < document.pairs.size(); index++) {
+                String key = "pairs[" + index + "]";
+                addPairs(YamlFiles.convertNode(document.pairs.get(index), PairEntry.class, sourceName, key), key);
+            }
+        } else {
+            PairEntry entry = new PairEntry();
+            entry.count = readCount("pairs", document.pairs, 1, MAX_PAIR_COUNT);
+            addPairs(entry, "pairs");
+        }
+        requireRange("pairs", pairs.size() - 1, 1, MAX_PAIR_COUNT);
+        return new Catalog(0, List.copyOf(members), List.copyOf(pairs), document.feedCopyCount, List.of(), List.of());
+    }
+
+    int countMembers(MemberGroup group) {
+        return readCount(group.getKey(), group.getValue(document), group.minCount, MAX_MEMBER_COUNT);
+    }
+
+    private void addMembers(MemberGroup group) {
+        JsonNode value = group.getValue(document);
+        boolean spare = group == MemberGroup.SPARES;
+        int firstIndex = spare ? countMembers(MemberGroup.PARTITIONS) : 0;
+        for (int index = 0; index < countMembers(group); index++) {
+            String key = value.isArray() ? group.getKey() + "[" + index + "]" : group.getKey();
+            String text = value.isArray() ? value.get(index).asText() : document.host;
+            Matcher address = ADDRESS.matcher(text);
+            if (!address.matches()) {
+                throw createError(value.isArray() ? key : "host", "expected HOST or HOST:PORT, found \"" + text + "\"");
+            }
+            int port = address.group(2) == null
+                    ? document.basePort + group.portOffset + index * Member.PORT_COUNT
+                    : Integer.parseInt(address.group(2));
+            requireRange(key + ": port", port, 1, MAX_FIRST_PORT);
+            Member member = new Member(group.role, firstIndex + index, address.group(1), port, spare);
+            requireDistinctPorts(member, key);
+            members.add(member);
+        }
+    }
+
+    private void requireDistinctPorts(Member member, String key) {
+        for (Member other : members) {
+            if (other.host().equals(member.host()) && Math.abs(other.port() - member.port()) < Member.PORT_COUNT) {
+                throw createError(
+                        key,
+                        member.getName() + " at " + member.getInternalAddress() + " overlaps " + other.getName()
+                                + " at " + other.getInternalAddress() + "; each member uses " + Member.PORT_COUNT
+                                + " consecutive ports");
+            }
+        }
+    }
+
+    private void addPairs(PairEntry entry, String key) {
+        requireRange(key + ".count", entry.count, 1, MAX_PAIR_COUNT);
+        if (entry.symbol != null && entry.count > 1) {
+            throw createError(key, "symbol names one pair, but count is " + entry.count);
+        }
+        int partitionCount = countMembers(MemberGroup.PARTITIONS);
+        int groupCount = countMembers(MemberGroup.JOURNALS) / Catalog.JOURNAL_GROUP_SIZE;
+        for (int index = 0; index < entry.count; index++) {
+            int pairId = pairs.size();
+            PairDefinition defaults = PairDefinition.createDefault(
+                    pairId, "PAIR-" + pairId, (pairId - 1) % groupCount, (pairId - 1) % partitionCount);
+            PairDefinition pair = new PairDefinition(
+                    pairId,
+                    requireNonNullElse(entry.symbol, defaults.symbol()),
+                    requireNonNullElse(entry.journalGroup, defaults.journalGroup()),
+                    requireNonNullElse(entry.partition, defaults.homePartitionId()),
+                    requireNonNullElse(entry.tickSize, defaults.tickSize()),
+                    requireNonNullElse(entry.lotSize, defaults.lotSize()),
+                    requireNonNullElse(entry.maxPrice, defaults.maxPrice()),
+                    requireNonNullElse(entry.minQuantity, defaults.minQuantity()),
+                    requireNonNullElse(entry.maxQuantity, defaults.maxQuantity()),
+                    requireNonNullElse(entry.maxAccountOrderCount, defaults.maxAccountOrderCount()),
+                    requireNonNullElse(entry.maxRestingOrderCount, defaults.maxRestingOrderCount()));
+            requireRange(key + ".journal_group", pair.journalGroup(), 0, groupCount - 1);
+            requireRange(key + ".partition", pair.homePartitionId(), 0, partitionCount - 1);
+            validatePair(pair, key);
+            pairs.add(pair);
+        }
+    }
+
+    private void validatePair(PairDefinition pair, String key) {
+        if (!SYMBOL.matcher(pair.symbol()).matches()) {
+            throw createError(key + ".symbol", "expected " + SYMBOL + ", found \"" + pair.symbol() + "\"");
+        }
+        if (!symbols.add(pair.symbol())) {
+            throw createError(key + ".symbol", "another pair is called " + pair.symbol());
+        }
+        if (pair.tickSize().signum() <= 0 || pair.lotSize().signum() <= 0) {
+            throw createError(
+                    key,
+                    "expected a positive tick_size and lot_size, found " + pair.tickSize() + " and " + pair.lotSize());
+        }
+        requireRange(key + ".max_price", pair.maxPrice(), 1, Long.MAX_VALUE);
+        requireRange(key + ".min_quantity", pair.minQuantity(), 1, Long.MAX_VALUE);
+        requireRange(key + ".max_quantity", pair.maxQuantity(), pair.minQuantity(), Long.MAX_VALUE);
+        requireRange(key + ".max_account_order_count", pair.maxAccountOrderCount(), 1, Integer.MAX_VALUE);
+        requireRange(key + ".max_resting_order_count", pair.maxRestingOrderCount(), 1, Integer.MAX_VALUE);
+    }
+
+    private int readCount(String key, JsonNode value, int minCount, int maxCount) {
+        if (!value.isArray() && !value.isInt()) {
+            throw createError(key, "expected a count or a list, found " + value);
+        }
+        int count = value.isArray() ? value.size() : value.intValue();
+        requireRange(key, count, minCount, maxCount);
+        return count;
+    }
+
+    private void requireRange(String key, long value, long min, long max) {
+        if (value < min || value > max) {
+            throw createError(key, "expected " + min + " to " + max + ", found " + value);
+        }
+    }
+
+    private ConfigurationException createError(String key, String cause) {
+        return new ConfigurationException(sourceName, key, cause);
+    }
+}

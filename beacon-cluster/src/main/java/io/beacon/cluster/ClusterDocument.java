@@ -1,0 +1,44 @@
+package io.beacon.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.IntNode;
+import io.beacon.runtime.FreePorts;
+import java.math.BigDecimal;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The keys of a cluster file, as docs/configuration.md specifies them. A field's initializer is the default. */
+final class ClusterDocument {
+    /** One element of the list of pairs. A null value selects the default. */
+    static final class PairEntry {
+        public @Nullable String symbol;
+        public int count = 1;
+        public @Nullable Integer partition;
+        public @Nullable Integer journalGroup;
+        public @Nullable BigDecimal tickSize;
+        public @Nullable BigDecimal lotSize;
+        public @Nullable Long maxPrice;
+        public @Nullable Long minQuantity;
+        public @Nullable Long maxQuantity;
+        public @Nullable Integer maxAccountOrderCount;
+        public @Nullable Integer maxRestingOrderCount;
+    }
+
+    public String dataDirectory = "data";
+    public @Nullable String secretFile;
+    public String host = FreePorts.LOOPBACK_HOST;
+    public int basePort = 10_000;
+
+    public JsonNode zookeepers = IntNode.valueOf(3);
+    public JsonNode coordinators = IntNode.valueOf(3);
+    public JsonNode journals = IntNode.valueOf(3);
+    public JsonNode feeds = IntNode.valueOf(2);
+    public JsonNode partitions = IntNode.valueOf(2);
+    public JsonNode spares = IntNode.valueOf(1);
+    public JsonNode gateways = IntNode.valueOf(1);
+
+    public int feedCopyCount = 2;
+    public JsonNode pairs = IntNode.valueOf(4);
+    public Map<String, JsonNode> settings = Map.of();
+    public Map<String, JsonNode> processes = Map.of();
+}

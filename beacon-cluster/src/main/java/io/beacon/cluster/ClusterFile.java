@@ -1,0 +1,149 @@
+package io.beacon.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.beacon.runtime.FreePorts;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** A validated cluster file. Paths in it are relative to its directory. Invalid input throws ConfigurationException. */
+public final class ClusterFile {
+    public static final String CHECKPOINT_SECTION = "checkpoint";
+
+    private static final String ALL_PROCESSES_SECTION = "all";
+
+    private final Path path;
+    private final String sourceName;
+    private final ClusterDocument document;
+    private final Catalog catalog;
+
+    private ClusterFile(Path path, JsonNode content, String sourceName) {
+        this.path = path.toAbsolutePath().normalize();
+        this.sourceName = sourceName;
+        document = YamlFiles.convertNode(content, ClusterDocument.class, sourceName);
+        catalog = new CatalogParser(document, sourceName).parseCatalog();
+        requireKnownSections("settings", document.settings, CHECKPOINT_SECTION);
+        requireKnownSections("processes", document.processes, ALL_PROCESSES_SECTION);
+        for (Role role : Role.values()) {
+            getProcessSettings(role);
+        }
+        if (document.secretFile == null
+                && catalog.members().stream().map(Member::host).distinct().count() > 1) {
+            throw new ConfigurationException(sourceName, "secret_file", "required when members are on several hosts");
+        }
+    }
+
+    public static ClusterFile readFile(Path file) {
+        return new ClusterFile(file, YamlFiles.readTree(file), file.toString());
+    }
+
+    /**
+     * Writes directory/cluster.yaml from content, with free loopback ports for the members that it gives as counts, and
+     * returns that file. The data directory is directory/data unless content names another.
+     */
+    public static ClusterFile createTemporary(JsonNode content, String sourceName, Path directory) {
+        ClusterDocument document = YamlFiles.convertNode(content, ClusterDocument.class, sourceName);
+        CatalogParser parser = new CatalogParser(document, sourceName);
+        ObjectNode resolved = content.deepCopy();
+        for (MemberGroup group : MemberGroup.values()) {
+            if (!group.getValue(document).isArray()) {
+                ArrayNode addresses = resolved.putArray(group.getKey());
+                for (int index = 0; index < parser.countMembers(group); index++) {
+                    addresses.add(FreePorts.LOOPBACK_HOST + ":" + FreePorts.findRange(Member.PORT_COUNT));
+                }
+            }
+        }
+        ClusterFile file = new ClusterFile(directory.resolve("cluster.yaml"), resolved, sourceName);
+        try {
+            Files.createDirectories(directory);
+            YamlFiles.writeFile(file.path, resolved);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write the cluster file: path=" + file.path + ", cause=" + e, e);
+        }
+        return file;
+    }
+
+    /** Calls {@link #createTemporary(JsonNode, String, Path)} with the text of a cluster file. */
+    public static ClusterFile createTemporary(String yaml, Path directory) {
+        return createTemporary(YamlFiles.parseTree(yaml, "cluster"), "cluster", directory);
+    }
+
+    /** Returns the absolute path of the file. */
+    public Path getPath() {
+        return path;
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    /** Returns the member with a name such as "partition-3". */
+    public Member getMember(String name) {
+        List<String> names = catalog.members().stream().map(Member::getName).toList();
+        if (!names.contains(name)) {
+            throw new ConfigurationException(sourceName, "", "no member is called " + name + "; members: " + names);
+        }
+        return catalog.members().get(names.indexOf(name));
+    }
+
+    public Path getDataDirectory() {
+        return path.resolveSibling(document.dataDirectory).normalize();
+    }
+
+    public Path getDataDirectory(Member member) {
+        return getDataDirectory().resolve(member.getName());
+    }
+
+    /** Reads secret_file. Without that key, reads the secret in the data directory, which the first call creates. */
+    public byte[] readSecret() {
+        Path file = document.secretFile == null
+                ? getDataDirectory().resolve("cluster-secret")
+                : path.resolveSibling(document.secretFile);
+        try {
+            if (document.secretFile == null) {
+                ClusterSecret.createIfAbsent(getDataDirectory(), file);
+            }
+            return ClusterSecret.readFile(file);
+        } catch (IOException e) {
+            throw new ConfigurationException(sourceName, "secret_file", "cannot use " + file + ": " + e);
+        }
+    }
+
+    /** Returns defaults with the values of settings.section, where section is a role's label or "checkpoint". */
+    public <T extends Record> T getSettings(String section, T defaults) {
+        return applySection("settings", document.settings, section, defaults);
+    }
+
+    public ProcessSettings getProcessSettings(Role role) {
+        ProcessSettings common =
+                applySection("processes", document.processes, ALL_PROCESSES_SECTION, ProcessSettings.createDefault());
+        return applySection("processes", document.processes, role.getLabel(), common);
+    }
+
+    private <T extends Record> T applySection(String key, Map<String, JsonNode> sections, String section, T defaults) {
+        JsonNode overrides = sections.getOrDefault(section, MissingNode.getInstance());
+        return overrides.isMissingNode()
+                ? defaults
+                : YamlFiles.applyOverrides(defaults, overrides, sourceName, key + "." + section);
+    }
+
+    private void requireKnownSections(String key, Map<String, JsonNode> sections, String extraSection) {
+        List<String> knownSections = Stream.concat(
+                        Arrays.stream(Role.values()).map(Role::getLabel), Stream.of(extraSection))
+                .toList();
+        for (String section : sections.keySet()) {
+            if (!knownSections.contains(section)) {
+                throw new ConfigurationException(
+                        sourceName, key + "." + section, YamlFiles.describeUnknownKey(knownSections));
+            }
+        }
+    }
+}

@@ -1,0 +1,191 @@
+package io.beacon.cluster;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import java.io.IOException;
+import java.lang.reflect.RecordComponent;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Locale;
+import java.util.Set;
+
+/**
+ * The strict reader of configuration files. Keys are in snake_case and enum values in lower case. An unknown, repeated
+ * or empty key and a value of the wrong type each throw a {@link ConfigurationException}.
+ */
+public final class YamlFiles {
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+    private static final Set<Class<?>> INTEGER_TYPES = Set.of(int.class, long.class, Integer.class, Long.class);
+    private static final PropertyNamingStrategies.SnakeCaseStrategy SNAKE_CASE =
+            new PropertyNamingStrategies.SnakeCaseStrategy();
+    private static final YAMLMapper MAPPER = YAMLMapper.builder()
+            .propertyNamingStrategy(SNAKE_CASE)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(StreamWriteFeature.WRITE_BIGDECIMAL_AS_PLAIN)
+            .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER)
+            .build();
+
+    private YamlFiles() {}
+
+    public static <T> T readFile(Path file, Class<T> type) {
+        return convertNode(readTree(file), type, file.toString());
+    }
+
+    /** Returns the file's top-level mapping, which is empty for an empty file. */
+    public static ObjectNode readTree(Path file) {
+        try {
+            return parseTree(Files.readString(file), file.toString());
+        } catch (NoSuchFileException e) {
+            throw new ConfigurationException(file.toString(), "", "the file does not exist");
+        } catch (CharacterCodingException e) {
+            throw new ConfigurationException(file.toString(), "", "the file is not UTF-8 text");
+        } catch (IOException e) {
+            throw new ConfigurationException(file.toString(), "", "cannot read the file: " + e);
+        }
+    }
+
+    public static ObjectNode parseTree(String text, String sourceName) {
+        JsonNode root;
+        try {
+            root = MAPPER.readTree(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text);
+        } catch (JsonProcessingException e) {
+            JsonLocation location = e.getLocation();
+            String cause = e instanceof MismatchedInputException
+                    ? "expected one YAML document"
+                    : e.getOriginalMessage().strip();
+            throw new ConfigurationException(sourceName, location == null ? "" : "line " + location.getLineNr(), cause);
+        }
+        if (root.isMissingNode() || root.isNull()) {
+            return MAPPER.createObjectNode();
+        }
+        if (root instanceof ObjectNode mapping) {
+            return mapping;
+        }
+        throw new ConfigurationException(sourceName, "", "expected a mapping at the top level");
+    }
+
+    public static <T> T convertNode(JsonNode node, Class<T> type, String sourceName) {
+        return convertNode(node, type, sourceName, "");
+    }
+
+    /** key is the node's position in its file, for error messages. */
+    public static <T> T convertNode(JsonNode node, Class<T> type, String sourceName, String key) {
+        rejectEmptyValues(node, sourceName, key);
+        try {
+            return MAPPER.treeToValue(node, type);
+        } catch (JsonMappingException e) {
+            String fullKey = key;
+            JsonNode value = node;
+            for (JsonMappingException.Reference step : e.getPath()) {
+                String name = step.getFieldName();
+                fullKey = name == null ? fullKey + "[" + step.getIndex() + "]" : joinKeys(fullKey, name);
+                value = name == null ? value.path(step.getIndex()) : value.path(name);
+            }
+            throw new ConfigurationException(sourceName, fullKey, describeError(e, value));
+        } catch (JsonProcessingException e) {
+            throw new ConfigurationException(sourceName, key, e.getOriginalMessage());
+        }
+    }
+
+    /** Returns a copy of defaults with the values that overrides names, also in nested records. */
+    public static <T extends Record> T applyOverrides(T defaults, JsonNode overrides, String sourceName, String key) {
+        @SuppressWarnings("unchecked") // A record class is final.
+        Class<T> type = (Class<T>) defaults.getClass();
+        return convertNode(mergeValue(defaults, overrides), type, sourceName, key);
+    }
+
+    public static void writeFile(Path file, JsonNode content) throws IOException {
+        Files.writeString(file, MAPPER.writeValueAsString(content));
+    }
+
+    private static JsonNode mergeValue(Object defaultValue, JsonNode override) {
+        if (!(defaultValue instanceof Record) || !(override.isObject() || override.isMissingNode())) {
+            return override.isMissingNode() ? MAPPER.valueToTree(defaultValue) : override;
+        }
+        ObjectNode merged = override instanceof ObjectNode mapping ? mapping.deepCopy() : MAPPER.createObjectNode();
+        for (RecordComponent component : defaultValue.getClass().getRecordComponents()) {
+            String name = SNAKE_CASE.translate(component.getName());
+            try {
+                Object componentValue = component.getAccessor().invoke(defaultValue);
+                if (componentValue != null) {
+                    merged.set(name, mergeValue(componentValue, override.path(name)));
+                }
+            } catch (ReflectiveOperationException e) {
+                throw new IllegalStateException("cannot read a default value: component=" + component, e);
+            }
+        }
+        return merged;
+    }
+
+    private static void rejectEmptyValues(JsonNode node, String sourceName, String key) {
+        if (node.isNull()) {
+            throw new ConfigurationException(sourceName, key, "the key has no value");
+        }
+        node.properties()
+                .forEach(entry -> rejectEmptyValues(entry.getValue(), sourceName, joinKeys(key, entry.getKey())));
+        for (int index = 0; node.isArray() && index < node.size(); index++) {
+            rejectEmptyValues(node.get(index), sourceName, key + "[" + index + "]");
+        }
+    }
+
+    private static String describeError(JsonMappingException error, JsonNode value) {
+        if (error instanceof UnrecognizedPropertyException unknown) {
+            return describeUnknownKey(unknown.getKnownPropertyIds());
+        }
+        if (error instanceof MismatchedInputException mismatch && mismatch.getTargetType() != null) {
+            return "expected " + describeType(mismatch.getTargetType()) + ", found " + value;
+        }
+        Throwable cause = error.getCause();
+        if (cause instanceof JsonProcessingException parseError) {
+            return parseError.getOriginalMessage();
+        }
+        return cause != null && cause.getMessage() != null ? cause.getMessage() : error.getOriginalMessage();
+    }
+
+    static String describeUnknownKey(Collection<?> knownKeys) {
+        return "unknown key; expected one of "
+                + knownKeys.stream().map(Object::toString).sorted().toList();
+    }
+
+    private static String describeType(Class<?> type) {
+        if (type.isEnum()) {
+            return "one of " + Arrays.toString(type.getEnumConstants()).toLowerCase(Locale.ROOT);
+        } else if (type == boolean.class || type == Boolean.class) {
+            return "true or false";
+        } else if (INTEGER_TYPES.contains(type)) {
+            return "an integer";
+        } else if (type.isPrimitive() || Number.class.isAssignableFrom(type)) {
+            return "a number";
+        } else if (type.isArray() || Collection.class.isAssignableFrom(type)) {
+            return "a list";
+        }
+        return type == String.class ? "a string" : "a mapping";
+    }
+
+    private static String joinKeys(String parentKey, String name) {
+        return parentKey.isEmpty() ? name : parentKey + "." + name;
+    }
+}
