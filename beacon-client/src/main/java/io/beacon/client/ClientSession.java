@@ -1,6 +1,7 @@
 package io.beacon.client;
 
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.ExecutionReportDecoder;
@@ -181,6 +182,11 @@ public final class ClientSession {
         link.failOver("reconnect requested");
     }
 
+    /** Stops or resumes reading from the current connection. The gateway disconnects a session that falls far behind. */
+    public void setReadPaused(boolean paused) {
+        link.setReadPaused(paused);
+    }
+
     /** Ends the session. The listener receives no further event. */
     public void close() {
         loggedIn = false;
@@ -242,7 +248,9 @@ public final class ClientSession {
             return;
         }
         OutcomeType type = outcome.outcomeType();
-        boolean ack = type == OutcomeType.ACCEPTED || type == OutcomeType.REJECTED;
+        // A resume also replays the acks of another client that used the key in between.
+        boolean foreign = !loggedIn && RequestSequences.getGeneration(outcome.requestSequence()) > generation;
+        boolean ack = (type == OutcomeType.ACCEPTED || type == OutcomeType.REJECTED) && !foreign;
         if (ack && !checkResultOrder(outcome.requestSequence())) {
             return;
         }

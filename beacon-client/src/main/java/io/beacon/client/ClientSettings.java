@@ -3,7 +3,7 @@ package io.beacon.client;
 /**
  * Timeouts of a client. They are checked about every 100 ms.
  *
- * @param idleHeartbeatMillis silence after which a client with nothing outstanding sends a heartbeat
+ * @param idleHeartbeatMillis time without sending, or without receiving, after which a client sends a heartbeat
  * @param waitingHeartbeatMillis silence after which a client that waits for a result sends a heartbeat
  * @param heartbeatTimeoutMillis time for a connection attempt, or for any frame after a heartbeat
  * @param progressTimeoutMillis time after which a client leaves a server that answers heartbeats but delivers no result

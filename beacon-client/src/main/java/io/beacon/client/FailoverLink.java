@@ -45,9 +45,11 @@ final class FailoverLink {
     private int addressIndex;
     private long reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
     private int silentMillis;
+    private int millisSinceSend;
     private int stalledMillis;
     private int unansweredMillis;
     private boolean awaitingAnswer;
+    private boolean readPaused;
     private boolean started;
     private boolean closed;
 
@@ -80,6 +82,7 @@ final class FailoverLink {
     /** Sends the context's current message, or discards it between connections. */
     void sendMessage() {
         if (connection != null) {
+            millisSinceSend = 0;
             connection.send(context.message.getBuffer(), context.message.getLength());
         }
     }
@@ -112,10 +115,29 @@ final class FailoverLink {
         abandonAttempt();
     }
 
+    /** Applies to the current connection only. Timeouts do not run while reading is paused. */
+    void setReadPaused(boolean paused) {
+        if (connection != null) {
+            readPaused = paused;
+            connection.setReadPaused(paused);
+        }
+    }
+
     void onTick() {
         if (attempt == null) {
             return;
         }
+        if (!readPaused) {
+            checkServer();
+        }
+        // The server disconnects a client that only receives.
+        millisSinceSend += ClientContext.TICK_MILLIS;
+        if (millisSinceSend > context.settings.idleHeartbeatMillis()) {
+            sendHeartbeat();
+        }
+    }
+
+    private void checkServer() {
         ClientSettings settings = context.settings;
         boolean waiting = owner.isWaiting();
         silentMillis += ClientContext.TICK_MILLIS;
@@ -128,10 +150,14 @@ final class FailoverLink {
                 failOver("no frame from " + getAddress() + " for " + silentMillis + " ms");
             }
         } else if (silentMillis >= (waiting ? settings.waitingHeartbeatMillis() : settings.idleHeartbeatMillis())) {
-            context.message.beginMessage(context.heartbeat);
-            sendMessage();
+            sendHeartbeat();
             awaitAnswer();
         }
+    }
+
+    private void sendHeartbeat() {
+        context.message.beginMessage(context.heartbeat);
+        sendMessage();
     }
 
     private void awaitAnswer() {
@@ -156,6 +182,7 @@ final class FailoverLink {
 
     private void abandonAttempt() {
         attempt = null;
+        readPaused = false;
         if (connection != null) {
             connection.close();
             connection = null;

@@ -17,7 +17,7 @@ public interface SessionListener {
     /** The matcher's result of a command: ACCEPTED or REJECTED. */
     void onAck(long tag, ExecutionReportDecoder report);
 
-    /** A fill, cancellation or other report about an order. */
+    /** A fill, cancellation or other report about an order; in a resume, also the ack of another login's command. */
     default void onOrderReport(ExecutionReportDecoder report) {}
 
     /** The command was not sequenced and never will be. */
