@@ -1,0 +1,97 @@
+package io.beacon.matching;
+
+import static io.beacon.matching.NativeMemory.getInt;
+import static io.beacon.matching.NativeMemory.getLong;
+import static io.beacon.matching.NativeMemory.getUnsignedByte;
+
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+
+/** Reads a journal entry by address. Enumerated fields are raw values, because an entry can contain any bytes. */
+final class EntryRecord {
+    static final int NO_SIDE = Side.NONE.value();
+    static final int BUY = Side.BUY.value();
+    static final int SELL = Side.SELL.value();
+    static final int GOOD_TILL_CANCELLED = OrderType.GOOD_TILL_CANCELLED.value();
+    static final int FILL_OR_KILL = OrderType.FILL_OR_KILL.value();
+    static final int POST_ONLY = OrderType.POST_ONLY.value();
+    static final int MARKET = OrderType.MARKET.value();
+    static final int CANCEL_TAKER = SelfTradePrevention.CANCEL_TAKER.value();
+    static final int CANCEL_MAKER = SelfTradePrevention.CANCEL_MAKER.value();
+    static final int CANCEL_BOTH = SelfTradePrevention.CANCEL_BOTH.value();
+
+    private static final int TRUE = BooleanType.TRUE.value();
+    private static final EntryType[] ENTRY_TYPES = new EntryType[256];
+
+    static {
+        for (short value = 0; value < ENTRY_TYPES.length; value++) {
+            ENTRY_TYPES[value] = EntryType.get(value);
+        }
+    }
+
+    private EntryRecord() {}
+
+    static int getRawEntryType(long entry) {
+        return getUnsignedByte(entry + EntryDecoder.entryTypeEncodingOffset());
+    }
+
+    static EntryType getEntryType(long entry) {
+        return ENTRY_TYPES[getRawEntryType(entry)];
+    }
+
+    static int getSide(long entry) {
+        return getUnsignedByte(entry + EntryDecoder.sideEncodingOffset());
+    }
+
+    static int getOrderType(long entry) {
+        return getUnsignedByte(entry + EntryDecoder.orderTypeEncodingOffset());
+    }
+
+    static int getSelfTradePrevention(long entry) {
+        return getUnsignedByte(entry + EntryDecoder.selfTradePreventionEncodingOffset());
+    }
+
+    static boolean hasCancelOnDisconnect(long entry) {
+        return getUnsignedByte(entry + EntryDecoder.cancelOnDisconnectEncodingOffset()) == TRUE;
+    }
+
+    static int getGatewayId(long entry) {
+        return getInt(entry + EntryDecoder.gatewayIdEncodingOffset());
+    }
+
+    static int getSessionId(long entry) {
+        return getInt(entry + EntryDecoder.sessionIdEncodingOffset());
+    }
+
+    static int getAccountId(long entry) {
+        return getInt(entry + EntryDecoder.accountIdEncodingOffset());
+    }
+
+    static long getRequestSequence(long entry) {
+        return getLong(entry + EntryDecoder.requestSequenceEncodingOffset());
+    }
+
+    static long getClientOrderId(long entry) {
+        return getLong(entry + EntryDecoder.clientOrderIdEncodingOffset());
+    }
+
+    static long getPrice(long entry) {
+        return getLong(entry + EntryDecoder.priceEncodingOffset());
+    }
+
+    static long getQuantity(long entry) {
+        return getLong(entry + EntryDecoder.quantityEncodingOffset());
+    }
+
+    static long getRelatedId(long entry) {
+        return getLong(entry + EntryDecoder.relatedIdEncodingOffset());
+    }
+
+    static long getTimestampNanos(long entry) {
+        return getLong(entry + EntryDecoder.timestampNanosEncodingOffset());
+    }
+}

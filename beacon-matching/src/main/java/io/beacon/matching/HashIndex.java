@@ -1,0 +1,277 @@
+package io.beacon.matching;
+
+import static io.beacon.matching.NativeMemory.getInt;
+import static io.beacon.matching.NativeMemory.getLong;
+import static io.beacon.matching.NativeMemory.putByte;
+import static io.beacon.matching.NativeMemory.putInt;
+import static io.beacon.matching.PageAllocator.LINE_LENGTH;
+import static io.beacon.matching.PageAllocator.PAGE_LENGTH;
+import static io.beacon.matching.RecordPool.NO_RECORD;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Finds a record of a pool by a key that the record contains: an int, and optionally a long. It is an extendible hash
+ * table, which grows by splitting one page at a time.
+ *
+ * <p>After its header, a page has one line with its depth and prefix, and 254 buckets. A bucket is one line: 12 one-byte
+ * tags (0 is a free slot), the number of keys that overflowed past it, and 12 record indexes. The directory and the key
+ * counts are derived from the pages.
+ */
+final class HashIndex {
+    /** The longKeyOffset of records whose key is only an int; their longKey argument is 0. */
+    static final int NO_LONG_KEY = -1;
+
+    private static final int PAGE_DEPTH = UndoLog.PAGE_HEADER_LENGTH;
+    private static final int PAGE_PREFIX = PAGE_DEPTH + Integer.BYTES;
+    private static final int PAGE_BUCKETS = PAGE_DEPTH + LINE_LENGTH;
+    private static final int BUCKET_COUNT = (PAGE_LENGTH - PAGE_BUCKETS) / LINE_LENGTH;
+    private static final int SLOT_COUNT = 12;
+    private static final int BUCKET_OVERFLOW_COUNT = 12;
+    private static final int BUCKET_RECORDS = 16;
+    private static final int MAX_PAGE_KEY_COUNT = BUCKET_COUNT * SLOT_COUNT * 3 / 4;
+    private static final int POSITION_BITS = 31;
+    private static final long LOW_BITS = 0x0101010101010101L;
+    private static final long LOW_SEVEN_BITS = 0x7F7F7F7F7F7F7F7FL;
+    /** The bits that findSlots can return. */
+    private static final long ALL_SLOTS = 0x8080808088888888L;
+
+    private final PageStore store;
+    private final PageTable pages;
+    private final RecordPool records;
+    private final int intKeyOffset;
+    private final int longKeyOffset;
+    private long intKeySeed;
+    private long longKeySeed;
+    private int directoryDepth;
+    private int[] directory = new int[1];
+    private int[] keyCounts = new int[1];
+    private int[] splitRecords = new int[0];
+    private long[] splitHashes = new long[0];
+
+    HashIndex(PageStore store, RecordPool records, int intKeyOffset, int longKeyOffset, long seed) {
+        this.store = store;
+        this.records = records;
+        this.intKeyOffset = intKeyOffset;
+        this.longKeyOffset = longKeyOffset;
+        pages = store.createTable(this::onPageLoaded);
+        intKeySeed = Hashes.appendValue(seed, 1);
+        longKeySeed = Hashes.appendValue(intKeySeed, seed);
+    }
+
+    long hashKey(int intKey, long longKey) {
+        return Hashes.mixBits(Hashes.multiplyAndFold(intKey ^ intKeySeed, longKey ^ longKeySeed));
+    }
+
+    /** Returns the index of the record with the key, or NO_RECORD. */
+    int findRecord(int intKey, long longKey) {
+        if (isUnallocated()) {
+            return NO_RECORD;
+        }
+        long hash = hashKey(intKey, longKey);
+        long bucket = getHomeBucket(hash);
+        for (int probeCount = 0; probeCount < BUCKET_COUNT; probeCount++) {
+            for (long slots = findSlots(bucket, getTag(hash)); slots != 0; slots &= slots - 1) {
+                int index = getRecordIndex(bucket, getFirstSlot(slots));
+                long record = records.getAddress(index);
+                if (getInt(record + intKeyOffset) == intKey && getLongKey(record) == longKey) {
+                    return index;
+                }
+            }
+            if (getInt(bucket + BUCKET_OVERFLOW_COUNT) == 0) {
+                break;
+            }
+            bucket = getNextBucket(bucket);
+        }
+        return NO_RECORD;
+    }
+
+    /** Adds a record whose key is absent. */
+    void addRecord(int intKey, long longKey, int index) {
+        if (isUnallocated()) {
+            store.addPage(pages);
+        }
+        long hash = hashKey(intKey, longKey);
+        int pageNumber;
+        while (keyCounts[pageNumber = getPageNumber(hash)] >= MAX_PAGE_KEY_COUNT) {
+            splitPage(pageNumber);
+        }
+        insertIntoPage(pageNumber, hash, index);
+    }
+
+    /** Removes a record that was added with this key. */
+    void removeRecord(int intKey, long longKey, int index) {
+        long hash = hashKey(intKey, longKey);
+        int pageNumber = getPageNumber(hash);
+        keyCounts[pageNumber]--;
+        long bucket = getBucket(pageNumber, hash);
+        for (int probeCount = 0; probeCount < BUCKET_COUNT; probeCount++) {
+            store.prepareWrite(bucket);
+            for (long slots = findSlots(bucket, getTag(hash)); slots != 0; slots &= slots - 1) {
+                int slot = getFirstSlot(slots);
+                if (getRecordIndex(bucket, slot) == index) {
+                    putByte(bucket + slot, 0);
+                    return;
+                }
+            }
+            putInt(bucket + BUCKET_OVERFLOW_COUNT, getInt(bucket + BUCKET_OVERFLOW_COUNT) - 1);
+            bucket = getNextBucket(bucket);
+        }
+        throw new IllegalStateException("record is not in the index: intKey=" + intKey + ", longKey=" + longKey);
+    }
+
+    boolean isUnallocated() {
+        return pages.getPageCount() == 0;
+    }
+
+    /** Returns the address of the first bucket that a search reads. The index must not be unallocated. */
+    long getHomeBucket(long hash) {
+        return getBucket(getPageNumber(hash), hash);
+    }
+
+    /** Returns the first record in bucket with the tag of hash, or NO_RECORD. It reads no record, so it can be wrong. */
+    static int findCandidate(long bucket, long hash) {
+        long slots = findSlots(bucket, getTag(hash));
+        // Without a match this reads slot 8 and masks the result, which avoids an unpredictable branch.
+        return getRecordIndex(bucket, getFirstSlot(slots | 1L << 3 & ~((slots | -slots) >> 63)))
+                & (int) ((slots | -slots) >> 63);
+    }
+
+    void writeFields(ByteBuffer fields) {
+        fields.putLong(intKeySeed).putLong(longKeySeed);
+    }
+
+    void readFields(ByteBuffer fields) {
+        intKeySeed = fields.getLong();
+        longKeySeed = fields.getLong();
+    }
+
+    private long getLongKey(long record) {
+        return longKeyOffset == NO_LONG_KEY ? 0 : getLong(record + longKeyOffset);
+    }
+
+    /**
+     * The position is skewed so that its density falls by half over its range. With a uniform position all pages would
+     * fill and split at the same time, and the load factor would alternate between its maximum and half of it.
+     */
+    private int getPageNumber(long hash) {
+        long uniform = hash >>> (Long.SIZE - POSITION_BITS);
+        long position = uniform - (((uniform * ((1L << POSITION_BITS) - uniform)) >>> POSITION_BITS) * 11 >>> 5);
+        return directory[(int) (position >>> (POSITION_BITS - directoryDepth))];
+    }
+
+    private long getBucket(int pageNumber, long hash) {
+        return pages.getAddress(pageNumber) + PAGE_BUCKETS + ((hash & 0xFFFF00) * BUCKET_COUNT >>> 24) * LINE_LENGTH;
+    }
+
+    private static long getNextBucket(long bucket) {
+        long next = bucket + LINE_LENGTH;
+        return (next & (PAGE_LENGTH - 1)) == 0 ? next - PAGE_LENGTH + PAGE_BUCKETS : next;
+    }
+
+    private static int getTag(long hash) {
+        return Math.max(1, (int) hash & 0xFF);
+    }
+
+    /** Returns one bit for each slot with the tag: bit 7 of byte n for slot n, and bit 3 of byte n for slot 8 + n. */
+    private static long findSlots(long bucket, int tag) {
+        long pattern = tag * LOW_BITS;
+        long lowSlots = findZeroBytes(getLong(bucket) ^ pattern);
+        long highSlots = findZeroBytes(getInt(bucket + Long.BYTES) ^ pattern);
+        return (lowSlots | highSlots >>> 4) & ALL_SLOTS;
+    }
+
+    private static long findZeroBytes(long word) {
+        return ~(((word & LOW_SEVEN_BITS) + LOW_SEVEN_BITS) | word | LOW_SEVEN_BITS);
+    }
+
+    private static int getFirstSlot(long slots) {
+        int bitIndex = Long.numberOfTrailingZeros(slots);
+        return (bitIndex >>> 3) | (~bitIndex & 4) << 1;
+    }
+
+    private static int getRecordIndex(long bucket, int slot) {
+        return getInt(bucket + BUCKET_RECORDS + (long) slot * Integer.BYTES);
+    }
+
+    private void insertIntoPage(int pageNumber, long hash, int index) {
+        keyCounts[pageNumber]++;
+        long bucket = getBucket(pageNumber, hash);
+        long freeSlots;
+        while ((freeSlots = findSlots(store.prepareWrite(bucket), 0)) == 0) {
+            putInt(bucket + BUCKET_OVERFLOW_COUNT, getInt(bucket + BUCKET_OVERFLOW_COUNT) + 1);
+            bucket = getNextBucket(bucket);
+        }
+        int slot = getFirstSlot(freeSlots);
+        putByte(bucket + slot, getTag(hash));
+        putInt(bucket + BUCKET_RECORDS + (long) slot * Integer.BYTES, index);
+    }
+
+    private void splitPage(int pageNumber) {
+        long page = pages.getAddress(pageNumber);
+        int keyCount = collectKeys(page);
+        int depth = getInt(page + PAGE_DEPTH) + 1;
+        int prefix = getInt(page + PAGE_PREFIX) << 1;
+        store.prepareRangeWrite(page + PAGE_DEPTH, PAGE_LENGTH - PAGE_DEPTH);
+        NativeMemory.clearBytes(page + PAGE_DEPTH, PAGE_LENGTH - PAGE_DEPTH);
+        initializePage(pageNumber, depth, prefix);
+        initializePage(store.addPage(pages), depth, prefix | 1);
+        for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+            insertIntoPage(getPageNumber(splitHashes[keyIndex]), splitHashes[keyIndex], splitRecords[keyIndex]);
+        }
+    }
+
+    /** Fills splitRecords and splitHashes from page, and returns their length. */
+    private int collectKeys(long page) {
+        if (splitRecords.length == 0) {
+            splitRecords = new int[MAX_PAGE_KEY_COUNT];
+            splitHashes = new long[MAX_PAGE_KEY_COUNT];
+        }
+        int keyCount = 0;
+        for (long bucket = page + PAGE_BUCKETS; bucket < page + PAGE_LENGTH; bucket += LINE_LENGTH) {
+            for (long slots = findSlots(bucket, 0) ^ ALL_SLOTS; slots != 0; slots &= slots - 1) {
+                splitRecords[keyCount++] = getRecordIndex(bucket, getFirstSlot(slots));
+            }
+        }
+        // A separate loop has no unpredictable branch, so its cache misses overlap.
+        for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+            long record = records.getAddress(splitRecords[keyIndex]);
+            splitHashes[keyIndex] = hashKey(getInt(record + intKeyOffset), getLongKey(record));
+        }
+        return keyCount;
+    }
+
+    private void initializePage(int pageNumber, int depth, int prefix) {
+        long page = pages.getAddress(pageNumber);
+        putInt(page + PAGE_DEPTH, depth);
+        putInt(page + PAGE_PREFIX, prefix);
+        registerPage(pageNumber, depth, prefix, 0);
+    }
+
+    private void onPageLoaded(int pageNumber) {
+        long page = pages.getAddress(pageNumber);
+        int keyCount = 0;
+        for (long bucket = page + PAGE_BUCKETS; bucket < page + PAGE_LENGTH; bucket += LINE_LENGTH) {
+            keyCount += SLOT_COUNT - Long.bitCount(findSlots(bucket, 0));
+        }
+        registerPage(pageNumber, getInt(page + PAGE_DEPTH), getInt(page + PAGE_PREFIX), keyCount);
+    }
+
+    private void registerPage(int pageNumber, int depth, int prefix, int keyCount) {
+        while (directoryDepth < depth) {
+            int[] doubled = new int[directory.length * 2];
+            for (int index = 0; index < doubled.length; index++) {
+                doubled[index] = directory[index / 2];
+            }
+            directory = doubled;
+            directoryDepth++;
+        }
+        int shift = directoryDepth - depth;
+        Arrays.fill(directory, prefix << shift, (prefix + 1) << shift, pageNumber);
+        if (pageNumber == keyCounts.length) {
+            keyCounts = Arrays.copyOf(keyCounts, pageNumber * 2);
+        }
+        keyCounts[pageNumber] = keyCount;
+    }
+}

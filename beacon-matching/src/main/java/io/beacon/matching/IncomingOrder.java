@@ -1,0 +1,125 @@
+package io.beacon.matching;
+
+import static io.beacon.matching.OrderRecord.getAccountId;
+import static io.beacon.matching.OrderRecord.getOrderId;
+import static io.beacon.matching.OrderRecord.getOrderType;
+import static io.beacon.matching.OrderRecord.getPrice;
+import static io.beacon.matching.OrderRecord.getRemainingQuantity;
+import static io.beacon.matching.OrderRecord.getSelfTradePrevention;
+import static io.beacon.matching.RecordPool.NO_RECORD;
+
+import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.OutcomeType;
+import java.nio.ByteBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Matches one incoming order against the book, one resting order per step. */
+final class IncomingOrder {
+    private final OrderBook book;
+    private final OutcomeWriter outcomes;
+    private final UnsafeBuffer record = new UnsafeBuffer(ByteBuffer.allocateDirect(OrderRecord.LENGTH));
+    private final long taker = record.addressOffset();
+    private boolean active;
+    private int makerSide;
+    private long limitKey;
+    /** The quantity that the check of a FILL_OR_KILL order has not found yet; 0 once the order is matching. */
+    private long unconfirmedQuantity;
+
+    private int nextCheckedIndex;
+
+    IncomingOrder(OrderBook book, OutcomeWriter outcomes) {
+        this.book = book;
+        this.outcomes = outcomes;
+    }
+
+    /** Returns the address of the order record that the caller fills before start(). It is in no page. */
+    long getAddress() {
+        return taker;
+    }
+
+    boolean isActive() {
+        return active;
+    }
+
+    void start() {
+        int orderType = getOrderType(taker);
+        active = true;
+        makerSide = OrderBook.getOppositeSide(OrderRecord.getSide(taker));
+        limitKey = orderType == EntryRecord.MARKET ? 0 : OrderBook.getKey(makerSide, getPrice(taker));
+        if (orderType == EntryRecord.FILL_OR_KILL) {
+            unconfirmedQuantity = getRemainingQuantity(taker);
+            nextCheckedIndex = book.hasOrderWithin(makerSide, limitKey) ? book.getBestOrder(makerSide) : NO_RECORD;
+        }
+    }
+
+    /** Takes at most workBudget steps and returns the unused budget. */
+    int resume(int workBudget) {
+        int remainingBudget = workBudget;
+        for (; active && remainingBudget > 0; remainingBudget--) {
+            if (unconfirmedQuantity > 0) {
+                checkNextOrder();
+            } else if (book.hasOrderWithin(makerSide, limitKey)) {
+                takeOrder(book.getBestOrder(makerSide));
+            } else if (getOrderType(taker) == EntryRecord.GOOD_TILL_CANCELLED) {
+                book.addOrder(taker);
+                outcomes.appendReport(OutcomeType.RESTED, OutcomeReason.NONE, taker, true);
+                active = false;
+            } else {
+                cancelTaker(OutcomeReason.UNFILLED);
+            }
+        }
+        return remainingBudget;
+    }
+
+    private void checkNextOrder() {
+        if (nextCheckedIndex == NO_RECORD) {
+            cancelTaker(OutcomeReason.UNFILLED);
+            return;
+        }
+        long maker = book.getAddress(nextCheckedIndex);
+        boolean isOwnOrder = getAccountId(maker) == getAccountId(taker);
+        if (OrderBook.getKey(makerSide, getPrice(maker)) < limitKey
+                || (isOwnOrder && getSelfTradePrevention(taker) != EntryRecord.CANCEL_MAKER)) {
+            cancelTaker(OutcomeReason.UNFILLED);
+            return;
+        }
+        if (!isOwnOrder) {
+            unconfirmedQuantity -= Math.min(unconfirmedQuantity, getRemainingQuantity(maker));
+        }
+        nextCheckedIndex = book.findNextOrder(maker);
+    }
+
+    private void takeOrder(int makerIndex) {
+        long maker = book.getAddress(makerIndex);
+        if (getAccountId(maker) == getAccountId(taker)) {
+            preventSelfTrade(makerIndex, maker);
+            return;
+        }
+        long quantity = Math.min(getRemainingQuantity(maker), getRemainingQuantity(taker));
+        book.fillOrder(maker, quantity);
+        OrderRecord.addFilledQuantity(taker, quantity);
+        outcomes.appendFill(maker, true, getPrice(maker), quantity, getOrderId(taker));
+        outcomes.appendFill(taker, false, getPrice(maker), quantity, getOrderId(maker));
+        if (getRemainingQuantity(maker) == 0) {
+            book.removeOrder(makerIndex);
+        }
+        active = getRemainingQuantity(taker) > 0;
+    }
+
+    private void preventSelfTrade(int makerIndex, long maker) {
+        int selfTradePrevention = getSelfTradePrevention(taker);
+        if (selfTradePrevention != EntryRecord.CANCEL_TAKER) {
+            outcomes.appendCancelled(maker, OutcomeReason.SELF_TRADE, true);
+            book.removeOrder(makerIndex);
+        }
+        if (selfTradePrevention != EntryRecord.CANCEL_MAKER) {
+            cancelTaker(OutcomeReason.SELF_TRADE);
+        }
+    }
+
+    private void cancelTaker(OutcomeReason reason) {
+        outcomes.appendCancelled(taker, reason, false);
+        unconfirmedQuantity = 0;
+        active = false;
+    }
+}

@@ -1,0 +1,114 @@
+package io.beacon.matching;
+
+import static io.beacon.matching.NativeMemory.getInt;
+import static io.beacon.matching.NativeMemory.getLong;
+import static io.beacon.matching.NativeMemory.putInt;
+import static io.beacon.matching.NativeMemory.putLong;
+
+/** The layout of an order: one 64-byte line. Accessors take its address. Links are indexes of order records. */
+final class OrderRecord {
+    static final int LENGTH = 64;
+    static final int PREVIOUS_IN_LEVEL = 0;
+    static final int NEXT_IN_LEVEL = 4;
+    static final int PREVIOUS_IN_ACCOUNT = 8;
+    static final int NEXT_IN_ACCOUNT = 12;
+    static final int SESSION_INDEX = 16;
+    static final int ACCOUNT_ID = 20;
+    static final int CLIENT_ORDER_ID = 24;
+    static final int PRICE = 32;
+    static final int QUANTITY = 40;
+    static final int FILLED_QUANTITY = 48;
+    /** From the lowest bit: orderId (56 bits), side (2), orderType (3), selfTradePrevention (2). */
+    private static final int ID_AND_ATTRIBUTES = 56;
+
+    private static final int SIDE_SHIFT = 56;
+    private static final int ORDER_TYPE_SHIFT = 58;
+    private static final int SELF_TRADE_PREVENTION_SHIFT = 61;
+
+    private OrderRecord() {}
+
+    /** Sets all fields except the links from a valid NEW_ORDER entry. */
+    static void initializeOrder(long order, long entry, long orderId, int sessionIndex, int accountId) {
+        putInt(order + SESSION_INDEX, sessionIndex);
+        putInt(order + ACCOUNT_ID, accountId);
+        putLong(order + CLIENT_ORDER_ID, EntryRecord.getClientOrderId(entry));
+        putLong(order + PRICE, EntryRecord.getPrice(entry));
+        putLong(order + QUANTITY, EntryRecord.getQuantity(entry));
+        putLong(order + FILLED_QUANTITY, 0);
+        putLong(
+                order + ID_AND_ATTRIBUTES,
+                orderId
+                        | (long) EntryRecord.getSide(entry) << SIDE_SHIFT
+                        | (long) EntryRecord.getOrderType(entry) << ORDER_TYPE_SHIFT
+                        | (long) EntryRecord.getSelfTradePrevention(entry) << SELF_TRADE_PREVENTION_SHIFT);
+    }
+
+    /** Copies all fields except the links. */
+    static void copyOrder(long source, long destination) {
+        putInt(destination + SESSION_INDEX, getSessionIndex(source));
+        putInt(destination + ACCOUNT_ID, getAccountId(source));
+        putLong(destination + CLIENT_ORDER_ID, getClientOrderId(source));
+        putLong(destination + PRICE, getPrice(source));
+        putLong(destination + QUANTITY, getQuantity(source));
+        putLong(destination + FILLED_QUANTITY, getFilledQuantity(source));
+        putLong(destination + ID_AND_ATTRIBUTES, getLong(source + ID_AND_ATTRIBUTES));
+    }
+
+    /** Hashes all fields except the links. A session's index is its rank by first entry, so it is logical state. */
+    static long hashOrder(long order) {
+        return Hashes.mixBits(getLong(order + ID_AND_ATTRIBUTES) * 0xD6E8FEB86659FD93L
+                + getClientOrderId(order) * 0xA0761D6478BD642FL
+                + getPrice(order) * 0xE7037ED1A0B428DBL
+                + getQuantity(order) * 0x8EBC6AF09C88C6E3L
+                + getFilledQuantity(order) * 0x589965CC75374CC3L
+                + getSessionIndex(order));
+    }
+
+    static long getOrderId(long order) {
+        return getLong(order + ID_AND_ATTRIBUTES) & ((1L << SIDE_SHIFT) - 1);
+    }
+
+    static int getSide(long order) {
+        return (int) (getLong(order + ID_AND_ATTRIBUTES) >>> SIDE_SHIFT) & 3;
+    }
+
+    static int getOrderType(long order) {
+        return (int) (getLong(order + ID_AND_ATTRIBUTES) >>> ORDER_TYPE_SHIFT) & 7;
+    }
+
+    static int getSelfTradePrevention(long order) {
+        return (int) (getLong(order + ID_AND_ATTRIBUTES) >>> SELF_TRADE_PREVENTION_SHIFT);
+    }
+
+    static int getSessionIndex(long order) {
+        return getInt(order + SESSION_INDEX);
+    }
+
+    static int getAccountId(long order) {
+        return getInt(order + ACCOUNT_ID);
+    }
+
+    static long getClientOrderId(long order) {
+        return getLong(order + CLIENT_ORDER_ID);
+    }
+
+    static long getPrice(long order) {
+        return getLong(order + PRICE);
+    }
+
+    static long getQuantity(long order) {
+        return getLong(order + QUANTITY);
+    }
+
+    static long getFilledQuantity(long order) {
+        return getLong(order + FILLED_QUANTITY);
+    }
+
+    static long getRemainingQuantity(long order) {
+        return getQuantity(order) - getFilledQuantity(order);
+    }
+
+    static void addFilledQuantity(long order, long quantity) {
+        putLong(order + FILLED_QUANTITY, getFilledQuantity(order) + quantity);
+    }
+}

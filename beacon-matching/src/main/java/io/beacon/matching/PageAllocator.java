@@ -1,0 +1,96 @@
+package io.beacon.matching;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.BitUtil;
+import org.agrona.BufferUtil;
+
+/**
+ * A pool of pre-touched, aligned, off-heap pages for the pairs of one thread. The memory counts toward {@code
+ * -XX:MaxDirectMemorySize}, and returns to the operating system when the allocator is garbage collected. Thread safe.
+ */
+public final class PageAllocator {
+    static final int PAGE_SHIFT = 14;
+    static final int PAGE_LENGTH = 1 << PAGE_SHIFT;
+    static final int LINE_SHIFT = 6;
+    static final int LINE_LENGTH = 1 << LINE_SHIFT;
+
+    /** An empty pool grows on the matcher's thread, so the step is small. */
+    private static final int ON_DEMAND_SLAB_PAGE_COUNT = 16;
+
+    private static final int MAX_SLAB_PAGE_COUNT = 2048;
+
+    /** Keeps the memory reachable. */
+    private final List<ByteBuffer> slabs = new ArrayList<>();
+
+    private final long hashSeed;
+    private long[] freePages = new long[0];
+    private int freePageCount;
+    private int totalPageCount;
+
+    /** Uses a constant hash seed, which is safe only if no client chooses identifiers to collide under it. */
+    public PageAllocator() {
+        this(0);
+    }
+
+    /** hashSeed keys the indexes of new pair states. It affects no outcome, and must be unknown to clients. */
+    public PageAllocator(long hashSeed) {
+        if (ByteOrder.nativeOrder() != ByteOrder.LITTLE_ENDIAN) {
+            throw new UnsupportedOperationException("the matcher requires a little-endian processor");
+        }
+        this.hashSeed = hashSeed;
+    }
+
+    /** Allocates and touches memory until byteCount bytes are free. Other threads can use the pool meanwhile. */
+    public void reserveBytes(long byteCount) {
+        long missingBytes;
+        while ((missingBytes = byteCount - getFreeBytes()) > 0) {
+            addSlab((int) Math.min(MAX_SLAB_PAGE_COUNT, (missingBytes - 1) / PAGE_LENGTH + 1));
+        }
+    }
+
+    public synchronized long getFreeBytes() {
+        return (long) freePageCount * PAGE_LENGTH;
+    }
+
+    public synchronized long getUsedBytes() {
+        return (long) (totalPageCount - freePageCount) * PAGE_LENGTH;
+    }
+
+    long getHashSeed() {
+        return hashSeed;
+    }
+
+    /** Returns the address of a page with undefined content. */
+    synchronized long acquirePage() {
+        if (freePageCount == 0) {
+            addSlab(ON_DEMAND_SLAB_PAGE_COUNT);
+        }
+        return freePages[--freePageCount];
+    }
+
+    synchronized void releasePages(long[] addresses, int pageCount) {
+        System.arraycopy(addresses, 0, freePages, freePageCount, pageCount);
+        freePageCount += pageCount;
+    }
+
+    private void addSlab(int pageCount) {
+        // allocateDirect zeroes the memory, which takes every page fault now.
+        registerSlab(ByteBuffer.allocateDirect((pageCount + 1) * PAGE_LENGTH), pageCount);
+    }
+
+    private synchronized void registerSlab(ByteBuffer slab, int pageCount) {
+        slabs.add(slab);
+        totalPageCount += pageCount;
+        if (freePages.length < totalPageCount) {
+            freePages = Arrays.copyOf(freePages, BitUtil.findNextPositivePowerOfTwo(totalPageCount));
+        }
+        long firstPage = (BufferUtil.address(slab) + PAGE_LENGTH - 1) & -PAGE_LENGTH;
+        for (int index = pageCount - 1; index >= 0; index--) {
+            freePages[freePageCount++] = firstPage + (long) index * PAGE_LENGTH;
+        }
+    }
+}

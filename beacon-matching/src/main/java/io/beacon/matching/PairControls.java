@@ -1,0 +1,138 @@
+package io.beacon.matching;
+
+import static io.beacon.matching.NativeMemory.getInt;
+import static io.beacon.matching.NativeMemory.getLong;
+import static io.beacon.matching.NativeMemory.getUnsignedByte;
+
+import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.ConfigurationEntryDecoder;
+import io.beacon.protocol.codec.EpochEntryDecoder;
+import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.StatusEntryDecoder;
+import io.beacon.protocol.codec.TradingStatus;
+import java.nio.ByteBuffer;
+
+/** The configuration, trading status and epoch of a pair, and the command checks that depend only on them. */
+final class PairControls {
+    /** From the lowest byte: rulesVersion, tickScale, lotScale. It is 0 until the pair is configured. */
+    private int versionAndScales;
+
+    private int tickUnscaledValue;
+    private int lotUnscaledValue;
+    private long maxPrice;
+    private long minQuantity;
+    private long maxQuantity;
+    private int maxAccountOrderCount;
+    private int maxRestingOrderCount;
+    private TradingStatus tradingStatus = TradingStatus.OPEN;
+    private long epoch;
+    private int ownerPartitionId;
+
+    boolean isConfigured() {
+        return versionAndScales != 0;
+    }
+
+    TradingStatus getTradingStatus() {
+        return tradingStatus;
+    }
+
+    long getEpoch() {
+        return epoch;
+    }
+
+    int getOwnerPartitionId() {
+        return ownerPartitionId;
+    }
+
+    static int getRulesVersion(long entry) {
+        return getUnsignedByte(entry + ConfigurationEntryDecoder.rulesVersionEncodingOffset());
+    }
+
+    void applyConfiguration(long entry) {
+        versionAndScales = Records.RULES_VERSION
+                | getUnsignedByte(entry + ConfigurationEntryDecoder.tickScaleEncodingOffset()) << 8
+                | getUnsignedByte(entry + ConfigurationEntryDecoder.lotScaleEncodingOffset()) << 16;
+        tickUnscaledValue = getInt(entry + ConfigurationEntryDecoder.tickUnscaledValueEncodingOffset());
+        lotUnscaledValue = getInt(entry + ConfigurationEntryDecoder.lotUnscaledValueEncodingOffset());
+        maxPrice = getLong(entry + ConfigurationEntryDecoder.maxPriceEncodingOffset());
+        minQuantity = Math.max(1, getLong(entry + ConfigurationEntryDecoder.minQuantityEncodingOffset()));
+        maxQuantity = getLong(entry + ConfigurationEntryDecoder.maxQuantityEncodingOffset());
+        maxAccountOrderCount = getInt(entry + ConfigurationEntryDecoder.maxAccountOrderCountEncodingOffset());
+        maxRestingOrderCount = getInt(entry + ConfigurationEntryDecoder.maxRestingOrderCountEncodingOffset());
+    }
+
+    void applyTradingStatus(long entry) {
+        TradingStatus status =
+                TradingStatus.get((short) getUnsignedByte(entry + StatusEntryDecoder.tradingStatusEncodingOffset()));
+        if (status == TradingStatus.OPEN || status == TradingStatus.CANCEL_ONLY || status == TradingStatus.HALTED) {
+            tradingStatus = status;
+        }
+    }
+
+    void applyEpochStart(long entry) {
+        epoch = getLong(entry + EpochEntryDecoder.epochEncodingOffset());
+        ownerPartitionId = getInt(entry + EpochEntryDecoder.partitionIdEncodingOffset());
+    }
+
+    OutcomeReason checkConfigured() {
+        return isConfigured() ? OutcomeReason.NONE : OutcomeReason.PAIR_NOT_CONFIGURED;
+    }
+
+    OutcomeReason checkCancelAllowed() {
+        return isConfigured() && tradingStatus == TradingStatus.HALTED ? OutcomeReason.PAIR_HALTED : checkConfigured();
+    }
+
+    OutcomeReason checkTradingAllowed() {
+        return isConfigured() && tradingStatus == TradingStatus.CANCEL_ONLY
+                ? OutcomeReason.PAIR_CANCEL_ONLY
+                : checkCancelAllowed();
+    }
+
+    OutcomeReason checkPriceAndQuantity(long price, long quantity, boolean isMarketOrder) {
+        if (isMarketOrder ? price != 0 : price < 1 || price > maxPrice) {
+            return OutcomeReason.INVALID_PRICE;
+        }
+        if (quantity < minQuantity || quantity > maxQuantity) {
+            return OutcomeReason.INVALID_QUANTITY;
+        }
+        boolean overflows = Math.multiplyHigh(price, quantity) != 0 || price * quantity < 0;
+        return overflows ? OutcomeReason.NOTIONAL_OVERFLOW : OutcomeReason.NONE;
+    }
+
+    OutcomeReason checkOrderCounts(int accountOrderCount, long restingOrderCount) {
+        if (accountOrderCount >= maxAccountOrderCount) {
+            return OutcomeReason.ACCOUNT_ORDER_LIMIT;
+        }
+        return restingOrderCount >= maxRestingOrderCount ? OutcomeReason.BOOK_FULL : OutcomeReason.NONE;
+    }
+
+    long getStateHash() {
+        long hash = Hashes.appendValue(versionAndScales, tickUnscaledValue);
+        hash = Hashes.appendValue(Hashes.appendValue(hash, lotUnscaledValue), maxPrice);
+        hash = Hashes.appendValue(Hashes.appendValue(hash, minQuantity), maxQuantity);
+        hash = Hashes.appendValue(Hashes.appendValue(hash, maxAccountOrderCount), maxRestingOrderCount);
+        hash = Hashes.appendValue(Hashes.appendValue(hash, tradingStatus.value()), epoch);
+        return Hashes.appendValue(hash, ownerPartitionId);
+    }
+
+    void writeFields(ByteBuffer fields) {
+        fields.putInt(versionAndScales).putInt(tickUnscaledValue).putInt(lotUnscaledValue);
+        fields.putLong(maxPrice).putLong(minQuantity).putLong(maxQuantity);
+        fields.putInt(maxAccountOrderCount).putInt(maxRestingOrderCount);
+        fields.putInt(tradingStatus.value()).putLong(epoch).putInt(ownerPartitionId);
+    }
+
+    void readFields(ByteBuffer fields) {
+        versionAndScales = fields.getInt();
+        tickUnscaledValue = fields.getInt();
+        lotUnscaledValue = fields.getInt();
+        maxPrice = fields.getLong();
+        minQuantity = fields.getLong();
+        maxQuantity = fields.getLong();
+        maxAccountOrderCount = fields.getInt();
+        maxRestingOrderCount = fields.getInt();
+        tradingStatus = TradingStatus.get((short) fields.getInt());
+        epoch = fields.getLong();
+        ownerPartitionId = fields.getInt();
+    }
+}

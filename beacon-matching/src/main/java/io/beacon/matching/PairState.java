@@ -1,0 +1,188 @@
+package io.beacon.matching;
+
+import static io.beacon.protocol.Records.ENTRY_LENGTH;
+
+import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.codec.TradingStatus;
+import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
+import java.util.function.IntConsumer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The state of one pair, which is a function of the journal entries applied to it under docs/matching-rules.md. It does
+ * no I/O and reads no clock. Not thread safe; only {@link Snapshot#encodeChunk} may run on another thread.
+ */
+public final class PairState implements AutoCloseable {
+    private final int pairId;
+    private final PageStore store;
+    private final PairControls controls = new PairControls();
+    private final SessionTable sessions;
+    private final OrderBook book;
+    private final OutcomeWriter outcomeWriter;
+    private final EntryProcessor processor;
+    private final EntryPrefetcher prefetcher;
+    /** A copy of the current group of entries, so that they have an address whatever buffer the caller passes. */
+    private final UnsafeBuffer entryGroup =
+            new UnsafeBuffer(ByteBuffer.allocateDirect(EntryPrefetcher.GROUP_SIZE * ENTRY_LENGTH));
+
+    public PairState(int pairId, PageAllocator allocator) {
+        this.pairId = pairId;
+        long hashSeed = Hashes.appendValue(allocator.getHashSeed(), pairId);
+        store = new PageStore(allocator);
+        sessions = new SessionTable(store, hashSeed);
+        book = new OrderBook(store, sessions, hashSeed);
+        outcomeWriter = new OutcomeWriter(sessions);
+        processor = new EntryProcessor(pairId, controls, sessions, book, outcomeWriter);
+        prefetcher = new EntryPrefetcher(sessions, book);
+    }
+
+    /**
+     * Applies the entries from getAppliedSequence() + 1 on, which are at offset, and appends their outcomes.
+     *
+     * @param workBudget the most entries, orders and sessions to visit; each appends at most two outcomes
+     * @param outcomes a queue whose next sequence is getOutcomeSequence() + 1
+     * @return the number of entries completed; the next call starts with the first incomplete entry, which resumes
+     * @throws IllegalStateException at a PAIR_CONFIGURATION with an unsupported rulesVersion, which is not applied
+     */
+    public int applyEntries(DirectBuffer entries, int offset, int entryCount, int workBudget, RecordQueue outcomes) {
+        requireOpen();
+        outcomeWriter.setQueue(outcomes);
+        int remainingBudget = workBudget;
+        int completedCount = 0;
+        if (entryCount > 0 && processor.isActive()) {
+            remainingBudget = processor.resumeEntry(remainingBudget);
+            completedCount = processor.isActive() ? 0 : 1;
+        }
+        while (completedCount < entryCount && remainingBudget > 0) {
+            int groupSize =
+                    Math.min(EntryPrefetcher.GROUP_SIZE, Math.min(entryCount - completedCount, remainingBudget));
+            entries.getBytes(offset + completedCount * ENTRY_LENGTH, entryGroup, 0, groupSize * ENTRY_LENGTH);
+            long previousSequence = getAppliedSequence();
+            prefetcher.prefetchEntries(entryGroup.addressOffset(), groupSize);
+            remainingBudget = applyGroup(groupSize, remainingBudget);
+            completedCount += (int) (getAppliedSequence() - previousSequence);
+        }
+        // The garbage collector must not free off-heap memory while this method uses its addresses.
+        Reference.reachabilityFence(this);
+        return completedCount;
+    }
+
+    public int getPairId() {
+        return pairId;
+    }
+
+    public boolean isBetweenEntries() {
+        return !processor.isActive();
+    }
+
+    /** Returns the sequence of the last completed entry. */
+    public long getAppliedSequence() {
+        return outcomeWriter.getEntrySequence() - (isBetweenEntries() ? 0 : 1);
+    }
+
+    /** Returns the sequence of the last outcome, which may belong to an incomplete entry. */
+    public long getOutcomeSequence() {
+        return outcomeWriter.getOutcomeSequence();
+    }
+
+    /** Returns, in constant time, a hash that is independent of memory layout. Compare it only between entries. */
+    public long getStateHash() {
+        long hash = Hashes.appendValue(getAppliedSequence(), getOutcomeSequence());
+        hash = Hashes.appendValue(hash, controls.getStateHash());
+        hash = Hashes.appendValue(hash, sessions.getStateHash());
+        return Hashes.appendValue(hash, book.getStateHash());
+    }
+
+    public long getRestingOrderCount() {
+        return book.getOrderCount();
+    }
+
+    /** Returns the size of the state's pages. Freed records are reused, so it follows the largest size of the book. */
+    public long getSizeBytes() {
+        return store.getSizeBytes();
+    }
+
+    public boolean isConfigured() {
+        return controls.isConfigured();
+    }
+
+    public TradingStatus getTradingStatus() {
+        return controls.getTradingStatus();
+    }
+
+    /** Returns the epoch of the last applied EPOCH_START, or 0. */
+    public long getEpoch() {
+        return controls.getEpoch();
+    }
+
+    /** Returns the partition of the last applied EPOCH_START, or 0. */
+    public int getOwnerPartitionId() {
+        return controls.getOwnerPartitionId();
+    }
+
+    /** Passes each gatewayId that has a session with cancel-on-disconnect, once. consumer must not apply entries. */
+    public void forEachCancelOnDisconnectGateway(IntConsumer consumer) {
+        sessions.forEachCancelOnDisconnectGateway(consumer);
+    }
+
+    /** Captures the state in constant time. It must be between entries and have no open snapshot. */
+    public Snapshot freeze() {
+        requireOpen();
+        if (!isBetweenEntries() || hasOpenSnapshot()) {
+            throw new IllegalStateException("cannot freeze: pairId=" + pairId + ", isBetweenEntries="
+                    + isBetweenEntries() + ", hasOpenSnapshot=" + hasOpenSnapshot());
+        }
+        return new Snapshot(this);
+    }
+
+    public boolean hasOpenSnapshot() {
+        return store.hasOpenSnapshot();
+    }
+
+    /** Returns the pages to the allocator. An open snapshot stays valid, and returns them when it is closed. */
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    PageStore getStore() {
+        return store;
+    }
+
+    /** Writes all state that is neither in a page nor derived from one. */
+    void writeFields(ByteBuffer fields) {
+        outcomeWriter.writeFields(fields);
+        controls.writeFields(fields);
+        sessions.writeFields(fields);
+        book.writeFields(fields);
+    }
+
+    void readFields(ByteBuffer fields) {
+        outcomeWriter.readFields(fields);
+        controls.readFields(fields);
+        sessions.readFields(fields);
+        book.readFields(fields);
+    }
+
+    /** Returns the unused budget, which is 0 if an entry is incomplete. */
+    private int applyGroup(int groupSize, int workBudget) {
+        long firstEntry = entryGroup.addressOffset();
+        int remainingBudget = workBudget;
+        for (int index = 0; index < groupSize && remainingBudget > 0; index++) {
+            processor.startEntry(firstEntry + (long) index * ENTRY_LENGTH);
+            remainingBudget--;
+            if (processor.isActive()) {
+                remainingBudget = processor.resumeEntry(remainingBudget);
+            }
+        }
+        return remainingBudget;
+    }
+
+    private void requireOpen() {
+        if (store.isClosed()) {
+            throw new IllegalStateException("pair state is closed: pairId=" + pairId);
+        }
+    }
+}

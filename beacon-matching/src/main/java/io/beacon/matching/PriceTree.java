@@ -1,0 +1,281 @@
+package io.beacon.matching;
+
+import static io.beacon.matching.NativeMemory.getInt;
+import static io.beacon.matching.NativeMemory.getLong;
+import static io.beacon.matching.NativeMemory.putInt;
+import static io.beacon.matching.NativeMemory.putLong;
+import static io.beacon.matching.RecordPool.NO_RECORD;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The price levels of one side, in a B+ tree. Keys are from 0 to Long.MAX_VALUE - 1, and a better price has a higher key.
+ *
+ * <p>A node has 31 slots of 16 bytes in ascending key order, then one slot with the count. Unused slots have the key
+ * Long.MAX_VALUE. A leaf slot is a level: key, first order, last order. An inner slot is a lower bound and a child; the
+ * bound of its slot 0 is ignored. No node is empty, except a leaf that is the root.
+ */
+final class PriceTree {
+    static final int NODE_LENGTH = 512;
+    static final int LEVEL_FIRST_ORDER = 8;
+    static final int LEVEL_LAST_ORDER = 12;
+    static final long NO_LEVEL = 0;
+    /** Below every key. */
+    static final long NO_KEY = -1;
+
+    private static final int SLOT_LENGTH = 16;
+    private static final int SLOT_CHILD = 8;
+    private static final int MAX_SLOT_COUNT = NODE_LENGTH / SLOT_LENGTH - 1;
+    private static final int NODE_SLOT_COUNT = MAX_SLOT_COUNT * SLOT_LENGTH + 8;
+    private static final int MERGE_THRESHOLD = 7;
+    private static final int MAX_MERGED_SLOT_COUNT = 24;
+    private static final long UNUSED_KEY = Long.MAX_VALUE;
+    /** Each level multiplies the insertions needed to create it by at least 7. */
+    private static final int MAX_HEIGHT = 24;
+
+    private final PageStore store;
+    private final RecordPool nodes;
+    /** The inner slot at each height, from 1, through which the last findSlot passed. */
+    private final long[] path = new long[MAX_HEIGHT + 1];
+
+    private int root;
+    private int height;
+    private long bestKey = NO_KEY;
+
+    PriceTree(PageStore store, RecordPool nodes) {
+        this.store = store;
+        this.nodes = nodes;
+    }
+
+    long getBestKey() {
+        return bestKey;
+    }
+
+    /** Returns the address of the best level; the tree must not be empty. It is valid until the tree changes. */
+    long getBestLevel() {
+        return getLastLevel(root, height);
+    }
+
+    /** Returns the address of the level with key, which must exist. */
+    long findLevel(long key) {
+        return findSlot(key);
+    }
+
+    /** Returns the address of the level that precedes the existing level with key, or NO_LEVEL. */
+    long findNextWorseLevel(long key) {
+        long slot = findSlot(key);
+        if (slot != getNode(slot)) {
+            return slot - SLOT_LENGTH;
+        }
+        for (int slotHeight = 1; slotHeight <= height; slotHeight++) {
+            slot = path[slotHeight];
+            if (slot != getNode(slot)) {
+                return getLastLevel(getInt(slot - SLOT_LENGTH + SLOT_CHILD), slotHeight - 1);
+            }
+        }
+        return NO_LEVEL;
+    }
+
+    /** Makes order the last of the level with key, and returns its predecessor, or NO_RECORD for a new level. */
+    int appendOrder(long key, int order) {
+        if (root == NO_RECORD) {
+            root = createNode();
+        }
+        long slot = findSlot(key);
+        long slotKey = getLong(slot);
+        if (slotKey == key) {
+            int previous = getInt(slot + LEVEL_LAST_ORDER);
+            putInt(store.prepareWrite(slot) + LEVEL_LAST_ORDER, order);
+            return previous;
+        }
+        bestKey = Math.max(bestKey, key);
+        insertSlot(0, slotKey < key ? slot + SLOT_LENGTH : slot, key, (long) order << Integer.SIZE | order);
+        return NO_RECORD;
+    }
+
+    /** Removes the existing level with key. */
+    void removeLevel(long key) {
+        long slot = findSlot(key);
+        if (removeSlot(slot) <= MERGE_THRESHOLD && height > 0) {
+            mergeNodes(getNode(slot));
+        }
+        if (key == bestKey) {
+            bestKey = getSlotCount(nodes.getAddress(root)) == 0 ? NO_KEY : getLong(getBestLevel());
+        }
+    }
+
+    void writeFields(ByteBuffer fields) {
+        fields.putInt(root).putInt(height).putLong(bestKey);
+    }
+
+    void readFields(ByteBuffer fields) {
+        root = fields.getInt();
+        height = fields.getInt();
+        bestKey = fields.getLong();
+    }
+
+    /** Returns the last slot of key's leaf whose key is not above key, or its slot 0. Sets path. */
+    private long findSlot(long key) {
+        long slot = searchNode(nodes.getAddress(root), key);
+        for (int slotHeight = height; slotHeight > 0; slotHeight--) {
+            path[slotHeight] = slot;
+            slot = searchNode(nodes.getAddress(getInt(slot + SLOT_CHILD)), key);
+        }
+        return slot;
+    }
+
+    /** A search without branches, in three rounds of independent loads. It never reads slot 0. */
+    private static long searchNode(long node, long key) {
+        long bound = key + 1;
+        long slot = node
+                + 8 * SLOT_LENGTH * (isBelow(node, 8, bound) + isBelow(node, 16, bound) + isBelow(node, 24, bound));
+        slot += 2 * SLOT_LENGTH * (isBelow(slot, 2, bound) + isBelow(slot, 4, bound) + isBelow(slot, 6, bound));
+        return slot + SLOT_LENGTH * isBelow(slot, 1, bound);
+    }
+
+    /** Returns 1 if the key at distance slots after slot is below bound, and 0 otherwise. */
+    private static long isBelow(long slot, long distance, long bound) {
+        return (getLong(slot + distance * SLOT_LENGTH) - bound) >>> 63;
+    }
+
+    private long getLastLevel(int nodeIndex, int nodeHeight) {
+        long slot = getLastSlot(nodes.getAddress(nodeIndex));
+        for (int slotHeight = nodeHeight; slotHeight > 0; slotHeight--) {
+            slot = getLastSlot(nodes.getAddress(getInt(slot + SLOT_CHILD)));
+        }
+        return slot;
+    }
+
+    private static long getNode(long slot) {
+        return slot & -NODE_LENGTH;
+    }
+
+    private static int getSlotCount(long node) {
+        return getInt(node + NODE_SLOT_COUNT);
+    }
+
+    private static long getSlot(long node, int slotIndex) {
+        return node + (long) slotIndex * SLOT_LENGTH;
+    }
+
+    private static long getLastSlot(long node) {
+        return getSlot(node, getSlotCount(node) - 1);
+    }
+
+    private void prepareWriteFrom(long slot) {
+        store.prepareRangeWrite(slot, (int) (getNode(slot) + NODE_LENGTH - slot));
+    }
+
+    private int createNode() {
+        int index = nodes.allocateRecord();
+        truncateNode(nodes.getAddress(index), 0);
+        return index;
+    }
+
+    private void truncateNode(long node, int slotCount) {
+        prepareWriteFrom(getSlot(node, slotCount));
+        for (int slotIndex = slotCount; slotIndex <= MAX_SLOT_COUNT; slotIndex++) {
+            putLong(getSlot(node, slotIndex), UNUSED_KEY);
+        }
+        putInt(node + NODE_SLOT_COUNT, slotCount);
+    }
+
+    /** Inserts at the address slot, in the node of the current path at slotHeight. */
+    private void insertSlot(int slotHeight, long slot, long key, long value) {
+        long node = getNode(slot);
+        int slotCount = getSlotCount(node);
+        if (slotCount == MAX_SLOT_COUNT) {
+            splitAndInsert(slotHeight, slot, key, value);
+            return;
+        }
+        prepareWriteFrom(slot);
+        NativeMemory.copyBytes(slot, slot + SLOT_LENGTH, (int) (getSlot(node, slotCount) - slot));
+        putLong(slot, key);
+        putLong(slot + SLOT_CHILD, value);
+        putInt(node + NODE_SLOT_COUNT, slotCount + 1);
+    }
+
+    private void splitAndInsert(int slotHeight, long slot, long key, long value) {
+        long left = getNode(slot);
+        int rightIndex = createNode();
+        long right = nodes.getAddress(rightIndex);
+        int leftCount = (MAX_SLOT_COUNT + 1) / 2;
+        long middle = getSlot(left, leftCount);
+        appendSlots(middle, MAX_SLOT_COUNT - leftCount, right);
+        truncateNode(left, leftCount);
+        insertSlot(slotHeight, slot <= middle ? slot : right + (slot - middle), key, value);
+        if (slotHeight == height) {
+            int oldRoot = root;
+            root = createNode();
+            height++;
+            path[height] = nodes.getAddress(root);
+            insertSlot(height, path[height], 0, oldRoot);
+        }
+        insertSlot(slotHeight + 1, path[slotHeight + 1] + SLOT_LENGTH, getLong(right), rightIndex);
+    }
+
+    private void appendSlots(long firstSlot, int slotCount, long node) {
+        long end = getSlot(node, getSlotCount(node));
+        prepareWriteFrom(end);
+        NativeMemory.copyBytes(firstSlot, end, slotCount * SLOT_LENGTH);
+        putInt(node + NODE_SLOT_COUNT, getSlotCount(node) + slotCount);
+    }
+
+    /** Returns the number of slots that remain in the node. */
+    private int removeSlot(long slot) {
+        long node = getNode(slot);
+        int slotCount = getSlotCount(node) - 1;
+        long last = getSlot(node, slotCount);
+        prepareWriteFrom(slot);
+        NativeMemory.copyBytes(slot + SLOT_LENGTH, slot, (int) (last - slot));
+        putLong(last, UNUSED_KEY);
+        putInt(node + NODE_SLOT_COUNT, slotCount);
+        return slotCount;
+    }
+
+    /** Removes or merges the underfull nodes of the current path, from leaf upward. */
+    private void mergeNodes(long leaf) {
+        long node = leaf;
+        for (int slotHeight = 1; slotHeight <= height && getSlotCount(node) <= MERGE_THRESHOLD; slotHeight++) {
+            long slot = path[slotHeight];
+            long parent = getNode(slot);
+            if (getSlotCount(node) == 0) {
+                removeChild(slot);
+            } else if (slot != parent && canMergeWithPrevious(slot)) {
+                mergeWithPrevious(slot, slotHeight);
+            } else if (slot != getLastSlot(parent) && canMergeWithPrevious(slot + SLOT_LENGTH)) {
+                mergeWithPrevious(slot + SLOT_LENGTH, slotHeight);
+            }
+            node = parent;
+        }
+        while (height > 0 && getSlotCount(nodes.getAddress(root)) == 1) {
+            int oldRoot = root;
+            root = getInt(nodes.getAddress(oldRoot) + SLOT_CHILD);
+            height--;
+            nodes.freeRecord(oldRoot);
+        }
+    }
+
+    private long getChild(long slot) {
+        return nodes.getAddress(getInt(slot + SLOT_CHILD));
+    }
+
+    private boolean canMergeWithPrevious(long slot) {
+        return getSlotCount(getChild(slot - SLOT_LENGTH)) + getSlotCount(getChild(slot)) <= MAX_MERGED_SLOT_COUNT;
+    }
+
+    private void mergeWithPrevious(long slot, int slotHeight) {
+        long right = getChild(slot);
+        if (slotHeight > 1) {
+            // The ignored bound of slot 0 becomes significant in the merged node.
+            putLong(store.prepareWrite(right), getLong(slot));
+        }
+        appendSlots(right, getSlotCount(right), getChild(slot - SLOT_LENGTH));
+        removeChild(slot);
+    }
+
+    private void removeChild(long slot) {
+        nodes.freeRecord(getInt(slot + SLOT_CHILD));
+        removeSlot(slot);
+    }
+}

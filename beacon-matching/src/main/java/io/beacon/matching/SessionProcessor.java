@@ -1,0 +1,128 @@
+package io.beacon.matching;
+
+import static io.beacon.matching.RecordPool.NO_RECORD;
+import static io.beacon.protocol.RequestSequences.createRequestSequence;
+import static io.beacon.protocol.RequestSequences.getGeneration;
+
+import io.beacon.protocol.codec.OutcomeReason;
+
+/** Applies the section "Sessions" of docs/matching-rules.md. */
+final class SessionProcessor {
+    private final SessionTable sessions;
+    private final AccountScan accountScan;
+    private final OutcomeWriter outcomes;
+    private int lostGatewayId;
+    /** The next session that a GATEWAY_LOST entry visits, or NO_RECORD. */
+    private int nextScannedIndex;
+
+    SessionProcessor(SessionTable sessions, AccountScan accountScan, OutcomeWriter outcomes) {
+        this.sessions = sessions;
+        this.accountScan = accountScan;
+        this.outcomes = outcomes;
+    }
+
+    /** Returns the index of the entry's session, or NO_RECORD if the entry is superseded or a duplicate. */
+    int admitEntry(long entry) {
+        int index = findOrAddSession(entry);
+        return admitEntry(entry, sessions.getAddress(index)) ? index : NO_RECORD;
+    }
+
+    void applyFence(long entry) {
+        int index = findOrAddSession(entry);
+        long session = sessions.getAddress(index);
+        boolean hadCancelOnDisconnect = SessionTable.hasCancelOnDisconnect(session);
+        if (admitEntry(entry, session)) {
+            long outcome = outcomes.appendControl(entry, OutcomeReason.NONE);
+            OutcomeWriter.setPreviousSessionSequence(outcome, SessionTable.getChainEnd(session));
+            if (hadCancelOnDisconnect) {
+                accountScan.startSessionCancel(index);
+            }
+        }
+    }
+
+    void applyEnd(long entry) {
+        int index = admitEntry(entry);
+        if (index != NO_RECORD) {
+            outcomes.appendControl(entry, OutcomeReason.NONE);
+            if (EntryRecord.hasCancelOnDisconnect(entry)) {
+                disconnectSession(index);
+            }
+        }
+    }
+
+    void applyLogin(long entry) {
+        long session = sessions.getAddress(findOrAddSession(entry));
+        long nonce = EntryRecord.getClientOrderId(entry);
+        if (SessionTable.hasLoginNonce(session, nonce)) {
+            return;
+        }
+        if (SessionTable.getAccountId(session) != EntryRecord.getAccountId(entry)) {
+            outcomes.appendControl(entry, OutcomeReason.ACCOUNT_MISMATCH);
+            return;
+        }
+        int previousGeneration = getGeneration(SessionTable.getRequestSequence(session));
+        int previousGatewayId = SessionTable.getGatewayId(session);
+        long requestSequence = createRequestSequence(previousGeneration + 1, 0);
+        sessions.setLoginNonce(session, nonce);
+        sessions.setRequestSequence(session, requestSequence);
+        sessions.setConnection(session, EntryRecord.getGatewayId(entry), SessionTable.hasCancelOnDisconnect(session));
+        OutcomeWriter.setRequestSequence(outcomes.appendControl(entry, OutcomeReason.NONE), requestSequence);
+        if (previousGeneration > 0) {
+            outcomes.appendSuperseded(SessionTable.getSessionId(session), previousGatewayId, requestSequence);
+        }
+    }
+
+    void applyGatewayLost(long entry) {
+        outcomes.appendControl(entry, OutcomeReason.NONE);
+        lostGatewayId = EntryRecord.getGatewayId(entry);
+        nextScannedIndex = sessions.hasCancelOnDisconnectSession(lostGatewayId) ? 1 : NO_RECORD;
+    }
+
+    /** Returns whether a GATEWAY_LOST entry has sessions left to visit. */
+    boolean isActive() {
+        return nextScannedIndex != NO_RECORD;
+    }
+
+    /** Visits sessions until one has orders to scan or workBudget is used, and returns the unused budget. */
+    int resume(int workBudget) {
+        int remainingBudget = workBudget;
+        for (; isActive() && !accountScan.isActive() && remainingBudget > 0; remainingBudget--) {
+            int index = nextScannedIndex;
+            nextScannedIndex = index + 1 < sessions.getEndIndex() ? index + 1 : NO_RECORD;
+            long session = sessions.getAddress(index);
+            if (!RecordPool.isPageHeader(index)
+                    && SessionTable.getGatewayId(session) == lostGatewayId
+                    && SessionTable.hasCancelOnDisconnect(session)) {
+                disconnectSession(index);
+            }
+        }
+        return remainingBudget;
+    }
+
+    private int findOrAddSession(long entry) {
+        return sessions.findOrAddSession(EntryRecord.getSessionId(entry), EntryRecord.getAccountId(entry));
+    }
+
+    private boolean admitEntry(long entry, long session) {
+        long requestSequence = EntryRecord.getRequestSequence(entry);
+        long storedSequence = SessionTable.getRequestSequence(session);
+        if (requestSequence > storedSequence) {
+            sessions.setRequestSequence(session, requestSequence);
+            sessions.setConnection(session, EntryRecord.getGatewayId(entry), EntryRecord.hasCancelOnDisconnect(entry));
+            return true;
+        }
+        if (getGeneration(requestSequence) < getGeneration(storedSequence)) {
+            outcomes.appendSuperseded(
+                    EntryRecord.getSessionId(entry),
+                    EntryRecord.getGatewayId(entry),
+                    createRequestSequence(getGeneration(storedSequence), 0));
+        }
+        return false;
+    }
+
+    private void disconnectSession(int index) {
+        long session = sessions.getAddress(index);
+        sessions.setConnection(session, SessionTable.getGatewayId(session), false);
+        accountScan.startSessionCancel(index);
+    }
+}

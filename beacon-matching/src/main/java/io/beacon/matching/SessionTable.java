@@ -1,0 +1,213 @@
+package io.beacon.matching;
+
+import static io.beacon.matching.NativeMemory.getInt;
+import static io.beacon.matching.NativeMemory.getLong;
+import static io.beacon.matching.NativeMemory.putInt;
+import static io.beacon.matching.NativeMemory.putLong;
+import static io.beacon.matching.RecordPool.NO_RECORD;
+
+import java.nio.ByteBuffer;
+import java.util.function.IntConsumer;
+import org.agrona.collections.Int2IntCounterMap;
+
+/**
+ * The sessions and accounts that a pair has seen. A session is one 64-byte record and is never removed, so index order
+ * is the order of first entries. An account's fields are in the record of its first session, which saves a cache miss
+ * for an account with one session. A parameter named session is the address of a record.
+ */
+final class SessionTable {
+    static final int ACCOUNT_FIRST_ORDER = 52;
+    static final int ACCOUNT_LAST_ORDER = 56;
+    static final int ACCOUNT_ORDER_COUNT = 60;
+
+    private static final int RECORD_LENGTH = 64;
+    private static final int REQUEST_SEQUENCE = 0;
+    private static final int CHAIN_END = 8;
+    private static final int LOGIN_NONCE = 16;
+    /** An odd hash of the constant fields. The state hash is the sum of weight times a linear form of the others. */
+    private static final int HASH_WEIGHT = 24;
+
+    private static final int SESSION_ID = 32;
+    private static final int ACCOUNT_ID = 36;
+    private static final int GATEWAY_ID = 40;
+    private static final int FLAGS = 44;
+    private static final int ACCOUNT_INDEX = 48;
+    private static final int FLAG_CANCEL_ON_DISCONNECT = 1;
+    private static final int FLAG_HAS_NONCE = 2;
+
+    private static final long REQUEST_SEQUENCE_FACTOR = 0xC2B2AE3D27D4EB4FL;
+    private static final long CHAIN_END_FACTOR = 0x165667B19E3779F9L;
+    private static final long LOGIN_NONCE_FACTOR = 0x85EBCA77C2B2AE63L;
+    private static final long GATEWAY_ID_FACTOR = 0x27D4EB2F165667C5L;
+    private static final long FLAGS_FACTOR = 0xFF51AFD7ED558CCDL;
+
+    private final PageStore store;
+    private final RecordPool records;
+    private final HashIndex sessionsById;
+    private final HashIndex accountsById;
+    /** The number of sessions with cancel-on-disconnect, by gatewayId. Derived from the records. */
+    private final Int2IntCounterMap flaggedSessionCounts = new Int2IntCounterMap(0);
+
+    private long stateHash;
+
+    SessionTable(PageStore store, long hashSeed) {
+        this.store = store;
+        records = new RecordPool(store, RECORD_LENGTH, this::onPageLoaded);
+        sessionsById = new HashIndex(store, records, SESSION_ID, HashIndex.NO_LONG_KEY, hashSeed);
+        accountsById = new HashIndex(store, records, ACCOUNT_ID, HashIndex.NO_LONG_KEY, hashSeed);
+    }
+
+    long getStateHash() {
+        return stateHash;
+    }
+
+    HashIndex getSessionsById() {
+        return sessionsById;
+    }
+
+    int getEndIndex() {
+        return records.getEndIndex();
+    }
+
+    long getAddress(int index) {
+        return records.getAddress(index);
+    }
+
+    /** Returns the index of the session. accountId applies only if the session is new. */
+    int findOrAddSession(int sessionId, int accountId) {
+        int index = sessionsById.findRecord(sessionId, 0);
+        return index != NO_RECORD ? index : addSession(sessionId, accountId);
+    }
+
+    /** Returns the index of the record with the account's fields, or NO_RECORD. */
+    int findAccount(int accountId) {
+        return accountsById.findRecord(accountId, 0);
+    }
+
+    /** Returns the address of the record with the fields of the session's account. */
+    long getAccount(long session) {
+        return records.getAddress(getInt(session + ACCOUNT_INDEX));
+    }
+
+    static int getSessionId(long session) {
+        return getInt(session + SESSION_ID);
+    }
+
+    static int getAccountId(long session) {
+        return getInt(session + ACCOUNT_ID);
+    }
+
+    static int getGatewayId(long session) {
+        return getInt(session + GATEWAY_ID);
+    }
+
+    static long getRequestSequence(long session) {
+        return getLong(session + REQUEST_SEQUENCE);
+    }
+
+    static long getChainEnd(long session) {
+        return getLong(session + CHAIN_END);
+    }
+
+    static boolean hasCancelOnDisconnect(long session) {
+        return (getInt(session + FLAGS) & FLAG_CANCEL_ON_DISCONNECT) != 0;
+    }
+
+    static boolean hasLoginNonce(long session, long nonce) {
+        return (getInt(session + FLAGS) & FLAG_HAS_NONCE) != 0 && getLong(session + LOGIN_NONCE) == nonce;
+    }
+
+    void setRequestSequence(long session, long requestSequence) {
+        replaceLong(session, REQUEST_SEQUENCE, REQUEST_SEQUENCE_FACTOR, requestSequence);
+    }
+
+    /** Returns the previous end of the chain. */
+    long extendChain(long session, long outcomeSequence) {
+        return replaceLong(session, CHAIN_END, CHAIN_END_FACTOR, outcomeSequence);
+    }
+
+    void setLoginNonce(long session, long nonce) {
+        replaceLong(session, LOGIN_NONCE, LOGIN_NONCE_FACTOR, nonce);
+        replaceInt(session, FLAGS, FLAGS_FACTOR, getInt(session + FLAGS) | FLAG_HAS_NONCE);
+    }
+
+    void setConnection(long session, int gatewayId, boolean cancelOnDisconnect) {
+        if (getGatewayId(session) != gatewayId || hasCancelOnDisconnect(session) != cancelOnDisconnect) {
+            changeConnection(session, gatewayId, cancelOnDisconnect);
+        }
+    }
+
+    boolean hasCancelOnDisconnectSession(int gatewayId) {
+        return flaggedSessionCounts.containsKey(gatewayId);
+    }
+
+    void forEachCancelOnDisconnectGateway(IntConsumer consumer) {
+        if (!flaggedSessionCounts.isEmpty()) {
+            flaggedSessionCounts.forEach((gatewayId, sessionCount) -> consumer.accept(gatewayId));
+        }
+    }
+
+    void writeFields(ByteBuffer fields) {
+        fields.putLong(stateHash);
+        records.writeFields(fields);
+        sessionsById.writeFields(fields);
+        accountsById.writeFields(fields);
+    }
+
+    void readFields(ByteBuffer fields) {
+        stateHash = fields.getLong();
+        records.readFields(fields);
+        sessionsById.readFields(fields);
+        accountsById.readFields(fields);
+    }
+
+    private int addSession(int sessionId, int accountId) {
+        int index = records.allocateRecord();
+        long session = records.getWritableAddress(index);
+        long weight = Hashes.appendValue(Hashes.appendValue(index, sessionId), accountId) | 1;
+        stateHash += weight;
+        putLong(session + HASH_WEIGHT, weight);
+        putInt(session + SESSION_ID, sessionId);
+        putInt(session + ACCOUNT_ID, accountId);
+        sessionsById.addRecord(sessionId, 0, index);
+        int accountIndex = findAccount(accountId);
+        if (accountIndex == NO_RECORD) {
+            accountIndex = index;
+            accountsById.addRecord(accountId, 0, index);
+        }
+        putInt(session + ACCOUNT_INDEX, accountIndex);
+        return index;
+    }
+
+    private void changeConnection(long session, int gatewayId, boolean cancelOnDisconnect) {
+        countFlaggedSession(session, -1);
+        int otherFlags = getInt(session + FLAGS) & ~FLAG_CANCEL_ON_DISCONNECT;
+        replaceInt(session, FLAGS, FLAGS_FACTOR, otherFlags | (cancelOnDisconnect ? FLAG_CANCEL_ON_DISCONNECT : 0));
+        replaceInt(session, GATEWAY_ID, GATEWAY_ID_FACTOR, gatewayId);
+        countFlaggedSession(session, 1);
+    }
+
+    private void countFlaggedSession(long session, int increment) {
+        if (hasCancelOnDisconnect(session)) {
+            flaggedSessionCounts.addAndGet(getGatewayId(session), increment);
+        }
+    }
+
+    private long replaceLong(long session, int fieldOffset, long factor, long value) {
+        long previous = getLong(session + fieldOffset);
+        stateHash += getLong(session + HASH_WEIGHT) * factor * (value - previous);
+        putLong(store.prepareWrite(session) + fieldOffset, value);
+        return previous;
+    }
+
+    private void replaceInt(long session, int fieldOffset, long factor, int value) {
+        stateHash += getLong(session + HASH_WEIGHT) * factor * ((long) value - getInt(session + fieldOffset));
+        putInt(store.prepareWrite(session) + fieldOffset, value);
+    }
+
+    private void onPageLoaded(int pageNumber) {
+        for (int line = 1; line < RecordPool.LINES_PER_PAGE; line++) {
+            countFlaggedSession(records.getAddress(pageNumber * RecordPool.LINES_PER_PAGE + line), 1);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package io.beacon.matching;
+
+import static io.beacon.matching.SnapshotFormat.PAGES_PER_CHUNK;
+
+import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pair's state at one entry, readable once as a series of chunks while the pair continues. Until it is closed, the
+ * pair keeps the old content of each line that it changes in a page that has not been encoded.
+ */
+public final class Snapshot implements AutoCloseable {
+    public static final int MAX_CHUNK_LENGTH = SnapshotFormat.MAX_CHUNK_LENGTH;
+
+    private static final int MAX_FIELDS_LENGTH = 512;
+
+    private final int pairId;
+    private final long appliedSequence;
+    private final long outcomeSequence;
+    private final long sizeBytes;
+    private final PageStore store;
+    private final UndoLog undoLog;
+    private final ByteBuffer fields = SnapshotFormat.allocateBuffer(MAX_FIELDS_LENGTH);
+    private final long[][] pageAddresses;
+    private final int[] pageCounts;
+    /** The encoder's copy of one page. */
+    private final long[] scratchPage = new long[1];
+
+    private final PageAllocator allocator;
+    private volatile boolean closed;
+
+    // Only the encoder thread uses these.
+    private @Nullable ByteBuffer chunk;
+    private int nextChunkIndex;
+    private int previousChecksum;
+    private int tableIndex;
+    private int pageNumber;
+
+    Snapshot(PairState state) {
+        pairId = state.getPairId();
+        appliedSequence = state.getAppliedSequence();
+        outcomeSequence = state.getOutcomeSequence();
+        sizeBytes = state.getSizeBytes();
+        store = state.getStore();
+        allocator = store.getAllocator();
+        List<PageTable> tables = store.getTables();
+        pageAddresses = new long[tables.size()][];
+        pageCounts = new int[tables.size()];
+        for (int index = 0; index < pageCounts.length; index++) {
+            pageAddresses[index] = tables.get(index).getAddresses();
+            pageCounts[index] = tables.get(index).getPageCount();
+            fields.putInt(pageCounts[index]);
+        }
+        state.writeFields(fields);
+        scratchPage[0] = allocator.acquirePage();
+        undoLog = store.beginSnapshot();
+    }
+
+    public int getPairId() {
+        return pairId;
+    }
+
+    public long getAppliedSequence() {
+        return appliedSequence;
+    }
+
+    public long getOutcomeSequence() {
+        return outcomeSequence;
+    }
+
+    public int getChunkCount() {
+        return 1 + (int) ((sizeBytes / PageAllocator.PAGE_LENGTH + PAGES_PER_CHUNK - 1) / PAGES_PER_CHUNK);
+    }
+
+    /** Returns the memory that the loaded state needs. The encoded chunks are usually less than half as large. */
+    public long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /**
+     * Writes a chunk of at most MAX_CHUNK_LENGTH bytes and returns its length. Each chunk is encoded once, in ascending
+     * order, by one thread at a time. That thread may run concurrently with the state's thread.
+     */
+    public int encodeChunk(int chunkIndex, MutableDirectBuffer destination, int offset) {
+        if (closed || chunkIndex != nextChunkIndex || chunkIndex >= getChunkCount()) {
+            throw new IllegalStateException(
+                    "cannot encode chunk: pairId=" + pairId + ", chunkIndex=" + chunkIndex + ", expectedChunkIndex="
+                            + nextChunkIndex + ", chunkCount=" + getChunkCount() + ", closed=" + closed);
+        }
+        if (chunk == null) {
+            chunk = SnapshotFormat.allocateChunkBuffer();
+        }
+        ByteBuffer buffer = chunk.clear();
+        buffer.putInt(SnapshotFormat.MAGIC).putInt(SnapshotFormat.VERSION).putInt(0);
+        buffer.putInt(pairId).putInt(chunkIndex).putInt(previousChecksum);
+        if (chunkIndex == 0) {
+            buffer.put(fields.array(), 0, fields.position());
+        } else {
+            encodePages(buffer);
+        }
+        int length = buffer.position();
+        previousChecksum = SnapshotFormat.computeChecksum(buffer, length);
+        buffer.putInt(SnapshotFormat.CHECKSUM_OFFSET, previousChecksum);
+        destination.putBytes(offset, buffer.array(), 0, length);
+        nextChunkIndex++;
+        Reference.reachabilityFence(this);
+        return length;
+    }
+
+    /** Call it on the state's thread, while no encodeChunk runs. It may follow PairState.close(). */
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            allocator.releasePages(scratchPage, 1);
+            store.endSnapshot();
+        }
+    }
+
+    private void encodePages(ByteBuffer buffer) {
+        int encodedCount = 0;
+        while (encodedCount < PAGES_PER_CHUNK && tableIndex < pageCounts.length) {
+            if (pageNumber == pageCounts[tableIndex]) {
+                tableIndex++;
+                pageNumber = 0;
+            } else {
+                undoLog.copyFrozenPage(pageAddresses[tableIndex][pageNumber++], scratchPage[0]);
+                PageCodec.encodePage(scratchPage[0], buffer);
+                encodedCount++;
+            }
+        }
+    }
+}
