@@ -93,9 +93,10 @@ final class HashIndex {
             store.addPage(pages);
         }
         long hash = hashKey(intKey, longKey);
-        int pageNumber;
-        while (keyCounts[pageNumber = getPageNumber(hash)] >= MAX_PAGE_KEY_COUNT) {
+        int pageNumber = getPageNumber(hash);
+        while (keyCounts[pageNumber] >= MAX_PAGE_KEY_COUNT) {
             splitPage(pageNumber);
+            pageNumber = getPageNumber(hash);
         }
         insertIntoPage(pageNumber, hash, index);
     }
@@ -134,7 +135,7 @@ final class HashIndex {
     static int findCandidate(long bucket, long hash) {
         long slots = findSlots(bucket, getTag(hash));
         // Without a match this reads slot 8 and masks the result, which avoids an unpredictable branch.
-        return getRecordIndex(bucket, getFirstSlot(slots | 1L << 3 & ~((slots | -slots) >> 63)))
+        return getRecordIndex(bucket, getFirstSlot(slots | (1L << 3 & ~((slots | -slots) >> 63))))
                 & (int) ((slots | -slots) >> 63);
     }
 
@@ -157,12 +158,12 @@ final class HashIndex {
      */
     private int getPageNumber(long hash) {
         long uniform = hash >>> (Long.SIZE - POSITION_BITS);
-        long position = uniform - (((uniform * ((1L << POSITION_BITS) - uniform)) >>> POSITION_BITS) * 11 >>> 5);
+        long position = uniform - ((((uniform * ((1L << POSITION_BITS) - uniform)) >>> POSITION_BITS) * 11) >>> 5);
         return directory[(int) (position >>> (POSITION_BITS - directoryDepth))];
     }
 
     private long getBucket(int pageNumber, long hash) {
-        return pages.getAddress(pageNumber) + PAGE_BUCKETS + ((hash & 0xFFFF00) * BUCKET_COUNT >>> 24) * LINE_LENGTH;
+        return pages.getAddress(pageNumber) + PAGE_BUCKETS + (((hash & 0xFFFF00) * BUCKET_COUNT) >>> 24) * LINE_LENGTH;
     }
 
     private static long getNextBucket(long bucket) {

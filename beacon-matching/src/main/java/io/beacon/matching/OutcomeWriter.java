@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OutcomeWriter {
     /** The bytes of the first word that an entry and its head outcome share. */
-    private static final long ENTRY_BYTES_MASK = (1L << OutcomeEncoder.outcomeTypeEncodingOffset() * Byte.SIZE) - 1;
+    private static final long ENTRY_BYTES_MASK = (1L << (OutcomeEncoder.outcomeTypeEncodingOffset() * Byte.SIZE)) - 1;
 
     private static final int RESTING = Placement.RESTING.value();
 
@@ -180,8 +180,8 @@ final class OutcomeWriter {
     }
 
     private static long packType(OutcomeType type, OutcomeReason reason) {
-        return (long) type.value() << OutcomeEncoder.outcomeTypeEncodingOffset() * Byte.SIZE
-                | (long) reason.value() << OutcomeEncoder.reasonEncodingOffset() * Byte.SIZE;
+        return (long) type.value() << (OutcomeEncoder.outcomeTypeEncodingOffset() * Byte.SIZE)
+                | (long) reason.value() << (OutcomeEncoder.reasonEncodingOffset() * Byte.SIZE);
     }
 
     private static void setRecipient(long outcome, int gatewayId, int sessionId, int accountId) {

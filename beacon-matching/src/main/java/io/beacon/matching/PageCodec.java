@@ -15,6 +15,7 @@ import java.nio.ByteOrder;
  * Bit-packs a page by column. A page is 255 lines of 16 ints, and its records start at line boundaries, so one column
  * holds one field. A column stores only the range of bits that differ between its lines.
  */
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer comes from ByteBuffer.allocate.
 final class PageCodec {
     private static final int LINE_COUNT = (PAGE_LENGTH - PAGE_HEADER_LENGTH) / LINE_LENGTH;
     private static final int COLUMN_COUNT = LINE_LENGTH / Integer.BYTES;

@@ -49,6 +49,15 @@ public final class PairState implements AutoCloseable {
     public int applyEntries(DirectBuffer entries, int offset, int entryCount, int workBudget, RecordQueue outcomes) {
         requireOpen();
         outcomeWriter.setQueue(outcomes);
+        try {
+            return applyGroups(entries, offset, entryCount, workBudget);
+        } finally {
+            // The garbage collector must not free off-heap memory while its addresses are in use.
+            Reference.reachabilityFence(this);
+        }
+    }
+
+    private int applyGroups(DirectBuffer entries, int offset, int entryCount, int workBudget) {
         int remainingBudget = workBudget;
         int completedCount = 0;
         if (entryCount > 0 && processor.isActive()) {
@@ -64,8 +73,6 @@ public final class PairState implements AutoCloseable {
             remainingBudget = applyGroup(groupSize, remainingBudget);
             completedCount += (int) (getAppliedSequence() - previousSequence);
         }
-        // The garbage collector must not free off-heap memory while this method uses its addresses.
-        Reference.reachabilityFence(this);
         return completedCount;
     }
 

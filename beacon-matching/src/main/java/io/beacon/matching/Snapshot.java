@@ -2,7 +2,6 @@ package io.beacon.matching;
 
 import static io.beacon.matching.SnapshotFormat.PAGES_PER_CHUNK;
 
-import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.agrona.MutableDirectBuffer;
@@ -12,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A pair's state at one entry, readable once as a series of chunks while the pair continues. Until it is closed, the
  * pair keeps the old content of each line that it changes in a page that has not been encoded.
  */
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer comes from ByteBuffer.allocate.
 public final class Snapshot implements AutoCloseable {
     public static final int MAX_CHUNK_LENGTH = SnapshotFormat.MAX_CHUNK_LENGTH;
 
@@ -106,7 +106,6 @@ public final class Snapshot implements AutoCloseable {
         buffer.putInt(SnapshotFormat.CHECKSUM_OFFSET, previousChecksum);
         destination.putBytes(offset, buffer.array(), 0, length);
         nextChunkIndex++;
-        Reference.reachabilityFence(this);
         return length;
     }
 

@@ -5,6 +5,7 @@ import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
 
 /** The chunk layout that docs/formats/snapshot.md specifies. */
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer comes from ByteBuffer.allocate.
 final class SnapshotFormat {
     static final int MAGIC = 0x504E5342;
     /** Covers the chunk layout, the fields of chunk 0, the layout of every page and the hash functions. */

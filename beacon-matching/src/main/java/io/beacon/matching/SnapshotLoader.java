@@ -8,6 +8,7 @@ import java.util.List;
 import org.agrona.DirectBuffer;
 
 /** Builds a pair state from the chunks of one snapshot, in order and in bounded time per chunk. Not thread safe. */
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer comes from ByteBuffer.allocate.
 public final class SnapshotLoader implements AutoCloseable {
     private final int pairId;
     private final PageAllocator allocator;
