@@ -10,6 +10,15 @@ record BlockHeader(int writerIndex, int pairId, int subscriberId, long firstSequ
     static final int MAX_STREAM_RECORD_COUNT = 512;
     static final int MAX_LENGTH = 256 * 1024;
 
+    boolean isValid() {
+        boolean hasValidSize = recordCount > 0 && recordCount < length && length <= MAX_LENGTH;
+        return hasValidSize && (isClientBlock() || (long) recordCount * RecordType.STREAM_OUTCOME.length == length);
+    }
+
+    long getLastSequence() {
+        return firstSequence + recordCount - 1;
+    }
+
     boolean isClientBlock() {
         return pairId == NO_PAIR_ID;
     }

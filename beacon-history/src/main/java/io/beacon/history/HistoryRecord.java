@@ -1,7 +1,6 @@
 package io.beacon.history;
 
 import io.beacon.protocol.codec.OutcomeDecoder;
-import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The layout of history records, and a reusable cursor over the records of a block. */
@@ -41,6 +40,7 @@ final class HistoryRecord {
     static final int TEXT_OFFSET = 16;
     static final int MAX_TEXT_LENGTH = 236;
 
+    private final BlockCodec codec = new BlockCodec();
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[0]);
     private final OutcomeDecoder outcome = new OutcomeDecoder();
     private RecordType type = RecordType.LOGIN;
@@ -48,11 +48,17 @@ final class HistoryRecord {
     private int nextOffset;
     private int blockLength;
 
-    /** Positions the cursor before the first record. */
-    void wrapBlock(byte[] records, int length) {
-        buffer.wrap(records);
-        blockLength = length;
+    /** Reads block and positions the cursor before its first record. */
+    void loadBlock(StoredBlock block) throws DamagedHistoryException {
+        buffer.wrap(block.readRecords(codec));
+        blockLength = block.header().length();
         nextOffset = 0;
+    }
+
+    /** Moves to a record of a stream block; index counts from 0. */
+    void seekStreamRecord(long index) {
+        nextOffset = (int) index * RecordType.STREAM_OUTCOME.length;
+        advanceRecord();
     }
 
     /** Moves to the next record; returns false at the end of the block. */
@@ -69,14 +75,6 @@ final class HistoryRecord {
 
     RecordType getType() {
         return type;
-    }
-
-    DirectBuffer getBuffer() {
-        return buffer;
-    }
-
-    int getOffset() {
-        return offset;
     }
 
     int getInt(int fieldOffset) {

@@ -1,0 +1,51 @@
+package io.beacon.history;
+
+/** The violations and statistics of one verification task. Not thread safe. */
+final class Findings {
+    final ViolationLog violations = new ViolationLog();
+    private final long[] counts = new long[Counter.values().length];
+
+    @SuppressWarnings("EnumOrdinal") // An array, because this runs several times per record.
+    void addCount(Counter counter, long count) {
+        counts[counter.ordinal()] += count;
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    long getCount(Counter counter) {
+        return counts[counter.ordinal()];
+    }
+
+    void addAll(Findings other) {
+        violations.addAll(other.violations);
+        for (Counter counter : Counter.values()) {
+            addCount(counter, other.getCount(counter));
+        }
+    }
+
+    VerificationResult createResult() {
+        var promises = violations.getPromiseResults();
+        long violationCount = promises.stream()
+                .mapToLong(VerificationResult.PromiseResult::violationCount)
+                .sum();
+        return new VerificationResult(
+                violationCount,
+                promises,
+                new VerificationResult.Counts(
+                        getCount(Counter.SESSIONS),
+                        getCount(Counter.LOGINS),
+                        getCount(Counter.SENT_COMMANDS),
+                        getCount(Counter.ACCEPTED_COMMANDS),
+                        getCount(Counter.REJECTED_COMMANDS),
+                        getCount(Counter.REFUSED_COMMANDS),
+                        getCount(Counter.UNRESOLVED_COMMANDS),
+                        getCount(Counter.ABANDONED_COMMANDS),
+                        getCount(Counter.FOREIGN_COMMANDS),
+                        getCount(Counter.REPORTS),
+                        getCount(Counter.PAIRS),
+                        getCount(Counter.EPOCHS),
+                        getCount(Counter.OUTCOMES),
+                        getCount(Counter.REPLAYED_OUTCOMES),
+                        getCount(Counter.TRADES),
+                        getCount(Counter.DUPLICATE_ENTRIES)));
+    }
+}

@@ -1,0 +1,114 @@
+package io.beacon.history;
+
+import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeEncoder;
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.reference.OutcomeListener;
+import io.beacon.reference.Outcomes;
+import io.beacon.reference.ReferenceMatcher;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Drives the reference matcher with the entries that a pair's head outcomes repeat, and compares every outcome byte for
+ * byte. It stops at the first difference, because the two states may differ from there on. It stops silently at a gap
+ * or a damaged block, which {@link StreamChecker} reports.
+ */
+final class ReplayChecker implements OutcomeListener {
+    private final Findings findings = new Findings();
+    private final ReferenceMatcher matcher = new ReferenceMatcher();
+    private final UnsafeBuffer entry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
+    private final int pairId;
+    private final StreamCursor stream;
+    private long entrySequence;
+    private long matchedSequence;
+    /** Whether the cursor is at the outcome after matchedSequence. */
+    private boolean hasNextOutcome;
+
+    private boolean hasFailed;
+
+    ReplayChecker(int pairId, List<StoredBlock> blocks) {
+        this.pairId = pairId;
+        stream = new StreamCursor(blocks, null);
+    }
+
+    Findings replayStream() {
+        advanceStream();
+        while (hasNextOutcome && !hasFailed) {
+            replayEntry(stream.getOutcome());
+        }
+        findings.addCount(Counter.REPLAYED_OUTCOMES, matchedSequence);
+        return findings;
+    }
+
+    @Override
+    public void onOutcome(DirectBuffer expected, int offset) {
+        if (hasFailed) {
+            return;
+        }
+        OutcomeDecoder actual = stream.getOutcome();
+        if (!hasNextOutcome) {
+            hasFailed = true;
+            findings.violations.addViolation(
+                    ViolationKind.INCOMPLETE_HISTORY,
+                    "the stream ends inside the outcomes of an entry: pairId=%s, sequence=%s, expected=%s",
+                    pairId,
+                    matchedSequence + 1,
+                    Outcomes.getFields(expected, offset));
+        } else if (Outcomes.areEqual(expected, offset, actual.buffer(), actual.offset())) {
+            matchedSequence++;
+            advanceStream();
+        } else {
+            reportMismatch(actual, Outcomes.describeDifference(expected, offset, actual.buffer(), actual.offset()));
+        }
+    }
+
+    private void replayEntry(OutcomeDecoder head) {
+        if (OutcomeTraits.isOrderReport(head) || head.entrySequence() <= entrySequence) {
+            reportMismatch(
+                    head,
+                    "expected the head outcome of an entry after entrySequence=" + entrySequence + ", actual="
+                            + Outcomes.getFields(head.buffer(), head.offset()));
+            return;
+        }
+        findings.addCount(Counter.DUPLICATE_ENTRIES, head.entrySequence() - entrySequence - 1);
+        entrySequence = head.entrySequence();
+        // The bytes and order fields that a head outcome adds to its entry do not affect how the entry is applied.
+        entry.putBytes(0, head.buffer(), head.offset(), Records.ENTRY_LENGTH);
+        if (head.outcomeType() == OutcomeType.SESSION_SUPERSEDED) {
+            // This head hides its entry. Any generation below the session's has the same effect, so use generation 0.
+            entry.putLong(OutcomeEncoder.requestSequenceEncodingOffset(), 0);
+        }
+        long headSequence = head.sequence();
+        matcher.applyEntry(entrySequence, entry, 0, this);
+        if (matcher.getOutcomeSequence() < headSequence) {
+            reportMismatch(
+                    head,
+                    "expected no outcome, because the entry is a duplicate; actual="
+                            + Outcomes.getFields(head.buffer(), head.offset()));
+        }
+    }
+
+    private void advanceStream() {
+        try {
+            hasNextOutcome = stream.advanceOutcome();
+            hasFailed = hasNextOutcome && stream.getOutcome().sequence() != matchedSequence + 1;
+        } catch (DamagedHistoryException exception) {
+            hasFailed = true;
+        }
+    }
+
+    private void reportMismatch(OutcomeDecoder actual, String difference) {
+        hasFailed = true;
+        findings.violations.addViolation(
+                ViolationKind.REPLAY_MISMATCH,
+                "the stream differs from the reference matcher: pairId=%s, sequence=%s, entrySequence=%s, sessionId=%s; %s",
+                pairId,
+                actual.sequence(),
+                actual.entrySequence(),
+                actual.sessionId(),
+                difference);
+    }
+}
