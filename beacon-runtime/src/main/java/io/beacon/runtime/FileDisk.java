@@ -17,7 +17,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
-/** A directory of the file system, locked so that no other node uses it. The lock ends with the process. */
+/**
+ * A directory of the file system, locked so that no other node uses it. The lock ends with the process. Names that
+ * start with a dot belong to the process, not to node logic, and are not listed.
+ */
 public final class FileDisk implements Disk, AutoCloseable {
     private static final String LOCK_FILE_NAME = ".lock";
     /** Closing any descriptor of a file releases the process's POSIX lock, so a second open must fail before that. */
@@ -66,7 +69,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         try (Stream<Path> entries = Files.list(resolvePath(directory))) {
             return entries.filter(Files::isRegularFile)
                     .map(entry -> entry.getFileName().toString())
-                    .filter(name -> !name.equals(LOCK_FILE_NAME))
+                    .filter(name -> !name.startsWith("."))
                     .sorted()
                     .toList();
         } catch (NoSuchFileException e) {

@@ -1,0 +1,23 @@
+package io.beacon.cli;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The root of the command tree. */
+@Command(
+        name = "beacon",
+        description = "A partitioned order matching engine that moves a hot pair mid-surge.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            ClusterCommand.class,
+            NodeCommand.class,
+        })
+final class BeaconCommand {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help.")
+    boolean helpRequested;
+}

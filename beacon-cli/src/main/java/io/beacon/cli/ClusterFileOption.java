@@ -1,0 +1,29 @@
+package io.beacon.cli;
+
+import io.beacon.cluster.ClusterFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The --cluster option of every command that needs a cluster file. */
+final class ClusterFileOption {
+    private static final Path DEFAULT_FILE = Path.of("cluster.yaml");
+
+    @Option(
+            names = "--cluster",
+            paramLabel = "FILE",
+            defaultValue = "${env:BEACON_CLUSTER}",
+            description = "The cluster file. Default: BEACON_CLUSTER from the environment, else cluster.yaml in the"
+                    + " working directory, else the one next to the beacon script.")
+    @Nullable
+    Path file;
+
+    ClusterFile readFile() {
+        if (file != null) {
+            return ClusterFile.readFile(file);
+        }
+        Path home = Path.of(System.getProperty("beacon.home", ""));
+        return ClusterFile.readFile(Files.exists(DEFAULT_FILE) ? DEFAULT_FILE : home.resolve(DEFAULT_FILE));
+    }
+}

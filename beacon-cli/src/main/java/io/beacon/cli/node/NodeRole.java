@@ -1,0 +1,25 @@
+package io.beacon.cli.node;
+
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Role;
+import java.io.IOException;
+
+/** Binds one role's node logic to threads, sockets and files. A constructor only reads the role's settings. */
+public interface NodeRole {
+    /** Starts the role's threads and returns. */
+    void start(NodeContext context) throws IOException;
+
+    static NodeRole createRole(ClusterFile file, Role role) {
+        return switch (role) {
+            case GATEWAY -> new GatewayRole(file);
+            default -> throw new IllegalArgumentException("this build does not contain the role " + role.getLabel());
+        };
+    }
+
+    /** Throws ConfigurationException if a node of any role would reject its settings. */
+    static void validateSettings(ClusterFile file) {
+        for (Role role : Role.values()) {
+            createRole(file, role);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package io.beacon.launcher;
+
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.ProcessSettings;
+import io.beacon.cluster.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Chooses the JVM options of a node process. journal/jvm-options.md has the measurements. */
+public final class JvmOptions {
+    /**
+     * Makes glibc 2.35 and later back large allocations, and so direct buffers, with huge pages. The beacon script sets
+     * the same value.
+     */
+    static final String GLIBC_TUNABLES = "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=1048576";
+
+    private static final Pattern COLLECTOR_OPTION =
+            Pattern.compile("-XX:\\+Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC");
+    private static final int FIRST_VERSION_WITH_UNSAFE_WARNING = 24;
+    private static final int MAX_PRE_TOUCHED_PERCENT = 25;
+    private static final int MIN_CORE_COUNT_FOR_PARALLEL_COMPILATION = 8;
+
+    private JvmOptions() {}
+
+    public static List<String> createOptions(ClusterFile file, Member member, Machine machine) {
+        ProcessSettings settings = file.getProcessSettings(member.role());
+        long heapMebibytes = getHeapMebibytes(file, member.role());
+        long directMebibytes =
+                settings.directMemoryMebibytes() > 0 ? settings.directMemoryMebibytes() : machine.memoryMebibytes() / 2;
+        List<String> options = new ArrayList<>(List.of(
+                "-Xms" + heapMebibytes + "m",
+                "-Xmx" + heapMebibytes + "m",
+                "-XX:MaxDirectMemorySize=" + directMebibytes + "m",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:-OmitStackTraceInFastThrow",
+                // The counters are otherwise a mapped file, and a write to it can wait for the disk in a safepoint.
+                "-XX:+PerfDisableSharedMem",
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:GuaranteedSafepointInterval=0",
+                "-Xlog:async",
+                "-Xlog:gc:stdout:utctime",
+                "--enable-native-access=ALL-UNNAMED"));
+        if (machine.javaVersion() >= FIRST_VERSION_WITH_UNSAFE_WARNING) {
+            options.add("--sun-misc-unsafe-memory-access=allow");
+        }
+        if (settings.jvmOptions().stream().noneMatch(COLLECTOR_OPTION.asMatchPredicate())) {
+            // Long-lived objects are promoted at once instead of being copied in 15 pauses.
+            options.addAll(List.of("-XX:+UseSerialGC", "-XX:MaxTenuringThreshold=1"));
+        }
+        options.addAll(
+                carriesOrders(member.role())
+                        ? createLatencyOptions(file, member, machine)
+                        : List.of("-XX:TieredStopAtLevel=1"));
+        options.addAll(settings.jvmOptions());
+        return options;
+    }
+
+    private static List<String> createLatencyOptions(ClusterFile file, Member member, Machine machine) {
+        List<String> options = new ArrayList<>();
+        options.add("-XX:CICompilerCount=" + (machine.coreCount() < MIN_CORE_COUNT_FOR_PARALLEL_COMPILATION ? 2 : 3));
+        if (machine.transparentHugePages()) {
+            options.add("-XX:+UseTransparentHugePages");
+        }
+        long hostHeapMebibytes = file.getCatalog().members().stream()
+                .filter(other -> other.host().equals(member.host()) && carriesOrders(other.role()))
+                .mapToLong(other -> getHeapMebibytes(file, other.role()))
+                .sum();
+        if (hostHeapMebibytes * 100 <= machine.memoryMebibytes() * MAX_PRE_TOUCHED_PERCENT) {
+            options.add("-XX:+AlwaysPreTouch");
+        }
+        return options;
+    }
+
+    private static boolean carriesOrders(Role role) {
+        return role != Role.ZOOKEEPER && role != Role.COORDINATOR;
+    }
+
+    /** Books, journal entries and outcomes are off the heap. A gateway's session buffers are on it. */
+    private static long getHeapMebibytes(ClusterFile file, Role role) {
+        int configuredMebibytes = file.getProcessSettings(role).heapMebibytes();
+        if (configuredMebibytes > 0) {
+            return configuredMebibytes;
+        }
+        return switch (role) {
+            case ZOOKEEPER -> 128;
+            case COORDINATOR, JOURNAL, FEED, PARTITION -> 256;
+            case GATEWAY -> 1024;
+        };
+    }
+}
