@@ -18,5 +18,15 @@
       <artifactId>beacon-simulated-runtime</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-reference</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-client</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,216 @@
+package io.beacon.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Json;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
+import io.beacon.protocol.Epochs;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.CatalogUpdateEncoder;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.ConnectionHandler;
+import io.beacon.runtime.ConnectionKind;
+import io.beacon.simulatedruntime.SimulatedProcess;
+import io.beacon.simulatedruntime.SimulatedWorld;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import org.agrona.DirectBuffer;
+
+/**
+ * Two real gateways with scripted partitions, feeds and a coordinator that only sends catalogs. Partition N starts as
+ * the owner of pair N, for the registry (0) and the trading pairs 1 and 2. Partition 3 owns nothing.
+ */
+final class ScriptedCluster {
+    static final int GATEWAY_COUNT = 2;
+    static final int PARTITION_COUNT = 4;
+    static final int SPARE_PARTITION_ID = 3;
+
+    final SimulatedWorld world;
+    final ApiKeys apiKeys = new ApiKeys("test cluster secret".getBytes(UTF_8));
+    final List<ScriptedPartition> partitions = new ArrayList<>();
+    final List<ScriptedFeed> feeds = new ArrayList<>();
+    final GatewayNode[] gateways = new GatewayNode[GATEWAY_COUNT];
+    final SimulatedProcess[] gatewayProcesses = new SimulatedProcess[GATEWAY_COUNT];
+    final SimulatedProcess clientProcess;
+    final List<Integer> revokedSessionIds = new ArrayList<>();
+    final List<Integer> disabledAccountIds = new ArrayList<>();
+
+    private final Map<Integer, ScriptedPair> pairs = new TreeMap<>();
+    private final List<Member> members = new ArrayList<>();
+    private final List<PairDefinition> definitions = new ArrayList<>();
+    private final List<Connection> coordinatorConnections = new ArrayList<>();
+    private final SimulatedProcess coordinatorProcess;
+    private final GatewaySettings settings;
+    private long catalogVersion;
+
+    ScriptedCluster() {
+        this(1, Map.of());
+    }
+
+    /** settingOverrides has the keys of the cluster file. */
+    ScriptedCluster(long seed, Map<String, Integer> settingOverrides) {
+        world = new SimulatedWorld(seed);
+        Map<?, ?> defaults = Json.parseJson(Json.formatJson(GatewaySettings.createDefault()), Map.class);
+        assertThat(defaults.keySet().containsAll(settingOverrides.keySet())).isTrue();
+        Map<Object, Object> values = new HashMap<>(defaults);
+        values.putAll(settingOverrides);
+        settings = Json.parseJson(Json.formatJson(values), GatewaySettings.class);
+        for (int pairId = 0; pairId <= 2; pairId++) {
+            addPair(pairId, pairId);
+        }
+        for (int index = 0; index < PARTITION_COUNT; index++) {
+            addPartition();
+        }
+        for (int index = 0; index < 2; index++) {
+            feeds.add(new ScriptedFeed(world, addMember(Role.FEED, index), pairs));
+        }
+        Member coordinator = addMember(Role.COORDINATOR, 0);
+        coordinatorProcess = world.startProcess(
+                coordinator.host(),
+                environment -> environment.listen(
+                        coordinator.getInternalAddress(), ConnectionKind.INTERNAL, Coordinator::new));
+        clientProcess = world.startProcess("client", environment -> {});
+        for (int index = 0; index < GATEWAY_COUNT; index++) {
+            addMember(Role.GATEWAY, index);
+            startGateway(index);
+        }
+        waitUntil(() -> gateways[0].getNotReadyReason() == null && gateways[1].getNotReadyReason() == null);
+    }
+
+    ScriptedPair getPair(int pairId) {
+        return pairs.get(pairId);
+    }
+
+    Address getGatewayAddress(int index) {
+        return createCatalog().getMembers(Role.GATEWAY).get(index).getClientAddress();
+    }
+
+    /** The session's accountId equals its sessionId. */
+    String createKey(int sessionId) {
+        return apiKeys.createKey(new ApiKeys.Identity(sessionId, sessionId, false));
+    }
+
+    void addPair(int pairId, int ownerPartitionId) {
+        pairs.put(pairId, new ScriptedPair(pairId, ownerPartitionId));
+        definitions.add(PairDefinition.createDefault(pairId, "PAIR-" + pairId, 0, ownerPartitionId));
+    }
+
+    void addPartition() {
+        partitions.add(new ScriptedPartition(world, addMember(Role.PARTITION, partitions.size()), pairs));
+    }
+
+    void startGateway(int index) {
+        Catalog catalog = createCatalog();
+        Member member = catalog.getMembers(Role.GATEWAY).get(index);
+        gatewayProcesses[index] = world.startProcess(member.host(), environment -> {
+            gateways[index] = new GatewayNode(environment, catalog, member, apiKeys, settings);
+            gateways[index].start();
+        });
+    }
+
+    void publishCatalog() {
+        catalogVersion++;
+        MessageBuffer message = new MessageBuffer();
+        message.beginMessage(new CatalogUpdateEncoder()).json(Json.formatJson(createCatalog()));
+        coordinatorProcess.execute(() -> coordinatorConnections.forEach(
+                connection -> connection.send(message.getBuffer(), message.getLength())));
+        runForMillis(5);
+    }
+
+    /** The source commits what it has, without publishing it, and names the target, which stays inactive. */
+    void sealPair(int pairId, int targetPartitionId) {
+        ScriptedPair pair = getPair(pairId);
+        ScriptedPartition source = partitions.get(pair.ownerPartitionId);
+        pair.commitEntries(Integer.MAX_VALUE);
+        pair.ownerPartitionId = targetPartitionId;
+        pair.epoch = Epochs.getNextHandoffEpoch(pair.epoch);
+        pair.active = false;
+        source.sendRoute(pairId, targetPartitionId, pair.epoch);
+    }
+
+    void activatePair(int pairId) {
+        ScriptedPair pair = getPair(pairId);
+        pair.active = true;
+        pair.committing = true;
+        pair.publishing = true;
+        partitions.get(pair.ownerPartitionId).sendRoute(pairId, pair.ownerPartitionId, pair.epoch);
+    }
+
+    void migratePair(int pairId, int targetPartitionId) {
+        sealPair(pairId, targetPartitionId);
+        activatePair(pairId);
+    }
+
+    /** The previous owner says nothing, and its uncommitted entries are lost. */
+    void takeOverPair(int pairId, int partitionId) {
+        ScriptedPair pair = getPair(pairId);
+        pair.uncommittedEntries.clear();
+        pair.ownerPartitionId = partitionId;
+        pair.epoch = Epochs.getNextTermEpoch(pair.epoch);
+        activatePair(pairId);
+    }
+
+    /** Lets the partitions act on switches that a test has changed, then runs the world. */
+    void runForMillis(long millis) {
+        wakePartitions();
+        world.runFor(MILLISECONDS.toNanos(millis));
+    }
+
+    void waitUntil(BooleanSupplier condition) {
+        wakePartitions();
+        assertThat(world.runUntil(condition, SECONDS.toNanos(30)))
+                .as("condition within 30 simulated seconds")
+                .isTrue();
+    }
+
+    void assertNoBufferedRecords() {
+        runForMillis(20);
+        for (int index = 0; index < GATEWAY_COUNT; index++) {
+            if (gatewayProcesses[index].isAlive()) {
+                assertThat(gateways[index].getBufferedRecordCount()).isZero();
+            }
+        }
+    }
+
+    private void wakePartitions() {
+        partitions.forEach(partition -> partition.process.execute(() -> {}));
+    }
+
+    private Member addMember(Role role, int index) {
+        Member member = new Member(role, index, role.getLabel() + "-" + index, 1000, false);
+        members.add(member);
+        return member;
+    }
+
+    private Catalog createCatalog() {
+        return new Catalog(
+                catalogVersion,
+                List.copyOf(members),
+                List.copyOf(definitions),
+                2,
+                List.copyOf(revokedSessionIds),
+                List.copyOf(disabledAccountIds));
+    }
+
+    private final class Coordinator implements ConnectionHandler {
+        @Override
+        public void onOpen(Connection connection) {
+            coordinatorConnections.add(connection);
+        }
+
+        @Override
+        public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {}
+    }
+}
