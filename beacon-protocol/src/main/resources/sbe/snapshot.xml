@@ -13,13 +13,50 @@
       <type name="blockLength" primitiveType="uint16"/>
       <type name="numInGroup" primitiveType="uint16"/>
     </composite>
-    <composite name="varString">
-      <type name="length" primitiveType="uint32" maxValue="16777216"/>
-      <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
-    </composite>
-    <enum name="BooleanType" encodingType="uint8">
-      <validValue name="FALSE">0</validValue>
-      <validValue name="TRUE">1</validValue>
-    </enum>
   </types>
+
+  <!-- Sender to receiver; the payload is the next bytes of a snapshot chunk. Chunks and fragments are in order. -->
+  <sbe:message name="ChunkFragment" id="300">
+    <field name="chunkLength" id="1" type="int32"/>
+    <field name="fragmentOffset" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- Receiver to sender: the total payload length of the fragments received so far. -->
+  <sbe:message name="ChunkAck" id="301">
+    <field name="receivedBytes" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Client to checkpoint server. A connection carries ListCheckpoints requests, then at most one StoreCheckpoint or
+       LoadCheckpoint. The server reports a failure by closing it. -->
+  <sbe:message name="ListCheckpoints" id="350">
+    <field name="pairId" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- Server to client: the answer to ListCheckpoints. -->
+  <sbe:message name="CheckpointList" id="351">
+    <group name="checkpoints" id="1">
+      <field name="appliedSequence" id="2" type="int64"/>
+      <field name="outcomeSequence" id="3" type="int64"/>
+    </group>
+  </sbe:message>
+
+  <!-- Client to server, followed by the fragments of chunkCount chunks. -->
+  <sbe:message name="StoreCheckpoint" id="352">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="appliedSequence" id="2" type="int64"/>
+    <field name="outcomeSequence" id="3" type="int64"/>
+    <field name="chunkCount" id="4" type="int32"/>
+    <field name="sizeBytes" id="5" type="int64"/>
+  </sbe:message>
+
+  <!-- Server to client: the checkpoint is durable and listed. -->
+  <sbe:message name="CheckpointStored" id="353">
+  </sbe:message>
+
+  <!-- Client to server. The answer is the fragments of the checkpoint's chunks. -->
+  <sbe:message name="LoadCheckpoint" id="354">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="appliedSequence" id="2" type="int64"/>
+    <field name="outcomeSequence" id="3" type="int64"/>
+  </sbe:message>
 </sbe:messageSchema>

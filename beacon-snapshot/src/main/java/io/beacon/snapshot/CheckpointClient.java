@@ -1,0 +1,52 @@
+package io.beacon.snapshot;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.matching.PageAllocator;
+import io.beacon.matching.PairState;
+import io.beacon.matching.Snapshot;
+import io.beacon.runtime.Environment;
+import io.beacon.runtime.Worker;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Stores and loads checkpoints on the journal group of each pair. No callback runs after its operation's cancel. */
+public final class CheckpointClient {
+    private final Environment environment;
+    private final Catalog catalog;
+    private final PageAllocator allocator;
+    private @Nullable Worker encoder;
+
+    public CheckpointClient(Environment environment, Catalog catalog, PageAllocator allocator) {
+        this.environment = environment;
+        this.catalog = catalog;
+        this.allocator = allocator;
+    }
+
+    /**
+     * Takes ownership of snapshot and stores it at a limited rate. onDone receives true if two copies are durable.
+     * Cancelling closes the snapshot as soon as no chunk is being encoded.
+     */
+    public Environment.Cancellable storeCheckpoint(PairDefinition pair, Snapshot snapshot, Consumer<Boolean> onDone) {
+        if (encoder == null) {
+            encoder = environment.createWorker("checkpoint-encoder");
+        }
+        return new CheckpointUpload(environment, encoder, getServers(pair), snapshot, onDone);
+    }
+
+    /**
+     * Loads the newest usable checkpoint whose outcome sequence is at most maxOutcomeSequence, or else creates an empty
+     * state. onLoaded takes ownership of it.
+     */
+    public Environment.Cancellable loadCheckpoint(
+            PairDefinition pair, long maxOutcomeSequence, Consumer<PairState> onLoaded) {
+        return new CheckpointDownload(
+                environment, allocator, getServers(pair), pair.pairId(), maxOutcomeSequence, onLoaded);
+    }
+
+    private List<Member> getServers(PairDefinition pair) {
+        return catalog.getJournalGroup(pair.journalGroup());
+    }
+}

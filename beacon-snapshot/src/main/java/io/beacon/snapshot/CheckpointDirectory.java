@@ -1,0 +1,91 @@
+package io.beacon.snapshot;
+
+import io.beacon.runtime.Disk;
+import io.beacon.runtime.Worker;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The published checkpoints of one server, and their retention. Used on the environment's thread. */
+final class CheckpointDirectory {
+    static final String NAME = "checkpoints";
+
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointDirectory.class);
+    private static final String TEMPORARY_SUFFIX = ".tmp";
+
+    private final Disk disk;
+    private final Worker writer;
+    private final int retainedCount;
+    /** Each list is in ascending order of appliedSequence. */
+    private final Int2ObjectHashMap<List<CheckpointId>> checkpointsByPair = new Int2ObjectHashMap<>();
+
+    private long temporaryFileCount;
+
+    CheckpointDirectory(Disk disk, Worker writer, int retainedCount) {
+        this.disk = disk;
+        this.writer = writer;
+        this.retainedCount = retainedCount;
+    }
+
+    static String getPath(CheckpointId id) {
+        return NAME + "/" + id.getFileName();
+    }
+
+    String createTemporaryPath() {
+        return NAME + "/upload-" + temporaryFileCount++ + TEMPORARY_SUFFIX;
+    }
+
+    /** Lists the files of an earlier process and deletes its unfinished ones. */
+    void scanFiles(Runnable onScanned) {
+        List<CheckpointId> found = new ArrayList<>();
+        writer.submit(
+                () -> {
+                    for (String fileName : disk.listFiles(NAME)) {
+                        CheckpointId id = CheckpointId.parseFileName(fileName);
+                        if (id != null) {
+                            found.add(id);
+                        } else if (fileName.endsWith(TEMPORARY_SUFFIX)) {
+                            disk.deleteFile(NAME + "/" + fileName);
+                        }
+                    }
+                },
+                failure -> {
+                    if (failure != null) {
+                        LOG.warn("cannot scan directory={}: {}", NAME, failure.toString());
+                    }
+                    found.forEach(this::addCheckpoint);
+                    onScanned.run();
+                });
+    }
+
+    List<CheckpointId> getCheckpoints(int pairId) {
+        return checkpointsByPair.getOrDefault(pairId, List.of());
+    }
+
+    /** Lists a durable checkpoint, and only then deletes the oldest ones beyond retainedCount. */
+    void addCheckpoint(CheckpointId id) {
+        List<CheckpointId> checkpoints = checkpointsByPair.computeIfAbsent(id.pairId(), pairId -> new ArrayList<>());
+        if (!checkpoints.contains(id)) {
+            checkpoints.add(id);
+            checkpoints.sort(Comparator.comparingLong(CheckpointId::appliedSequence));
+        }
+        while (checkpoints.size() > retainedCount) {
+            deleteCheckpoint(checkpoints.get(0));
+        }
+    }
+
+    void deleteCheckpoint(CheckpointId id) {
+        List<CheckpointId> checkpoints = checkpointsByPair.get(id.pairId());
+        if (checkpoints != null) {
+            checkpoints.remove(id);
+        }
+        writer.submit(() -> disk.deleteFile(getPath(id)), failure -> {
+            if (failure != null) {
+                LOG.warn("cannot delete checkpoint: path={}: {}", getPath(id), failure.toString());
+            }
+        });
+    }
+}

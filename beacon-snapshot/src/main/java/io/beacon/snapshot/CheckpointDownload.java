@@ -1,0 +1,140 @@
+package io.beacon.snapshot;
+
+import io.beacon.cluster.Member;
+import io.beacon.matching.PageAllocator;
+import io.beacon.matching.PairState;
+import io.beacon.matching.SnapshotException;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.LoadCheckpointEncoder;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.Environment;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tries each listed copy of a pair's checkpoints once, newest first, and ends with an empty state if none loads. */
+final class CheckpointDownload implements Environment.Cancellable {
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointDownload.class);
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private record Copy(Member server, CheckpointId id) {}
+
+    private final Environment environment;
+    private final PageAllocator allocator;
+    private final int pairId;
+    private final long maxOutcomeSequence;
+    private final Consumer<PairState> onLoaded;
+    private final CheckpointSurvey survey;
+    private final Set<Copy> triedCopies = new HashSet<>();
+    private @Nullable Attempt attempt;
+
+    CheckpointDownload(
+            Environment environment,
+            PageAllocator allocator,
+            List<Member> servers,
+            int pairId,
+            long maxOutcomeSequence,
+            Consumer<PairState> onLoaded) {
+        this.environment = environment;
+        this.allocator = allocator;
+        this.pairId = pairId;
+        this.maxOutcomeSequence = maxOutcomeSequence;
+        this.onLoaded = onLoaded;
+        survey = new CheckpointSurvey(environment, servers, pairId, this::startNextAttempt);
+    }
+
+    @Override
+    public void cancel() {
+        survey.cancel();
+        if (attempt != null) {
+            attempt.connection.close();
+            attempt.receiver.close();
+            attempt = null;
+        }
+    }
+
+    private void startNextAttempt() {
+        Copy copy = findNewestUntriedCopy();
+        if (copy == null) {
+            onLoaded.accept(new PairState(pairId, allocator));
+        } else {
+            triedCopies.add(copy);
+            attempt = new Attempt(copy);
+        }
+    }
+
+    private @Nullable Copy findNewestUntriedCopy() {
+        Copy newest = null;
+        for (CheckpointSurvey.Answer answer : survey.getAnswers()) {
+            for (CheckpointId id : answer.checkpoints()) {
+                Copy copy = new Copy(answer.server(), id);
+                if (id.outcomeSequence() <= maxOutcomeSequence
+                        && !triedCopies.contains(copy)
+                        && (newest == null || id.appliedSequence() > newest.id().appliedSequence())) {
+                    newest = copy;
+                }
+            }
+        }
+        return newest;
+    }
+
+    private final class Attempt implements TransferConnection.Listener {
+        private final Copy copy;
+        private final SnapshotReceiver receiver = new SnapshotReceiver(pairId, allocator);
+        private final TransferConnection connection;
+
+        private Attempt(Copy copy) {
+            this.copy = copy;
+            connection = new TransferConnection(environment, copy.server(), TIMEOUT_NANOS, this);
+        }
+
+        @Override
+        public void onOpen(Connection opened) {
+            MessageBuffer message = new MessageBuffer();
+            message.beginMessage(new LoadCheckpointEncoder())
+                    .pairId(pairId)
+                    .appliedSequence(copy.id().appliedSequence())
+                    .outcomeSequence(copy.id().outcomeSequence());
+            opened.send(message.getBuffer(), message.getLength());
+        }
+
+        @Override
+        public void onFrame(Connection source, DirectBuffer buffer, int offset, int length) {
+            PairState state;
+            try {
+                state = receiver.onFrame(source, buffer, offset, length);
+            } catch (SnapshotException e) {
+                onFailure(e.toString());
+                return;
+            }
+            if (state == null) {
+                return;
+            }
+            CheckpointId loadedId = new CheckpointId(pairId, state.getAppliedSequence(), state.getOutcomeSequence());
+            if (loadedId.equals(copy.id())) {
+                cancel();
+                onLoaded.accept(state);
+            } else {
+                state.close();
+                onFailure("the file contains " + loadedId);
+            }
+        }
+
+        @Override
+        public void onFailure(String cause) {
+            LOG.warn(
+                    "cannot load checkpoint: {}, server={}: {}",
+                    copy.id(),
+                    copy.server().getName(),
+                    cause);
+            cancel();
+            startNextAttempt();
+        }
+    }
+}

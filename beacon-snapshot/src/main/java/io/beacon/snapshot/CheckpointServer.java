@@ -1,0 +1,139 @@
+package io.beacon.snapshot;
+
+import io.beacon.cluster.Member;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.CheckpointListEncoder;
+import io.beacon.protocol.codec.ListCheckpointsDecoder;
+import io.beacon.protocol.codec.LoadCheckpointDecoder;
+import io.beacon.protocol.codec.StoreCheckpointDecoder;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.ConnectionHandler;
+import io.beacon.runtime.ConnectionKind;
+import io.beacon.runtime.Environment;
+import io.beacon.runtime.Worker;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Stores and serves the checkpoints of one journal member. It runs on its own environment in that process. */
+public final class CheckpointServer {
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointServer.class);
+
+    /** One checkpoint in transit on a connection. */
+    interface Transfer extends Environment.Poller {
+        void onFrame(DirectBuffer buffer, int offset, int length);
+
+        void close();
+    }
+
+    /** What the transfers of one server share. Reads have their own worker, so that recovery never waits for a sync. */
+    record Resources(
+            Environment environment,
+            CheckpointSettings settings,
+            CheckpointDirectory directory,
+            Worker writer,
+            Worker reader,
+            RateLimiter writeLimiter) {}
+
+    private final Member member;
+    private final Resources resources;
+    private final List<Transfer> transfers = new ArrayList<>();
+    private final MessageBuffer message = new MessageBuffer();
+
+    public CheckpointServer(Environment environment, Member member, CheckpointSettings settings) {
+        this.member = member;
+        Worker writer = environment.createWorker("checkpoint-writer");
+        resources = new Resources(
+                environment,
+                settings,
+                new CheckpointDirectory(environment.getDisk(), writer, settings.retainedCount()),
+                writer,
+                environment.createWorker("checkpoint-reader"),
+                new RateLimiter(environment, settings.maxWriteBytesPerSecond()));
+    }
+
+    public void start() {
+        Environment environment = resources.environment();
+        environment.addPoller(this::pollTransfers);
+        resources
+                .directory()
+                .scanFiles(() -> environment.listen(
+                        member.getCheckpointAddress(), ConnectionKind.INTERNAL, RequestHandler::new));
+    }
+
+    private boolean pollTransfers() {
+        if (transfers.size() > 1) {
+            // A random start shares the write rate evenly, whatever the period of the poll rounds.
+            Collections.rotate(transfers, resources.environment().getRandom().nextInt(transfers.size()));
+        }
+        boolean hasMore = false;
+        for (Transfer transfer : transfers) {
+            hasMore |= transfer.poll();
+        }
+        return hasMore;
+    }
+
+    private final class RequestHandler implements ConnectionHandler {
+        private @Nullable Transfer transfer;
+
+        @Override
+        public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+            if (transfer != null) {
+                transfer.onFrame(buffer, offset, length);
+                return;
+            }
+            int templateId = Messages.getTemplateId(buffer, offset);
+            switch (templateId) {
+                case ListCheckpointsDecoder.TEMPLATE_ID ->
+                    sendList(connection, Messages.wrapMessage(new ListCheckpointsDecoder(), buffer, offset));
+                case StoreCheckpointDecoder.TEMPLATE_ID ->
+                    startStore(connection, Messages.wrapMessage(new StoreCheckpointDecoder(), buffer, offset));
+                case LoadCheckpointDecoder.TEMPLATE_ID ->
+                    startLoad(connection, Messages.wrapMessage(new LoadCheckpointDecoder(), buffer, offset));
+                default -> {
+                    LOG.warn("closing connection after an unexpected message: templateId={}", templateId);
+                    connection.close();
+                }
+            }
+        }
+
+        @Override
+        public void onClose(Connection connection) {
+            if (transfer != null) {
+                transfers.remove(transfer);
+                transfer.close();
+            }
+        }
+
+        private void sendList(Connection connection, ListCheckpointsDecoder request) {
+            List<CheckpointId> checkpoints = resources.directory().getCheckpoints(request.pairId());
+            CheckpointListEncoder.CheckpointsEncoder group =
+                    message.beginMessage(new CheckpointListEncoder()).checkpointsCount(checkpoints.size());
+            for (CheckpointId id : checkpoints) {
+                group.next().appliedSequence(id.appliedSequence()).outcomeSequence(id.outcomeSequence());
+            }
+            connection.send(message.getBuffer(), message.getLength());
+        }
+
+        private void startStore(Connection connection, StoreCheckpointDecoder request) {
+            CheckpointId id = new CheckpointId(request.pairId(), request.appliedSequence(), request.outcomeSequence());
+            transfer = new IncomingCheckpoint(resources, connection, id, request.chunkCount(), request.sizeBytes());
+            transfers.add(transfer);
+        }
+
+        private void startLoad(Connection connection, LoadCheckpointDecoder request) {
+            CheckpointId id = new CheckpointId(request.pairId(), request.appliedSequence(), request.outcomeSequence());
+            if (!resources.directory().getCheckpoints(id.pairId()).contains(id)) {
+                connection.close();
+                return;
+            }
+            transfer = new OutgoingCheckpoint(resources, connection, id);
+            transfers.add(transfer);
+        }
+    }
+}
