@@ -22,4 +22,124 @@
       <validValue name="TRUE">1</validValue>
     </enum>
   </types>
+
+  <!-- Writer to replica: promise epoch to ownerId, which identifies one writer of one partition incarnation in one
+       epoch. The answer is JournalFenceGranted or JournalPromiseConflict; a learner does not answer. -->
+  <sbe:message name="JournalFence" id="200">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="partitionId" id="2" type="int32"/>
+    <field name="epoch" id="3" type="int64"/>
+    <field name="ownerId" id="4" type="int64"/>
+  </sbe:message>
+
+  <!-- Replica to writer, once the promise and the log are durable. incarnationVector holds 21 bits per replica. -->
+  <sbe:message name="JournalFenceGranted" id="201">
+    <field name="ownerId" id="1" type="int64"/>
+    <field name="lastSequence" id="2" type="int64"/>
+    <field name="lastEpoch" id="3" type="int64"/>
+    <field name="incarnationVector" id="4" type="int64"/>
+  </sbe:message>
+
+  <!-- Writer to replica; the payload is the entries after previousSequence. An append without entries is a probe: a
+       replica that lacks the predecessor copies the log up to it from a peer, and then acknowledges. -->
+  <sbe:message name="JournalAppend" id="202">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="partitionId" id="2" type="int32"/>
+    <field name="epoch" id="3" type="int64"/>
+    <field name="ownerId" id="4" type="int64"/>
+    <field name="previousSequence" id="5" type="int64"/>
+    <field name="previousEpoch" id="6" type="int64"/>
+    <field name="committedSequence" id="7" type="int64"/>
+    <field name="streamId" id="8" type="int32"/>
+  </sbe:message>
+
+  <!-- Replica to client, at most once per sync. The payload is JournalAck records. -->
+  <sbe:message name="JournalAcks" id="203">
+    <field name="incarnationVector" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- A record without a header: the replica durably holds the log of the writer ownerId up to matchSequence. -->
+  <sbe:message name="JournalAck" id="207">
+    <field name="ownerId" id="1" type="int64"/>
+    <field name="matchSequence" id="2" type="int64"/>
+    <field name="streamId" id="3" type="int32"/>
+  </sbe:message>
+
+  <!-- Replica to writer: the replica lacks the predecessor, is a learner, or has no capacity. -->
+  <sbe:message name="JournalAppendRefused" id="204">
+    <field name="ownerId" id="1" type="int64"/>
+    <field name="streamId" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- Replica to writer: the promise excludes ownerId. promisedPartitionId is -1 if two owners share the epoch. -->
+  <sbe:message name="JournalPromiseConflict" id="205">
+    <field name="ownerId" id="1" type="int64"/>
+    <field name="promisedEpoch" id="2" type="int64"/>
+    <field name="promisedPartitionId" id="3" type="int32"/>
+  </sbe:message>
+
+  <!-- Writer to replica, when no append can carry it. It applies only if the replica holds (sequence, epoch). -->
+  <sbe:message name="JournalCommitNotice" id="206">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="sequence" id="2" type="int64"/>
+    <field name="epoch" id="3" type="int64"/>
+  </sbe:message>
+
+  <!-- Reader or peer to replica. With targetSequence 0 it reads committed entries, and waits up to a second for the
+       first one unless maxEntryCount is 0. Otherwise it reads the log that ends with (targetSequence, targetEpoch). -->
+  <sbe:message name="JournalRead" id="210">
+    <field name="requestId" id="1" type="int64"/>
+    <field name="pairId" id="2" type="int32"/>
+    <field name="maxEntryCount" id="3" type="int32"/>
+    <field name="firstSequence" id="4" type="int64"/>
+    <field name="targetSequence" id="5" type="int64"/>
+    <field name="targetEpoch" id="6" type="int64"/>
+  </sbe:message>
+
+  <!-- Replica to reader or peer; the payload is entries. failed means that the target is absent or a file is
+       unreadable. previousEpoch is the epoch of entry firstSequence - 1. -->
+  <sbe:message name="JournalReadResult" id="211">
+    <field name="requestId" id="1" type="int64"/>
+    <field name="firstSequence" id="2" type="int64"/>
+    <field name="previousEpoch" id="3" type="int64"/>
+    <field name="committedSequence" id="4" type="int64"/>
+    <field name="failed" id="5" type="BooleanType"/>
+  </sbe:message>
+
+  <!-- Learner to peer: merge incarnationVector, sync, and answer with JournalRecoveryState. -->
+  <sbe:message name="JournalRecover" id="220">
+    <field name="incarnationVector" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Peer to learner. requestVector repeats the vector of the request. -->
+  <sbe:message name="JournalRecoveryState" id="221">
+    <field name="requestVector" id="1" type="int64"/>
+    <field name="incarnationVector" id="2" type="int64"/>
+    <group name="pairs" id="3">
+      <field name="pairId" id="4" type="int32"/>
+      <field name="partitionId" id="5" type="int32"/>
+      <field name="promisedEpoch" id="6" type="int64"/>
+      <field name="ownerId" id="7" type="int64"/>
+      <field name="lastSequence" id="8" type="int64"/>
+      <field name="lastEpoch" id="9" type="int64"/>
+    </group>
+  </sbe:message>
+
+  <!-- Replica to peer, on a new connection and after each change. -->
+  <sbe:message name="JournalVectorUpdate" id="222">
+    <field name="incarnationVector" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Operator to learner: finish the current recovery without the journal member memberIndex. A learner whose own
+       disk was empty or damaged refuses unless acceptDataLoss is set. -->
+  <sbe:message name="JournalDeclareLost" id="230">
+    <field name="memberIndex" id="1" type="int32"/>
+    <field name="acceptDataLoss" id="2" type="BooleanType"/>
+  </sbe:message>
+
+  <!-- Replica to operator. -->
+  <sbe:message name="JournalDeclareLostResult" id="231">
+    <field name="accepted" id="1" type="BooleanType"/>
+    <data name="detail" id="2" type="varString"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -1,0 +1,114 @@
+package io.beacon.journal;
+
+import io.beacon.journal.DurableReplies.Outbox;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.JournalAppendDecoder;
+import io.beacon.protocol.codec.JournalAppendRefusedEncoder;
+import io.beacon.protocol.codec.JournalFenceDecoder;
+import io.beacon.protocol.codec.JournalFenceGrantedEncoder;
+import io.beacon.protocol.codec.JournalPromiseConflictEncoder;
+import io.beacon.runtime.Connection;
+import java.util.function.BooleanSupplier;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** The voting part of a replica: it grants promises and accepts appends. */
+final class Acceptor {
+    private final JournalStorage storage;
+    private final DurableReplies replies;
+    private final CatchUp catchUp;
+    private final BooleanSupplier isRecovered;
+    private final MessageBuffer message = new MessageBuffer();
+    private final JournalAppendRefusedEncoder refusedEncoder = new JournalAppendRefusedEncoder();
+    /** Where to tell each pair's writer that it is fenced. */
+    private final Int2ObjectHashMap<Connection> writerConnections = new Int2ObjectHashMap<>();
+
+    Acceptor(JournalStorage storage, DurableReplies replies, CatchUp catchUp, BooleanSupplier isRecovered) {
+        this.storage = storage;
+        this.replies = replies;
+        this.catchUp = catchUp;
+        this.isRecovered = isRecovered;
+    }
+
+    void onFence(Connection connection, JournalFenceDecoder fence) {
+        PairLog log = storage.getState().getLog(fence.pairId());
+        long ownerId = fence.ownerId();
+        if (!log.getPromise().admitsWriter(fence.epoch(), ownerId)) {
+            sendConflict(connection, ownerId, log.getPromise());
+        } else if (canVote()) {
+            promiseEpoch(log, fence.epoch(), ownerId, fence.partitionId(), connection);
+            LogPosition end = log.getEnd();
+            long vector = storage.getState().getIncarnationVector();
+            replies.runWhenDurable(() -> {
+                message.beginMessage(new JournalFenceGrantedEncoder())
+                        .ownerId(ownerId)
+                        .lastSequence(end.sequence())
+                        .lastEpoch(end.epoch())
+                        .incarnationVector(vector);
+                connection.send(message.getBuffer(), message.getLength());
+            });
+        }
+    }
+
+    void onAppend(Outbox outbox, JournalAppendDecoder append, DirectBuffer entries, int offset, int entryCount) {
+        PairLog log = storage.getState().getLog(append.pairId());
+        long ownerId = append.ownerId();
+        int streamId = append.streamId();
+        if (!log.getPromise().admitsWriter(append.epoch(), ownerId)) {
+            sendConflict(outbox.getConnection(), ownerId, log.getPromise());
+            return;
+        }
+        if (!canVote() || !storage.hasCapacity()) {
+            sendRefusal(outbox.getConnection(), ownerId, streamId);
+            return;
+        }
+        promiseEpoch(log, append.epoch(), ownerId, append.partitionId(), outbox.getConnection());
+        long previousSequence = append.previousSequence();
+        if (!log.holdsEntry(previousSequence, append.previousEpoch())) {
+            sendRefusal(outbox.getConnection(), ownerId, streamId);
+            if (entryCount == 0) {
+                catchUp.copyLog(
+                        log,
+                        new LogPosition(previousSequence, append.previousEpoch()),
+                        () -> replies.queueAck(outbox, ownerId, streamId, previousSequence));
+            }
+            return;
+        }
+        storage.storeEntries(log, previousSequence, entries, offset, entryCount, append.committedSequence());
+        // Every entry of the writer's epoch came from the writer, so a log that ends in that epoch matches entirely.
+        long matchSequence =
+                log.getLastEpoch() == append.epoch() ? log.getLastSequence() : previousSequence + entryCount;
+        replies.queueAck(outbox, ownerId, streamId, matchSequence);
+    }
+
+    private boolean canVote() {
+        return isRecovered.getAsBoolean() && replies.hasCapacity();
+    }
+
+    private void promiseEpoch(PairLog log, long epoch, long ownerId, int partitionId, Connection connection) {
+        Connection previousConnection = writerConnections.put(log.getPairId(), connection);
+        Promise previous = log.getPromise();
+        if (epoch > previous.epoch()) {
+            Promise promise = new Promise(epoch, ownerId, partitionId);
+            storage.storePromise(log, promise);
+            // Copying the previous writer's log could truncate entries of the new one.
+            catchUp.cancelCopy(log.getPairId());
+            if (previousConnection != null) {
+                replies.runWhenDurable(() -> sendConflict(previousConnection, previous.ownerId(), promise));
+            }
+        }
+    }
+
+    private void sendConflict(Connection connection, long ownerId, Promise promise) {
+        message.beginMessage(new JournalPromiseConflictEncoder())
+                .ownerId(ownerId)
+                .promisedEpoch(promise.epoch())
+                .promisedPartitionId(promise.partitionId());
+        connection.send(message.getBuffer(), message.getLength());
+    }
+
+    private void sendRefusal(Connection connection, long ownerId, int streamId) {
+        message.beginMessage(refusedEncoder).ownerId(ownerId).streamId(streamId);
+        connection.send(message.getBuffer(), message.getLength());
+    }
+}

@@ -1,0 +1,68 @@
+package io.beacon.journal;
+
+import io.beacon.runtime.Environment;
+import io.beacon.runtime.Worker;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs disk work on a worker in small steps with pauses, so that the device never has much of it queued before a
+ * write-ahead log sync. A step that fails, for example on a full disk, is repeated until it succeeds.
+ */
+final class BackgroundJobs {
+    interface Job {
+        /** Runs on the worker and returns whether the job is complete. It must be repeatable after an exception. */
+        boolean runStep() throws IOException;
+    }
+
+    static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundJobs.class);
+
+    private final Environment environment;
+    private final String name;
+    private final Worker worker;
+    private final long pauseNanos;
+    private @Nullable String failureMessage;
+
+    BackgroundJobs(Environment environment, String name, JournalSettings settings) {
+        this.environment = environment;
+        this.name = name;
+        worker = environment.createWorker(name);
+        pauseNanos = TimeUnit.MICROSECONDS.toNanos(settings.backgroundPauseMicros());
+    }
+
+    /** Returns why the last step failed, or null if it succeeded. */
+    @Nullable
+    String getFailureMessage() {
+        return failureMessage;
+    }
+
+    /** The pauses are omitted while isOverdue holds. */
+    void startJob(Job job, BooleanSupplier isOverdue, Runnable onComplete) {
+        boolean[] complete = {false};
+        worker.submit(() -> complete[0] = job.runStep(), failure -> {
+            Runnable nextStep = () -> startJob(job, isOverdue, onComplete);
+            if (failure != null) {
+                JournalFiles.stopOnSyncFailure(failure);
+                if (failureMessage == null) {
+                    LOGGER.error("{} failed and is retried: {}", name, failure.toString());
+                }
+                failureMessage = failure.toString();
+                environment.schedule(RETRY_NANOS, nextStep);
+                return;
+            }
+            failureMessage = null;
+            if (complete[0]) {
+                onComplete.run();
+            } else if (isOverdue.getAsBoolean()) {
+                nextStep.run();
+            } else {
+                environment.schedule(pauseNanos, nextStep);
+            }
+        });
+    }
+}

@@ -1,0 +1,153 @@
+package io.beacon.journal;
+
+import static io.beacon.cluster.Catalog.JOURNAL_GROUP_SIZE;
+import static io.beacon.protocol.Records.ENTRY_LENGTH;
+
+import java.util.Arrays;
+import org.agrona.DirectBuffer;
+
+/**
+ * Reads from one replica with one outstanding request, and polls the committed sequence of all three to notice when
+ * that replica lags or is silent. Replicas send only committed entries, so a late answer is as good as any other.
+ */
+final class CommittedLogReader implements LogReader {
+    private static final int NO_REQUEST = 0;
+    private static final int MIN_TIMEOUT_TICKS = 2;
+    private static final int MAX_TIMEOUT_TICKS = 40;
+
+    private final ReaderChannel channel;
+    private final int readerId;
+    private final int pairId;
+    private final Listener listener;
+    /** What each replica last reported on its current connection, or -1. */
+    private final long[] committedSequences = new long[JOURNAL_GROUP_SIZE];
+
+    private long nextSequence;
+    private long knownCommittedSequence = -1;
+    private long knownCommittedSequenceAtTimer = -1;
+    private int replicaIndex;
+    private int requestCount;
+    private int outstandingRequestNumber = NO_REQUEST;
+    private int waitedTicks;
+    private int timeoutTicks = MIN_TIMEOUT_TICKS;
+    private int failureCount;
+    private boolean paused;
+    private boolean closed;
+
+    CommittedLogReader(
+            ReaderChannel channel, int readerId, int pairId, long firstSequence, int replicaIndex, Listener listener) {
+        this.channel = channel;
+        this.readerId = readerId;
+        this.pairId = pairId;
+        this.replicaIndex = replicaIndex;
+        this.listener = listener;
+        nextSequence = firstSequence;
+        Arrays.fill(committedSequences, -1);
+    }
+
+    void start() {
+        pollReplicas();
+        requestEntries();
+    }
+
+    @Override
+    public void setPaused(boolean paused) {
+        this.paused = paused;
+        requestEntries();
+    }
+
+    @Override
+    public long getKnownCommittedSequence() {
+        return knownCommittedSequence;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        channel.removeReader(readerId);
+    }
+
+    void onLinkChange(int changedIndex) {
+        committedSequences[changedIndex] = -1;
+        if (changedIndex == replicaIndex) {
+            outstandingRequestNumber = NO_REQUEST;
+        }
+        channel.sendRead(changedIndex, readerId, NO_REQUEST, pairId, nextSequence, true);
+        requestEntries();
+    }
+
+    void onTimer() {
+        // Some replica reported the next entry as committed a whole interval ago.
+        if (outstandingRequestNumber != NO_REQUEST && knownCommittedSequenceAtTimer >= nextSequence) {
+            if (committedSequences[replicaIndex] < nextSequence) {
+                switchReplica();
+            } else if (++waitedTicks >= timeoutTicks) {
+                timeoutTicks = Math.min(2 * timeoutTicks, MAX_TIMEOUT_TICKS);
+                switchReplica();
+            }
+        }
+        knownCommittedSequenceAtTimer = knownCommittedSequence;
+        failureCount = 0;
+        pollReplicas();
+        requestEntries();
+    }
+
+    void onStatus(int sourceIndex, long committedSequence) {
+        committedSequences[sourceIndex] = committedSequence;
+        knownCommittedSequence = Math.max(knownCommittedSequence, committedSequence);
+    }
+
+    void onFailure(int requestNumber) {
+        if (requestNumber != NO_REQUEST && requestNumber == outstandingRequestNumber) {
+            failureCount++;
+            switchReplica();
+            requestEntries();
+        }
+    }
+
+    void onEntries(int requestNumber, long firstSequence, DirectBuffer entries, int offset, int entryCount) {
+        long sequence = nextSequence;
+        int newCount = (int) Math.max(0, firstSequence + entryCount - sequence);
+        nextSequence += newCount;
+        if (requestNumber != NO_REQUEST && requestNumber == outstandingRequestNumber) {
+            outstandingRequestNumber = NO_REQUEST;
+            timeoutTicks = MIN_TIMEOUT_TICKS;
+            failureCount = 0;
+            requestEntries();
+        }
+        if (newCount > 0) {
+            listener.onEntries(sequence, entries, offset + (entryCount - newCount) * ENTRY_LENGTH, newCount);
+        }
+    }
+
+    private void pollReplicas() {
+        for (int index = 0; index < JOURNAL_GROUP_SIZE; index++) {
+            channel.sendRead(index, readerId, NO_REQUEST, pairId, nextSequence, true);
+        }
+    }
+
+    /** After a failure on every replica, the next attempt waits for the timer. */
+    private void requestEntries() {
+        if (closed || paused || outstandingRequestNumber != NO_REQUEST || failureCount >= JOURNAL_GROUP_SIZE) {
+            return;
+        }
+        if (!channel.isConnected(replicaIndex)) {
+            switchReplica();
+        }
+        if (channel.isConnected(replicaIndex)) {
+            requestCount = requestCount % Integer.MAX_VALUE + 1;
+            outstandingRequestNumber = requestCount;
+            waitedTicks = 0;
+            channel.sendRead(replicaIndex, readerId, outstandingRequestNumber, pairId, nextSequence, false);
+        }
+    }
+
+    /** Selects the next replica that has reported the next entry as committed, or else the next connected one. */
+    private void switchReplica() {
+        int first = (replicaIndex + 1) % JOURNAL_GROUP_SIZE;
+        int second = (replicaIndex + 2) % JOURNAL_GROUP_SIZE;
+        boolean preferSecond = committedSequences[first] < nextSequence && committedSequences[second] >= nextSequence;
+        replicaIndex = preferSecond || !channel.isConnected(first) ? second : first;
+        outstandingRequestNumber = NO_REQUEST;
+    }
+}

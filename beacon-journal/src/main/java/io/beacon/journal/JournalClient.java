@@ -1,0 +1,90 @@
+package io.beacon.journal;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.protocol.Epochs;
+import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.EpochEntryDecoder;
+import io.beacon.runtime.Environment;
+import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
+
+/** Writes and reads the logs of one journal group. Create one per environment and group; it keeps its links open. */
+public final class JournalClient {
+    private final WriterChannel writers;
+    private final ReaderChannel readers;
+    private final Long2LongHashMap handoffEpochByPairId = new Long2LongHashMap(Epochs.NONE);
+
+    public JournalClient(Environment environment, Catalog catalog, int group) {
+        this(environment, catalog, group, JournalClientSettings.createDefault());
+    }
+
+    public JournalClient(Environment environment, Catalog catalog, int group, JournalClientSettings settings) {
+        List<Member> replicas = catalog.getJournalGroup(group);
+        writers = new WriterChannel(environment, replicas, settings);
+        readers = new ReaderChannel(environment, replicas, settings.readEntryCount());
+    }
+
+    /**
+     * Fences in a term above minimumEpoch's and above any promise seen, adopts the best log and appends EPOCH_START. It
+     * retries until that entry commits or the writer is closed. The listener then receives onStart and onCommit, and
+     * can read all earlier entries with {@link #read}.
+     */
+    public LogWriter takeOver(
+            int pairId, long minimumEpoch, int partitionId, long incarnation, LogWriter.Listener listener) {
+        Takeover takeover = new Takeover(writers, pairId, minimumEpoch, partitionId, incarnation, listener);
+        takeover.startTerm();
+        return takeover;
+    }
+
+    /**
+     * Continues a log after a SEAL, without a fence round. The listener receives onStart before this method returns. A
+     * SEAL can be used once.
+     *
+     * @param previousSequence a committed entry, whose epoch is previousEpoch
+     * @param tail the entries from previousSequence + 1 or earlier to the SEAL that grants epoch to this incarnation.
+     *     They are copied. If previousSequence is the SEAL itself, the tail may be empty.
+     */
+    public LogWriter continueAfterSeal(
+            int pairId,
+            long epoch,
+            int partitionId,
+            long incarnation,
+            long previousSequence,
+            long previousEpoch,
+            RecordQueue tail,
+            LogWriter.Listener listener) {
+        if (tail.getFirstSequence() > previousSequence + 1
+                || tail.getNextSequence() <= previousSequence
+                || (tail.getRecordCount() > 0 && !endsWithSeal(tail, epoch, incarnation))) {
+            throw new IllegalArgumentException("tail does not lead from previousSequence=" + previousSequence
+                    + " to a SEAL for this owner: pairId=" + pairId + ", epoch=" + Epochs.formatEpoch(epoch));
+        }
+        if (epoch <= handoffEpochByPairId.get(pairId)) {
+            throw new IllegalStateException(
+                    "SEAL was already used or superseded: pairId=" + pairId + ", epoch=" + Epochs.formatEpoch(epoch));
+        }
+        handoffEpochByPairId.put(pairId, epoch);
+        Promise promise = writers.createPromise(epoch, partitionId, incarnation);
+        LogPosition base = new LogPosition(previousSequence, previousEpoch);
+        EpochWriter writer = new EpochWriter(writers, pairId, promise, base, previousSequence, listener);
+        writer.adoptTail(tail);
+        writer.startEpoch(incarnation);
+        return writer;
+    }
+
+    /** Delivers committed entries from firstSequence in order, follows the log's end and switches replicas as needed. */
+    public LogReader read(int pairId, long firstSequence, LogReader.Listener listener) {
+        if (firstSequence < 1) {
+            throw new IllegalArgumentException("firstSequence=" + firstSequence + " is below 1: pairId=" + pairId);
+        }
+        return readers.openReader(pairId, firstSequence, listener);
+    }
+
+    private static boolean endsWithSeal(RecordQueue tail, long epoch, long incarnation) {
+        long sequence = tail.getNextSequence() - 1;
+        EpochEntryDecoder seal = new EpochEntryDecoder().wrap(tail.getBuffer(sequence), tail.getOffset(sequence));
+        return seal.entryType() == EntryType.SEAL && seal.epoch() == epoch && seal.incarnation() == incarnation;
+    }
+}

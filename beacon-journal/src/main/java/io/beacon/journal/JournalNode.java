@@ -1,0 +1,61 @@
+package io.beacon.journal;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.Member;
+import io.beacon.runtime.Environment;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of a journal group. docs/journal.md describes the protocol. */
+public final class JournalNode {
+    private final Environment environment;
+    private final Catalog catalog;
+    private final Member member;
+    private final JournalSettings settings;
+    private @Nullable BackgroundJobs loadJobs;
+    private @Nullable Replica replica;
+
+    public JournalNode(Environment environment, Catalog catalog, Member member, JournalSettings settings) {
+        this.environment = environment;
+        this.catalog = catalog;
+        this.member = member;
+        this.settings = settings;
+    }
+
+    /** Loads the files in the background, then listens and recovers from the peers. */
+    public void start() {
+        CoordinatorClient.Listener listener = new CoordinatorClient.Listener() {
+            @Override
+            public @Nullable String getNotReadyReason() {
+                return JournalNode.this.getNotReadyReason();
+            }
+        };
+        var unused = new CoordinatorClient(environment, catalog, member, environment.getEpochNanos(), listener);
+        List<Member> peers = catalog.getJournalGroup(member.index() / Catalog.JOURNAL_GROUP_SIZE).stream()
+                .filter(peer -> peer.index() != member.index())
+                .toList();
+        JournalFiles files = new JournalFiles(environment.getDisk(), member.index());
+        long startTime = environment.getEpochNanos();
+        AtomicReference<StorageLoader.Result> loaded = new AtomicReference<>();
+        BackgroundJobs.Job loadJob = () -> {
+            loaded.set(new StorageLoader(files, settings, startTime).loadState());
+            return true;
+        };
+        loadJobs = new BackgroundJobs(environment, "journal-load", settings);
+        loadJobs.startJob(loadJob, () -> true, () -> {
+            replica = new Replica(environment, member, peers, settings, files, Objects.requireNonNull(loaded.get()));
+        });
+    }
+
+    /** Returns why this replica does not acknowledge appends, or null if it does. */
+    public @Nullable String getNotReadyReason() {
+        if (replica != null) {
+            return replica.getNotReadyReason();
+        }
+        String failure = loadJobs == null ? null : loadJobs.getFailureMessage();
+        return failure == null ? "loading the journal" : "cannot load the journal: " + failure;
+    }
+}

@@ -1,0 +1,54 @@
+package io.beacon.journal;
+
+/**
+ * Settings of a journal replica.
+ *
+ * @param initialSegmentBytes the size of the first write-ahead log segment after a start; sizes then double
+ * @param segmentBytes the largest segment size
+ * @param maxUnarchivedBytes appends are refused while the segments that are not archived exceed this size. It bounds
+ *     the memory for entries and the restart time.
+ * @param maxBatchBytes appends are refused while this much waits for the next sync
+ * @param backgroundStepBytes how much segment preparation and archiving process between two syncs of their file
+ * @param backgroundPauseMicros the pause after each such step, unless the work is overdue
+ * @param blockEntryCount entries per compressed archive block
+ * @param readEntryCount the most entries in one answer to a reader or peer
+ * @param memoryChunkShift entries are held in memory in chunks of 2^memoryChunkShift
+ */
+public record JournalSettings(
+        int initialSegmentBytes,
+        int segmentBytes,
+        long maxUnarchivedBytes,
+        int maxBatchBytes,
+        int backgroundStepBytes,
+        int backgroundPauseMicros,
+        int blockEntryCount,
+        int readEntryCount,
+        int memoryChunkShift) {
+
+    public JournalSettings {
+        requireRange("segmentBytes", segmentBytes, 256, 1 << 29);
+        requireRange("initialSegmentBytes", initialSegmentBytes, 256, segmentBytes);
+        requireRange("maxUnarchivedBytes", maxUnarchivedBytes, 2L * segmentBytes, 1 << 30);
+        requireRange("maxBatchBytes", maxBatchBytes, 1, 1 << 28);
+        requireRange("backgroundStepBytes", backgroundStepBytes, 64, 1 << 28);
+        requireRange("backgroundPauseMicros", backgroundPauseMicros, 0, 1_000_000);
+        requireRange("blockEntryCount", blockEntryCount, 1, 1 << 16);
+        requireRange("readEntryCount", readEntryCount, 1, 1 << 16);
+        requireRange("memoryChunkShift", memoryChunkShift, 0, 16);
+    }
+
+    public static JournalSettings createDefault() {
+        return new JournalSettings(2 << 20, 32 << 20, 192L << 20, 8 << 20, 256 << 10, 1_000, 1024, 4096, 8);
+    }
+
+    /** Returns settings that make a few dozen entries fill a segment, for simulations. */
+    public static JournalSettings createSmall() {
+        return new JournalSettings(2 << 10, 16 << 10, 256 << 10, 64 << 10, 4 << 10, 1_000, 16, 64, 4);
+    }
+
+    private static void requireRange(String name, long value, long minimum, long maximum) {
+        if (value < minimum || value > maximum) {
+            throw new IllegalArgumentException(name + "=" + value + " is outside " + minimum + " to " + maximum);
+        }
+    }
+}

@@ -1,0 +1,231 @@
+package io.beacon.journal;
+
+import static io.beacon.protocol.Records.ENTRY_LENGTH;
+
+import io.beacon.runtime.Environment;
+import io.beacon.runtime.Worker;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Changes a {@link ReplicaState} and makes the changes durable. Each change applies in memory at once and joins the
+ * open batch; one batch at a time is written and synced. A full segment is closed and replaced by an archive file.
+ */
+final class JournalStorage {
+    private record ClosedSegment(ArchiveContent content, long writtenBytes) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(JournalStorage.class);
+
+    private final Environment environment;
+    private final JournalFiles files;
+    private final JournalSettings settings;
+    private final ReplicaState state;
+    private final Runnable onDurable;
+    private final Worker walWorker;
+    private final Worker.Task writeTask = this::writeSealedBatch;
+    private final Worker.Completion writeCompletion = this::onBatchWritten;
+    private final SegmentPreparer preparer;
+    private final BackgroundJobs archiveJobs;
+    private final ArrayDeque<ClosedSegment> closedSegments = new ArrayDeque<>();
+    private StateRecords openBatch = new StateRecords(SegmentFormat.BATCH_HEADER_LENGTH, true);
+    // The worker reads the next four fields while writing is set.
+    private StateRecords sealedBatch = new StateRecords(SegmentFormat.BATCH_HEADER_LENGTH, true);
+    private @Nullable Segment segment;
+    private long position = SegmentFormat.HEADER_LENGTH;
+    private @Nullable ArchiveContent closingContent;
+    private @Nullable Segment nextSegment;
+    private boolean writing;
+    private boolean closeRequested;
+    private boolean incomplete;
+    private @Nullable String writeFailureMessage;
+    private long closedBytes;
+    private long newestArchiveId;
+
+    /** onDurable runs when the batch of the last {@link #writeBatch} call is durable. */
+    JournalStorage(
+            Environment environment,
+            JournalFiles files,
+            JournalSettings settings,
+            StorageLoader.Result loaded,
+            Runnable onDurable) {
+        this.environment = environment;
+        this.files = files;
+        this.settings = settings;
+        this.onDurable = onDurable;
+        state = loaded.state();
+        newestArchiveId = loaded.newestArchiveId();
+        incomplete = loaded.incomplete();
+        walWorker = environment.createWorker("journal-wal");
+        archiveJobs = new BackgroundJobs(environment, "journal-archive", settings);
+        preparer = new SegmentPreparer(environment, files, settings, newestArchiveId + 1);
+        loaded.reusableSegmentIds().forEach(preparer::releaseSegment);
+        preparer.prepareSegment(() -> true, this::activateSegment);
+    }
+
+    ReplicaState getState() {
+        return state;
+    }
+
+    long getNewestArchiveId() {
+        return newestArchiveId;
+    }
+
+    /** Returns whether the disk was found empty or damaged, and has not caught up since. */
+    boolean isIncomplete() {
+        return incomplete;
+    }
+
+    void markComplete() {
+        incomplete = false;
+        preparer.deleteFile(JournalFiles.INCOMPLETE_MARKER_PATH);
+    }
+
+    /** Returns the disk error that currently prevents acknowledgements, or null. */
+    @Nullable
+    String getFailureMessage() {
+        if (writeFailureMessage != null || (segment != null && hasCapacity())) {
+            return writeFailureMessage;
+        }
+        String archiveFailure = archiveJobs.getFailureMessage();
+        return archiveFailure != null ? archiveFailure : preparer.getFailureMessage();
+    }
+
+    /** Returns whether more entries may be stored. */
+    boolean hasCapacity() {
+        return openBatch.getRecordBytes() < settings.maxBatchBytes()
+                && closedBytes + position < settings.maxUnarchivedBytes();
+    }
+
+    /** Returns whether the vector changed. */
+    boolean mergeVector(long incarnationVector) {
+        long merged = IncarnationVectors.mergeVectors(state.getIncarnationVector(), incarnationVector);
+        if (merged == state.getIncarnationVector()) {
+            return false;
+        }
+        state.setIncarnationVector(merged);
+        openBatch.putVector(merged);
+        return true;
+    }
+
+    void storePromise(PairLog log, Promise promise) {
+        log.setPromise(promise);
+        openBatch.putPromise(log);
+    }
+
+    /**
+     * Stores the entries that follow previousSequence, which the log holds. Entries that it already holds are skipped,
+     * so a duplicate truncates nothing. committedSequence refers to the log from which the entries come.
+     */
+    void storeEntries(
+            PairLog log,
+            long previousSequence,
+            DirectBuffer entries,
+            int offset,
+            int entryCount,
+            long committedSequence) {
+        int duplicateCount = log.countDuplicates(previousSequence, entries, offset, entryCount);
+        int newCount = entryCount - duplicateCount;
+        long firstSequence = previousSequence + 1 + duplicateCount;
+        int newOffset = offset + duplicateCount * ENTRY_LENGTH;
+        if (newCount > 0) {
+            log.replaceSuffix(firstSequence, entries, newOffset, newCount);
+        }
+        log.advanceCommit(Math.min(committedSequence, previousSequence + entryCount));
+        if (newCount > 0) {
+            openBatch.putEntries(log, firstSequence, entries, newOffset, newCount);
+        }
+    }
+
+    /** Closes the current segment soon, even if it is not full. */
+    void requestSegmentClose() {
+        closeRequested = true;
+    }
+
+    boolean canWriteBatch() {
+        return !writing && segment != null;
+    }
+
+    boolean needsBatch() {
+        return openBatch.getRecordBytes() > 0 || shouldCloseSegment();
+    }
+
+    /** Makes all changes so far durable. Requires {@link #canWriteBatch}. */
+    void writeBatch() {
+        StateRecords batch = openBatch;
+        openBatch = sealedBatch;
+        sealedBatch = batch;
+        openBatch.clearRecords();
+        if (shouldCloseSegment()) {
+            closeRequested = false;
+            closingContent =
+                    state.captureArchiveContent(Objects.requireNonNull(segment).getSegmentId());
+        }
+        writing = true;
+        walWorker.submit(writeTask, writeCompletion);
+    }
+
+    /** Until its successor is prepared, a full segment grows instead of delaying appends. */
+    private boolean shouldCloseSegment() {
+        return nextSegment != null && (closeRequested || isSegmentFilledTo(15));
+    }
+
+    private boolean isSegmentFilledTo(int sixteenths) {
+        return segment != null && position >= (long) segment.getSizeBytes() * sixteenths / 16;
+    }
+
+    private void writeSealedBatch() throws IOException {
+        Objects.requireNonNull(segment).writeBatch(sealedBatch.getBuffer(), position, closingContent != null);
+    }
+
+    private void onBatchWritten(@Nullable IOException failure) {
+        if (failure != null) {
+            JournalFiles.stopOnSyncFailure(failure);
+            if (writeFailureMessage == null) {
+                LOGGER.error("write-ahead log write failed and is retried: {}", failure.toString());
+            }
+            writeFailureMessage = failure.toString();
+            environment.schedule(BackgroundJobs.RETRY_NANOS, () -> walWorker.submit(writeTask, writeCompletion));
+            return;
+        }
+        writeFailureMessage = null;
+        writing = false;
+        position += sealedBatch.getBuffer().position();
+        if (closingContent != null) {
+            closedSegments.add(new ClosedSegment(closingContent, position));
+            closedBytes += position;
+            closingContent = null;
+            activateSegment(Objects.requireNonNull(nextSegment));
+            if (closedSegments.size() == 1) {
+                archiveOldestSegment();
+            }
+        }
+        onDurable.run();
+    }
+
+    private void activateSegment(Segment prepared) {
+        segment = prepared;
+        position = SegmentFormat.HEADER_LENGTH;
+        nextSegment = null;
+        preparer.prepareSegment(() -> isSegmentFilledTo(8), next -> nextSegment = next);
+    }
+
+    private void archiveOldestSegment() {
+        ClosedSegment closed = closedSegments.element();
+        ArchiveWriter writer = new ArchiveWriter(files, settings, closed.content());
+        archiveJobs.startJob(writer, () -> closedSegments.size() > 1 || !hasCapacity(), () -> {
+            closedSegments.remove();
+            closedBytes -= closed.writtenBytes();
+            newestArchiveId = closed.content().segmentId();
+            state.releaseArchivedEntries(closed.content());
+            preparer.releaseSegment(newestArchiveId);
+            if (!closedSegments.isEmpty()) {
+                archiveOldestSegment();
+            }
+        });
+    }
+}

@@ -1,0 +1,173 @@
+package io.beacon.journal;
+
+import static io.beacon.protocol.Records.ENTRY_LENGTH;
+
+import io.beacon.journal.JournalFiles.DamageException;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.JournalReadDecoder;
+import io.beacon.protocol.codec.JournalReadResultEncoder;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.Environment;
+import io.beacon.runtime.Worker;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers readers and catching-up peers: recent entries from memory, older ones from the archive on a worker. */
+final class ReadServer {
+    private record Read(
+            Connection connection,
+            long requestId,
+            PairLog log,
+            long firstSequence,
+            int maxEntryCount,
+            long arrivalNanos) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReadServer.class);
+    private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MAX_QUEUED_READ_COUNT = 4096;
+    private static final long MAX_CONNECTION_QUEUE_BYTES = 16 << 20;
+
+    private final Environment environment;
+    private final JournalStorage storage;
+    private final int readEntryCount;
+    private final Worker archiveWorker;
+    private final ArchiveReader archiveReader;
+    private final LongConsumer onDamagedArchive;
+    private final MessageBuffer message = new MessageBuffer();
+    private final JournalReadResultEncoder resultEncoder = new JournalReadResultEncoder();
+    private final ExpandableArrayBuffer memoryEntries = new ExpandableArrayBuffer();
+    private final ExpandableArrayBuffer archiveEntries = new ExpandableArrayBuffer();
+    /** Reads whose first entry is not committed yet. */
+    private final List<Read> waitingReads = new ArrayList<>();
+    /** The first one is running on the worker. */
+    private final ArrayDeque<Read> archiveReads = new ArrayDeque<>();
+
+    /** archiveReader is used only on archiveWorker. onDamagedArchive receives the segmentId of a damaged file. */
+    ReadServer(
+            Environment environment,
+            JournalStorage storage,
+            JournalSettings settings,
+            Worker archiveWorker,
+            ArchiveReader archiveReader,
+            LongConsumer onDamagedArchive) {
+        this.environment = environment;
+        this.storage = storage;
+        this.archiveWorker = archiveWorker;
+        this.archiveReader = archiveReader;
+        this.onDamagedArchive = onDamagedArchive;
+        readEntryCount = settings.readEntryCount();
+    }
+
+    void onRead(Connection connection, JournalReadDecoder request) {
+        PairLog log = storage.getState().getLog(request.pairId());
+        Read read = new Read(
+                connection,
+                request.requestId(),
+                log,
+                request.firstSequence(),
+                Math.min(request.maxEntryCount(), readEntryCount),
+                environment.getMonotonicNanos());
+        if (read.firstSequence() < 1
+                || waitingReads.size() + archiveReads.size() >= MAX_QUEUED_READ_COUNT
+                || connection.getQueuedBytes() > MAX_CONNECTION_QUEUE_BYTES
+                || !log.holdsEntry(request.targetSequence(), request.targetEpoch())) {
+            sendResult(read, memoryEntries, 0, BooleanType.TRUE);
+        } else if (request.targetSequence() > 0) {
+            serveRead(read, request.targetSequence());
+        } else if (read.maxEntryCount() > 0 && !isCommitted(read)) {
+            waitingReads.add(read);
+        } else {
+            serveCommittedEntries(read);
+        }
+    }
+
+    /** Answers the waiting reads whose first entry has been committed. */
+    void serveWaitingReads() {
+        for (int index = waitingReads.size() - 1; index >= 0; index--) {
+            if (isCommitted(waitingReads.get(index))) {
+                serveCommittedEntries(waitingReads.remove(index));
+            }
+        }
+    }
+
+    /** Ends long waits with an empty result, so that closed readers leave nothing behind. */
+    void onTimer() {
+        long nowNanos = environment.getMonotonicNanos();
+        while (!waitingReads.isEmpty() && nowNanos - waitingReads.get(0).arrivalNanos() >= MAX_WAIT_NANOS) {
+            serveCommittedEntries(waitingReads.remove(0));
+        }
+    }
+
+    private static boolean isCommitted(Read read) {
+        return read.firstSequence() <= read.log().getCommittedSequence();
+    }
+
+    private void serveCommittedEntries(Read read) {
+        serveRead(read, read.log().getCommittedSequence());
+    }
+
+    private void serveRead(Read read, long limitSequence) {
+        int entryCount = (int) Math.max(0, Math.min(read.maxEntryCount(), limitSequence - read.firstSequence() + 1));
+        if (entryCount > 0
+                && read.firstSequence() < read.log().getMemoryEntries().getFirstSequence()) {
+            archiveReads.add(new Read(
+                    read.connection(),
+                    read.requestId(),
+                    read.log(),
+                    read.firstSequence(),
+                    entryCount,
+                    read.arrivalNanos()));
+            if (archiveReads.size() == 1) {
+                startArchiveRead();
+            }
+        } else {
+            read.log().copyEntries(read.firstSequence(), read.firstSequence() + entryCount - 1, memoryEntries);
+            sendResult(read, memoryEntries, entryCount, BooleanType.FALSE);
+        }
+    }
+
+    private void startArchiveRead() {
+        Read read = archiveReads.element();
+        int pairId = read.log().getPairId();
+        long lastSequence = read.firstSequence() + read.maxEntryCount() - 1;
+        long newestArchiveId = storage.getNewestArchiveId();
+        int[] entryCount = {0};
+        archiveWorker.submit(
+                () -> entryCount[0] = archiveReader.readEntries(
+                        pairId, read.firstSequence(), lastSequence, newestArchiveId, archiveEntries),
+                failure -> {
+                    if (failure instanceof DamageException damage) {
+                        onDamagedArchive.accept(damage.getSegmentId());
+                    } else if (failure != null) {
+                        LOGGER.error("archive read failed: pairId={}, cause={}", pairId, failure.toString());
+                    }
+                    sendResult(
+                            read,
+                            archiveEntries,
+                            entryCount[0],
+                            failure == null ? BooleanType.FALSE : BooleanType.TRUE);
+                    archiveReads.remove();
+                    if (!archiveReads.isEmpty()) {
+                        startArchiveRead();
+                    }
+                });
+    }
+
+    private void sendResult(Read read, DirectBuffer entries, int entryCount, BooleanType failed) {
+        message.beginMessage(resultEncoder)
+                .requestId(read.requestId())
+                .firstSequence(read.firstSequence())
+                .previousEpoch(read.log().getEpochHistory().getEpoch(read.firstSequence() - 1))
+                .committedSequence(read.log().getCommittedSequence())
+                .failed(failed);
+        read.connection().send(message.getBuffer(), message.getLength(), entries, 0, entryCount * ENTRY_LENGTH);
+    }
+}

@@ -1,0 +1,102 @@
+package io.beacon.journal;
+
+import io.beacon.cluster.Member;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.JournalReadEncoder;
+import io.beacon.protocol.codec.JournalReadResultDecoder;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.Environment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * What all readers of one client share. They have their own links, so that acknowledgements never queue behind history.
+ * A requestId is a readerId in its high half and that reader's request number in its low half.
+ */
+final class ReaderChannel implements ReplicaLinks.Listener {
+    private static final long TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final Environment environment;
+    private final ReplicaLinks links;
+    private final int readEntryCount;
+    private final MessageBuffer message = new MessageBuffer();
+    private final JournalReadEncoder readEncoder = new JournalReadEncoder();
+    private final JournalReadResultDecoder resultDecoder = new JournalReadResultDecoder();
+    private final Int2ObjectHashMap<CommittedLogReader> readersById = new Int2ObjectHashMap<>();
+    private int nextReaderId;
+
+    ReaderChannel(Environment environment, List<Member> replicas, int readEntryCount) {
+        this.environment = environment;
+        this.readEntryCount = readEntryCount;
+        links = new ReplicaLinks(environment, replicas, this);
+        environment.scheduleRepeating(TIMER_NANOS, () -> copyReaders().forEach(CommittedLogReader::onTimer));
+    }
+
+    LogReader openReader(int pairId, long firstSequence, LogReader.Listener listener) {
+        int replicaIndex = environment.getRandom().nextInt(links.getLinkCount());
+        CommittedLogReader reader =
+                new CommittedLogReader(this, nextReaderId, pairId, firstSequence, replicaIndex, listener);
+        readersById.put(nextReaderId++, reader);
+        reader.start();
+        return reader;
+    }
+
+    void removeReader(int readerId) {
+        readersById.remove(readerId);
+    }
+
+    boolean isConnected(int replicaIndex) {
+        return links.isConnected(replicaIndex);
+    }
+
+    /** With statusOnly, the replica answers at once and without entries. */
+    void sendRead(
+            int replicaIndex, int readerId, int requestNumber, int pairId, long firstSequence, boolean statusOnly) {
+        Connection connection = links.getConnection(replicaIndex);
+        if (connection != null) {
+            message.beginMessage(readEncoder)
+                    .requestId((long) readerId << Integer.SIZE | Integer.toUnsignedLong(requestNumber))
+                    .pairId(pairId)
+                    .maxEntryCount(statusOnly ? 0 : readEntryCount)
+                    .firstSequence(firstSequence)
+                    .targetSequence(0)
+                    .targetEpoch(0);
+            connection.send(message.getBuffer(), message.getLength());
+            // The replica prepares the next entries while the listener consumes the current ones.
+            connection.flush();
+        }
+    }
+
+    @Override
+    public void onLinkChange(int replicaIndex) {
+        copyReaders().forEach(reader -> reader.onLinkChange(replicaIndex));
+    }
+
+    @Override
+    public void onFrame(int replicaIndex, DirectBuffer buffer, int offset, int length) {
+        JournalReadResultDecoder result = Messages.wrapMessage(resultDecoder, buffer, offset);
+        CommittedLogReader reader = readersById.get((int) (result.requestId() >>> Integer.SIZE));
+        if (reader != null) {
+            reader.onStatus(replicaIndex, result.committedSequence());
+            if (result.failed() == BooleanType.FALSE) {
+                reader.onEntries(
+                        (int) result.requestId(),
+                        result.firstSequence(),
+                        buffer,
+                        Messages.getPayloadOffset(buffer, offset),
+                        ReplicaLinks.countPayloadEntries(buffer, offset, length));
+            } else {
+                reader.onFailure((int) result.requestId());
+            }
+        }
+    }
+
+    private List<CommittedLogReader> copyReaders() {
+        return new ArrayList<>(readersById.values());
+    }
+}

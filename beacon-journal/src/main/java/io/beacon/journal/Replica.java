@@ -1,0 +1,198 @@
+package io.beacon.journal;
+
+import io.beacon.cluster.Member;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.JournalAppendDecoder;
+import io.beacon.protocol.codec.JournalCommitNoticeDecoder;
+import io.beacon.protocol.codec.JournalDeclareLostDecoder;
+import io.beacon.protocol.codec.JournalDeclareLostResultEncoder;
+import io.beacon.protocol.codec.JournalFenceDecoder;
+import io.beacon.protocol.codec.JournalReadDecoder;
+import io.beacon.protocol.codec.JournalReadResultDecoder;
+import io.beacon.protocol.codec.JournalRecoverDecoder;
+import io.beacon.protocol.codec.JournalRecoveryStateDecoder;
+import io.beacon.protocol.codec.JournalVectorUpdateDecoder;
+import io.beacon.protocol.codec.JournalVectorUpdateEncoder;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.ConnectionHandler;
+import io.beacon.runtime.ConnectionKind;
+import io.beacon.runtime.Environment;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A replica whose files are loaded. It routes messages to its parts, and drives group commit. */
+final class Replica {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+    private static final long TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final DurableReplies replies = new DurableReplies();
+    private final JournalStorage storage;
+    private final ReplicaLinks peers;
+    private final CatchUp catchUp;
+    private final Recovery recovery;
+    private final Acceptor acceptor;
+    private final ReadServer readServer;
+    private final MessageBuffer message = new MessageBuffer();
+    private final JournalAppendDecoder appendDecoder = new JournalAppendDecoder();
+    private final JournalCommitNoticeDecoder noticeDecoder = new JournalCommitNoticeDecoder();
+    private final JournalReadDecoder readDecoder = new JournalReadDecoder();
+    private final JournalReadResultDecoder resultDecoder = new JournalReadResultDecoder();
+
+    Replica(
+            Environment environment,
+            Member self,
+            List<Member> peerMembers,
+            JournalSettings settings,
+            JournalFiles files,
+            StorageLoader.Result loaded) {
+        storage = new JournalStorage(environment, files, settings, loaded, replies::releaseSealedReplies);
+        peers = new ReplicaLinks(environment, peerMembers, new PeerListener());
+        catchUp = new CatchUp(environment, storage, peers, settings);
+        recovery = new Recovery(self, peerMembers, storage, replies, peers, catchUp);
+        acceptor = new Acceptor(storage, replies, catchUp, recovery::isRecovered);
+        readServer = new ReadServer(
+                environment,
+                storage,
+                settings,
+                environment.createWorker("journal-read"),
+                new ArchiveReader(files),
+                segmentId -> LOGGER.error("damaged archive file: {}", JournalFiles.getArchivePath(segmentId)));
+        environment.addPoller(this::pollWork);
+        environment.scheduleRepeating(TIMER_NANOS, this::onTimer);
+        environment.listen(self.getInternalAddress(), ConnectionKind.INTERNAL, RequestHandler::new);
+    }
+
+    @Nullable
+    String getNotReadyReason() {
+        String failure = storage.getFailureMessage();
+        return failure != null ? "cannot write the journal: " + failure : recovery.getNotReadyReason();
+    }
+
+    private boolean pollWork() {
+        catchUp.sendReads();
+        if (storage.canWriteBatch() && (storage.needsBatch() || replies.hasOpenReplies())) {
+            replies.sealReplies(storage.getState().getIncarnationVector());
+            if (storage.needsBatch()) {
+                storage.writeBatch();
+            } else {
+                replies.releaseSealedReplies();
+            }
+        }
+        readServer.serveWaitingReads();
+        return storage.canWriteBatch() && replies.hasOpenReplies();
+    }
+
+    private void onTimer() {
+        catchUp.onTimer();
+        recovery.onTimer();
+        readServer.onTimer();
+    }
+
+    private void mergeVector(long incarnationVector) {
+        if (storage.mergeVector(incarnationVector)) {
+            broadcastVector();
+        }
+    }
+
+    /** Two voters form a quorum only once both know of a restart, even if the restarted replica reaches only one. */
+    private void broadcastVector() {
+        long vector = storage.getState().getIncarnationVector();
+        replies.runWhenDurable(() -> {
+            message.beginMessage(new JournalVectorUpdateEncoder()).incarnationVector(vector);
+            peers.broadcastMessage(message);
+        });
+    }
+
+    private void onCommitNotice(JournalCommitNoticeDecoder notice) {
+        PairLog log = storage.getState().getLog(notice.pairId());
+        if (log.holdsEntry(notice.sequence(), notice.epoch())) {
+            log.advanceCommit(notice.sequence());
+        }
+    }
+
+    private void onRecover(Connection connection, JournalRecoverDecoder request) {
+        mergeVector(request.incarnationVector());
+        recovery.answerPeer(connection, request.incarnationVector());
+    }
+
+    private void onDeclareLost(Connection connection, JournalDeclareLostDecoder request) {
+        boolean wasRecovered = recovery.isRecovered();
+        String refusal = recovery.declareLost(request.memberIndex(), request.acceptDataLoss() == BooleanType.TRUE);
+        String effect = wasRecovered ? "already votes; nothing changed" : "recovers from its other peer";
+        message.beginMessage(new JournalDeclareLostResultEncoder())
+                .accepted(refusal == null ? BooleanType.TRUE : BooleanType.FALSE)
+                .detail(refusal == null ? effect : refusal);
+        connection.send(message.getBuffer(), message.getLength());
+    }
+
+    private final class RequestHandler implements ConnectionHandler {
+        private DurableReplies.@Nullable Outbox outbox;
+
+        @Override
+        public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+            if (outbox == null) {
+                outbox = new DurableReplies.Outbox(connection);
+            }
+            int templateId = Messages.getTemplateId(buffer, offset);
+            switch (templateId) {
+                case JournalAppendDecoder.TEMPLATE_ID ->
+                    acceptor.onAppend(
+                            outbox,
+                            Messages.wrapMessage(appendDecoder, buffer, offset),
+                            buffer,
+                            Messages.getPayloadOffset(buffer, offset),
+                            ReplicaLinks.countPayloadEntries(buffer, offset, length));
+                case JournalCommitNoticeDecoder.TEMPLATE_ID ->
+                    onCommitNotice(Messages.wrapMessage(noticeDecoder, buffer, offset));
+                case JournalReadDecoder.TEMPLATE_ID ->
+                    readServer.onRead(connection, Messages.wrapMessage(readDecoder, buffer, offset));
+                case JournalFenceDecoder.TEMPLATE_ID ->
+                    acceptor.onFence(connection, Messages.wrapMessage(new JournalFenceDecoder(), buffer, offset));
+                case JournalRecoverDecoder.TEMPLATE_ID ->
+                    onRecover(connection, Messages.wrapMessage(new JournalRecoverDecoder(), buffer, offset));
+                case JournalVectorUpdateDecoder.TEMPLATE_ID ->
+                    mergeVector(Messages.wrapMessage(new JournalVectorUpdateDecoder(), buffer, offset)
+                            .incarnationVector());
+                case JournalDeclareLostDecoder.TEMPLATE_ID ->
+                    onDeclareLost(connection, Messages.wrapMessage(new JournalDeclareLostDecoder(), buffer, offset));
+                default -> {
+                    LOGGER.warn("closing a connection after an unknown message: templateId={}", templateId);
+                    connection.close();
+                }
+            }
+        }
+    }
+
+    private final class PeerListener implements ReplicaLinks.Listener {
+        @Override
+        public void onLinkChange(int peerIndex) {
+            if (peers.isConnected(peerIndex)) {
+                broadcastVector();
+            }
+            recovery.onLinkChange(peerIndex);
+        }
+
+        @Override
+        public void onFrame(int peerIndex, DirectBuffer buffer, int offset, int length) {
+            int templateId = Messages.getTemplateId(buffer, offset);
+            if (templateId == JournalReadResultDecoder.TEMPLATE_ID) {
+                catchUp.onReadResult(
+                        Messages.wrapMessage(resultDecoder, buffer, offset),
+                        buffer,
+                        Messages.getPayloadOffset(buffer, offset),
+                        ReplicaLinks.countPayloadEntries(buffer, offset, length));
+            } else if (templateId == JournalRecoveryStateDecoder.TEMPLATE_ID) {
+                JournalRecoveryStateDecoder answer =
+                        Messages.wrapMessage(new JournalRecoveryStateDecoder(), buffer, offset);
+                mergeVector(answer.incarnationVector());
+                recovery.onAnswer(peerIndex, answer);
+            }
+        }
+    }
+}

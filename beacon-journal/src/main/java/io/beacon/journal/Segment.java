@@ -1,0 +1,69 @@
+package io.beacon.journal;
+
+import io.beacon.runtime.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One write-ahead log file. It is first prepared: written to its full size, so that a later fdatasync changes no
+ * metadata. One thread at a time uses it.
+ */
+final class Segment {
+    private final JournalFiles files;
+    private final long segmentId;
+    private final long salt;
+    private final int sizeBytes;
+    private final String sourcePath;
+    private @Nullable DiskFile file;
+
+    /** sourcePath is a new file, or an archived segment, whose blocks need no second write. */
+    Segment(JournalFiles files, long segmentId, long salt, int sizeBytes, String sourcePath) {
+        this.files = files;
+        this.segmentId = segmentId;
+        this.salt = salt;
+        this.sizeBytes = sizeBytes;
+        this.sourcePath = sourcePath;
+    }
+
+    long getSegmentId() {
+        return segmentId;
+    }
+
+    int getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Appends about stepBytes of zeros, or completes the segment. Returns whether it is ready. */
+    boolean prepareStep(ByteBuffer zeros, int stepBytes) throws IOException {
+        try (DiskFile source = files.disk().openFile(sourcePath)) {
+            long size = source.getSize();
+            if (size < sizeBytes) {
+                for (long end = Math.min(sizeBytes, size + stepBytes); size < end; size += zeros.limit()) {
+                    source.write(zeros.clear().limit((int) Math.min(zeros.capacity(), end - size)), size);
+                }
+                JournalFiles.syncFile(source);
+                return false;
+            }
+            source.write(SegmentFormat.encodeHeader(files.memberIndex(), segmentId, salt), 0);
+            JournalFiles.syncFile(source);
+        }
+        String path = JournalFiles.getSegmentPath(segmentId);
+        files.disk().renameFile(sourcePath, path);
+        files.syncDirectory(JournalFiles.WAL_DIRECTORY);
+        file = files.disk().openFile(path);
+        return true;
+    }
+
+    /** Writes and syncs the batch that ends at the buffer's position. The last batch closes the file. */
+    void writeBatch(ByteBuffer batch, long position, boolean last) throws IOException {
+        DiskFile target = Objects.requireNonNull(file);
+        SegmentFormat.encodeBatchHeader(batch, batch.position(), salt, last);
+        target.write(batch.duplicate().flip(), position);
+        JournalFiles.syncFile(target);
+        if (last) {
+            target.close();
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package io.beacon.journal;
+
+import io.beacon.journal.JournalFiles.DamageException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Restores a replica's state at startup, on a worker: the newest archive file, then the later segments up to the first
+ * invalid batch. It archives those segments at once, because their bytes may exist only in the page cache. Files after
+ * damage are renamed, never deleted. A crash or an exception at any point leaves files that load again.
+ */
+final class StorageLoader {
+    /**
+     * @param incomplete whether the disk was found empty or damaged, and has not caught up since
+     * @param reusableSegmentIds archived segments whose files still exist
+     */
+    record Result(ReplicaState state, long newestArchiveId, boolean incomplete, List<Long> reusableSegmentIds) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(StorageLoader.class);
+
+    private final JournalFiles files;
+    private final JournalSettings settings;
+    private final String damagedSuffix;
+    private final ReplicaState state;
+
+    /** startTime makes the names of damaged files unique. */
+    StorageLoader(JournalFiles files, JournalSettings settings, long startTime) {
+        this.files = files;
+        this.settings = settings;
+        damagedSuffix = "." + startTime + ".damaged";
+        state = new ReplicaState(settings.memoryChunkShift());
+    }
+
+    Result loadState() throws IOException {
+        List<Long> segmentIds = files.listSegmentIds();
+        long archiveId = loadNewestArchive(segmentIds.isEmpty() ? 0 : segmentIds.get(0));
+        if (segmentIds.isEmpty()) {
+            markIncomplete();
+        }
+        List<ArchiveContent> contents = new ArrayList<>();
+        List<Long> damagedIds = new ArrayList<>();
+        boolean previousClosed = true;
+        for (long segmentId : segmentIds) {
+            if (segmentId <= archiveId) {
+                continue;
+            }
+            SegmentFormat.Scan scan = SegmentFormat.scanSegment(files, segmentId);
+            String path = JournalFiles.getSegmentPath(segmentId);
+            if (scan.isUnused()) {
+                files.disk().deleteFile(path);
+            } else if (!previousClosed || segmentId != archiveId + contents.size() + 1) {
+                reportDamage(path + ": the preceding segment is missing or incomplete");
+                files.disk().renameFile(path, path + damagedSuffix);
+            } else {
+                if (scan.damage() != null) {
+                    reportDamage(scan.damage());
+                    damagedIds.add(segmentId);
+                }
+                scan.batches().forEach(batch -> StateRecords.applyRecords(batch, state));
+                contents.add(state.captureArchiveContent(segmentId));
+                previousClosed = scan.closed();
+            }
+        }
+        files.syncDirectory(JournalFiles.WAL_DIRECTORY);
+        for (ArchiveContent content : contents) {
+            writeArchive(content);
+        }
+        for (long segmentId : damagedIds) {
+            String path = JournalFiles.getSegmentPath(segmentId);
+            files.disk().renameFile(path, path + damagedSuffix);
+        }
+        boolean incomplete =
+                files.disk().listFiles(JournalFiles.WAL_DIRECTORY).contains(JournalFiles.INCOMPLETE_MARKER_NAME);
+        return new Result(state, archiveId + contents.size(), incomplete, files.listSegmentIds());
+    }
+
+    /** Returns the identifier of the newest archive file with readable state, or 0. */
+    private long loadNewestArchive(long recentSegmentId) throws IOException {
+        ArchiveReader reader = new ArchiveReader(files);
+        long archiveId = files.findNewestArchiveId(recentSegmentId);
+        for (; archiveId > 0; archiveId--) {
+            String path = JournalFiles.getArchivePath(archiveId);
+            try {
+                ByteBuffer records = reader.readStateRecords(archiveId);
+                if (records.hasRemaining()) {
+                    StateRecords.applyRecords(records, state);
+                    break;
+                }
+                reportDamage(path + ": no state records");
+            } catch (DamageException e) {
+                reportDamage(String.valueOf(e.getMessage()));
+            }
+            files.disk().renameFile(path, path + damagedSuffix);
+            files.syncDirectory(JournalFiles.getArchiveDirectory(archiveId));
+        }
+        return archiveId;
+    }
+
+    private void writeArchive(ArchiveContent content) throws IOException {
+        ArchiveWriter writer = new ArchiveWriter(files, settings, content);
+        boolean complete = false;
+        while (!complete) {
+            complete = writer.runStep();
+        }
+        state.releaseArchivedEntries(content);
+    }
+
+    private void reportDamage(String description) throws IOException {
+        LOGGER.error("damaged journal file; later data is copied from the peers: {}", description);
+        markIncomplete();
+    }
+
+    private void markIncomplete() throws IOException {
+        files.disk().openFile(JournalFiles.INCOMPLETE_MARKER_PATH).close();
+        files.syncDirectory(JournalFiles.WAL_DIRECTORY);
+    }
+}

@@ -1,0 +1,172 @@
+package io.beacon.journal;
+
+import io.beacon.cluster.Member;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.JournalAckDecoder;
+import io.beacon.protocol.codec.JournalAcksDecoder;
+import io.beacon.protocol.codec.JournalAppendRefusedDecoder;
+import io.beacon.protocol.codec.JournalFenceGrantedDecoder;
+import io.beacon.protocol.codec.JournalPromiseConflictDecoder;
+import io.beacon.runtime.Environment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** What all writers of one client share: the links to the replicas, timers and memory. Routes replies by ownerId. */
+final class WriterChannel implements ReplicaLinks.Listener {
+    /** A fence round or a writer. */
+    interface Endpoint {
+        void onLinkChange(int replicaIndex);
+
+        void onTimer();
+
+        void onConflict(int replicaIndex, long promisedEpoch, int promisedPartitionId);
+
+        default void onFenceGranted(int replicaIndex, LogPosition end, long incarnationVector) {}
+
+        default void onAck(int replicaIndex, int streamId, long matchSequence, long incarnationVector) {}
+
+        default void onRefusal(int replicaIndex, int streamId) {}
+    }
+
+    static final long TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+    private static final long COMMIT_NOTICE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final Environment environment;
+    private final JournalClientSettings settings;
+    private final ReplicaLinks links;
+    private final RecordQueue.ChunkPool pool;
+    private final MessageBuffer message = new MessageBuffer();
+    private final JournalAcksDecoder acksDecoder = new JournalAcksDecoder();
+    private final JournalAckDecoder ackDecoder = new JournalAckDecoder();
+    private final Long2ObjectHashMap<Endpoint> endpointsByOwnerId = new Long2ObjectHashMap<>();
+    private final List<EpochWriter> blockedWriters = new ArrayList<>();
+    private final List<EpochWriter> notifyingWriters = new ArrayList<>();
+    private final Runnable noticeTask = this::sendCommitNotices;
+
+    WriterChannel(Environment environment, List<Member> replicas, JournalClientSettings settings) {
+        this.environment = environment;
+        this.settings = settings;
+        pool = new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, settings.memoryChunkShift());
+        links = new ReplicaLinks(environment, replicas, this);
+        environment.scheduleRepeating(TIMER_NANOS, () -> copyEndpoints().forEach(Endpoint::onTimer));
+        environment.addPoller(() -> {
+            if (!blockedWriters.isEmpty()) {
+                blockedWriters.removeIf(EpochWriter::resumeSending);
+            }
+            return false;
+        });
+    }
+
+    Environment getEnvironment() {
+        return environment;
+    }
+
+    JournalClientSettings getSettings() {
+        return settings;
+    }
+
+    ReplicaLinks getLinks() {
+        return links;
+    }
+
+    RecordQueue.ChunkPool getPool() {
+        return pool;
+    }
+
+    MessageBuffer getMessage() {
+        return message;
+    }
+
+    /** The incarnation alone would let a second writer of one process reuse the epoch of a closed one. */
+    Promise createPromise(long epoch, int partitionId, long incarnation) {
+        return new Promise(epoch, (incarnation ^ environment.getRandom().nextLong()) | Long.MIN_VALUE, partitionId);
+    }
+
+    void addEndpoint(long ownerId, Endpoint endpoint) {
+        endpointsByOwnerId.put(ownerId, endpoint);
+    }
+
+    void removeEndpoint(long ownerId) {
+        endpointsByOwnerId.remove(ownerId);
+    }
+
+    /** Calls resumeSending after each round of events, until it returns true. */
+    void addBlockedWriter(EpochWriter writer) {
+        blockedWriters.add(writer);
+    }
+
+    /** Calls sendCommitNoticesIfIdle periodically, until it returns true. */
+    void addNotifyingWriter(EpochWriter writer) {
+        if (notifyingWriters.isEmpty()) {
+            environment.schedule(COMMIT_NOTICE_DELAY_NANOS, noticeTask);
+        }
+        notifyingWriters.add(writer);
+    }
+
+    @Override
+    public void onLinkChange(int replicaIndex) {
+        copyEndpoints().forEach(endpoint -> endpoint.onLinkChange(replicaIndex));
+    }
+
+    @Override
+    public void onFrame(int replicaIndex, DirectBuffer buffer, int offset, int length) {
+        switch (Messages.getTemplateId(buffer, offset)) {
+            case JournalAcksDecoder.TEMPLATE_ID -> onAcks(replicaIndex, buffer, offset, length);
+            case JournalAppendRefusedDecoder.TEMPLATE_ID -> {
+                var refusal = Messages.wrapMessage(new JournalAppendRefusedDecoder(), buffer, offset);
+                Endpoint endpoint = endpointsByOwnerId.get(refusal.ownerId());
+                if (endpoint != null) {
+                    endpoint.onRefusal(replicaIndex, refusal.streamId());
+                }
+            }
+            case JournalFenceGrantedDecoder.TEMPLATE_ID -> {
+                var grant = Messages.wrapMessage(new JournalFenceGrantedDecoder(), buffer, offset);
+                Endpoint endpoint = endpointsByOwnerId.get(grant.ownerId());
+                if (endpoint != null) {
+                    LogPosition end = new LogPosition(grant.lastSequence(), grant.lastEpoch());
+                    endpoint.onFenceGranted(replicaIndex, end, grant.incarnationVector());
+                }
+            }
+            case JournalPromiseConflictDecoder.TEMPLATE_ID -> {
+                var conflict = Messages.wrapMessage(new JournalPromiseConflictDecoder(), buffer, offset);
+                Endpoint endpoint = endpointsByOwnerId.get(conflict.ownerId());
+                if (endpoint != null) {
+                    endpoint.onConflict(replicaIndex, conflict.promisedEpoch(), conflict.promisedPartitionId());
+                }
+            }
+            default -> {}
+        }
+    }
+
+    private void onAcks(int replicaIndex, DirectBuffer buffer, int offset, int length) {
+        long vector = Messages.wrapMessage(acksDecoder, buffer, offset).incarnationVector();
+        for (int ackOffset = Messages.getPayloadOffset(buffer, offset);
+                ackOffset < offset + length;
+                ackOffset += JournalAckDecoder.BLOCK_LENGTH) {
+            Endpoint endpoint = endpointsByOwnerId.get(ackDecoder
+                    .wrap(buffer, ackOffset, JournalAckDecoder.BLOCK_LENGTH, 0)
+                    .ownerId());
+            if (endpoint != null) {
+                endpoint.onAck(replicaIndex, ackDecoder.streamId(), ackDecoder.matchSequence(), vector);
+            }
+        }
+    }
+
+    private void sendCommitNotices() {
+        notifyingWriters.removeIf(EpochWriter::sendCommitNoticesIfIdle);
+        if (!notifyingWriters.isEmpty()) {
+            environment.schedule(COMMIT_NOTICE_DELAY_NANOS, noticeTask);
+        }
+    }
+
+    /** A callback may add or remove endpoints. */
+    private List<Endpoint> copyEndpoints() {
+        return new ArrayList<>(endpointsByOwnerId.values());
+    }
+}
