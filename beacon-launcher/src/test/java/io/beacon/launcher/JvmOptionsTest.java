@@ -1,0 +1,43 @@
+package io.beacon.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.ClusterFile;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JvmOptionsTest {
+    private static final Machine SMALL_MACHINE = new Machine(2, 24 << 10, false, 17);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void shouldPreTouchHeapsOnlyIfTheyFitTheMachine() {
+        assertThat(createOptions("partitions: 4", SMALL_MACHINE)).contains("-XX:+AlwaysPreTouch");
+        assertThat(createOptions("partitions: 40", SMALL_MACHINE)).doesNotContain("-XX:+AlwaysPreTouch");
+    }
+
+    @Test
+    void shouldUseOnlyOptionsThatThePlatformSupports() {
+        String[] options = {"-XX:+UseTransparentHugePages", "--sun-misc-unsafe-memory-access=allow"};
+        assertThat(createOptions("", SMALL_MACHINE)).doesNotContain(options);
+        assertThat(createOptions("", new Machine(32, 128 << 10, true, 25))).contains(options);
+    }
+
+    @Test
+    void shouldLetClusterFileChooseHeapAndCollector() {
+        assertThat(createOptions(
+                        "processes: {partition: {heap_mebibytes: 99, jvm_options: ['-XX:+UseZGC']}}", SMALL_MACHINE))
+                .contains("-Xmx99m")
+                .doesNotContain("-XX:+UseSerialGC")
+                .endsWith("-XX:+UseZGC");
+    }
+
+    private List<String> createOptions(String yaml, Machine machine) {
+        ClusterFile file = ClusterFile.createTemporary(yaml, directory);
+        return JvmOptions.createOptions(file, file.getMember("partition-0"), machine);
+    }
+}
