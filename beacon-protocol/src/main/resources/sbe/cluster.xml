@@ -247,6 +247,7 @@
     <field name="pairId" id="2" type="int32"/>
     <field name="epoch" id="3" type="int64"/>
     <field name="sizeBytes" id="4" type="int64"/>
+    <field name="checkpointSequence" id="5" type="int64"/>
   </sbe:message>
 
   <!-- Target to source, once its memory is ready. A standby needs no snapshot. -->

@@ -1,0 +1,137 @@
+package io.beacon.partition;
+
+import io.beacon.protocol.codec.MigrationProbeEncoder;
+import io.beacon.protocol.codec.MigrationProgressDecoder;
+import io.beacon.runtime.Connection;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The source's view of the catch-up phase. It names its last sequenced entry as a probe; both sides hash their state
+ * after that entry. Equal hashes verify the target, and the time by which the target's answer trails the source is the
+ * time that traders would wait for it at a cutover. Probes repeat until that time is within the budget.
+ */
+final class CatchUp {
+    enum Verdict {
+        CONTINUE,
+        CUT_OVER,
+        HASH_MISMATCH
+    }
+
+    /** Bounds the Handoff message, and the applied entries that the source keeps for it. */
+    private static final int MAX_TAIL_ENTRY_COUNT = 1 << 17;
+    /** A slow network adds its round trip to every probe, so the budget grows until cutover is possible. */
+    private static final int BUDGET_GROWTH_DIVISOR = 50;
+
+    private static final long MAX_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    /** While throttled, gateways may have this much time of commands outstanding; they queue or refuse the rest. */
+    private static final long CREDIT_MILLIS = 10;
+
+    private final PartitionContext context;
+    private final OwnedPair pair;
+    private final MigrationReport report;
+    private final Connection connection;
+    private final CatchUpThrottle throttle;
+    private final MigrationProbeEncoder probeEncoder = new MigrationProbeEncoder();
+    private long targetSequence;
+    private long probeSequence;
+    private long probeSentNanos;
+    private long answerNanos;
+    private boolean answered;
+    private boolean answerHasHash;
+    private long answerHash;
+    private long smallestLag = Long.MAX_VALUE;
+    private long progressNanos;
+
+    CatchUp(
+            PartitionContext context,
+            OwnedPair pair,
+            MigrationReport report,
+            Connection connection,
+            long targetSequence) {
+        this.context = context;
+        this.pair = pair;
+        this.report = report;
+        this.connection = connection;
+        this.targetSequence = targetSequence;
+        progressNanos = context.getNanos();
+        throttle = new CatchUpThrottle(
+                progressNanos,
+                TimeUnit.MILLISECONDS.toNanos(context.settings.catchUpMillis()),
+                pair.sequencer.getLastSequence(),
+                targetSequence);
+        sendProbe();
+    }
+
+    void onProgress(MigrationProgressDecoder progress) {
+        targetSequence = progress.appliedSequence();
+        if (!answered && targetSequence >= probeSequence) {
+            answered = true;
+            answerNanos = context.getNanos();
+            answerHasHash = progress.probeSequence() == probeSequence;
+            answerHash = progress.probeHash();
+        }
+    }
+
+    /** Returns the first entry that a Handoff would have to carry, or the oldest that it may carry. */
+    long getFirstTailSequence() {
+        long firstSequence = Math.min(targetSequence, pair.replica.getCommittedSequence()) + 1;
+        return Math.max(firstSequence, pair.sequencer.getLastSequence() - MAX_TAIL_ENTRY_COUNT);
+    }
+
+    /** Returns when the lag last reached a new minimum. */
+    long getProgressNanos() {
+        return progressNanos;
+    }
+
+    Verdict advance() {
+        long nowNanos = context.getNanos();
+        adjustThrottle(nowNanos);
+        PairReplica replica = pair.replica;
+        if (!answered || replica.getReachedProbeSequence() != probeSequence) {
+            return Verdict.CONTINUE;
+        }
+        if (answerHasHash && answerHash != replica.getProbeHash()) {
+            return Verdict.HASH_MISMATCH;
+        }
+        long drainNanos = answerNanos - Math.max(replica.getProbeNanos(), probeSentNanos);
+        long budgetNanos = TimeUnit.MICROSECONDS.toNanos(context.settings.cutoverBudgetMicros())
+                + Math.min((nowNanos - report.getPhaseStartNanos()) / BUDGET_GROWTH_DIVISOR, MAX_BUDGET_NANOS);
+        long firstTailSequence = getFirstTailSequence();
+        boolean tailAvailable =
+                firstTailSequence <= targetSequence + 1 && firstTailSequence >= replica.entries.getFirstSequence();
+        if (answerHasHash && drainNanos <= budgetNanos && tailAvailable) {
+            return Verdict.CUT_OVER;
+        }
+        sendProbe();
+        return Verdict.CONTINUE;
+    }
+
+    private void adjustThrottle(long nowNanos) {
+        long sourceSequence = pair.sequencer.getLastSequence();
+        report.lagEntryCount = Math.max(sourceSequence - targetSequence, 0);
+        if (report.lagEntryCount < smallestLag) {
+            smallestLag = report.lagEntryCount;
+            progressNanos = nowNanos;
+        }
+        long limitPerSecond = throttle.updateLimit(nowNanos, sourceSequence, targetSequence);
+        report.replayPerSecond = throttle.getReplayPerSecond();
+        if (limitPerSecond != report.throttlePerSecond) {
+            if (report.throttlePerSecond == 0 && !report.throttled) {
+                smallestLag = Long.MAX_VALUE; // The lag grew until now; progress counts from here.
+            }
+            report.throttlePerSecond = limitPerSecond;
+            report.throttled |= limitPerSecond > 0;
+            pair.sequencer.setThrottlePerSecond(limitPerSecond);
+            pair.publisher.setTotalCredits(limitPerSecond == 0 ? 0 : limitPerSecond * CREDIT_MILLIS / 1000 + 1);
+        }
+    }
+
+    private void sendProbe() {
+        probeSequence = pair.sequencer.getLastSequence();
+        probeSentNanos = context.getNanos();
+        answered = false;
+        pair.replica.setProbe(probeSequence);
+        context.message.beginMessage(probeEncoder).sequence(probeSequence);
+        context.sendMessage(connection);
+    }
+}

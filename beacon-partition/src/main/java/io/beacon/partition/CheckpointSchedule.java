@@ -1,0 +1,54 @@
+package io.beacon.partition;
+
+import io.beacon.matching.PairState;
+import io.beacon.runtime.Environment;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores an owner's periodic checkpoints. The interval grows with the book, so that checkpoint bytes stay below the
+ * journal bytes that they save from replay.
+ */
+final class CheckpointSchedule {
+    private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final PartitionContext context;
+    private final PairReplica replica;
+    private Environment.@Nullable Cancellable runningStore;
+    private long earliestStartNanos;
+
+    CheckpointSchedule(PartitionContext context, PairReplica replica) {
+        this.context = context;
+        this.replica = replica;
+        // A pair that has just arrived is left alone while its backlog drains.
+        earliestStartNanos = context.getNanos() + RETRY_NANOS;
+    }
+
+    void storeIfDue() {
+        PairState state = replica.state;
+        long sequence = state.getAppliedSequence();
+        long intervalEntryCount = Math.max(context.settings.checkpointEntryCount(), 2 * state.getRestingOrderCount());
+        if (runningStore != null
+                || sequence - replica.checkpointSequence < intervalEntryCount
+                || context.getNanos() - earliestStartNanos < 0
+                || !state.isBetweenEntries()
+                || state.hasOpenSnapshot()) {
+            return;
+        }
+        runningStore = context.checkpoints.storeCheckpoint(replica.definition, state.freeze(), stored -> {
+            runningStore = null;
+            if (stored) {
+                replica.checkpointSequence = sequence;
+            } else {
+                earliestStartNanos = context.getNanos() + RETRY_NANOS;
+            }
+        });
+    }
+
+    void cancelStore() {
+        if (runningStore != null) {
+            runningStore.cancel();
+            runningStore = null;
+        }
+    }
+}

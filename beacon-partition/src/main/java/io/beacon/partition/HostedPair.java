@@ -1,0 +1,32 @@
+package io.beacon.partition;
+
+import io.beacon.protocol.codec.PairRole;
+import org.jspecify.annotations.Nullable;
+
+/** A pair that this partition owns ({@link OwnedPair}) or follows ({@link FollowedPair}). */
+interface HostedPair {
+    int getPairId();
+
+    PairRole getRole();
+
+    long getEpoch();
+
+    /** Returns null until the pair's state is loaded. */
+    @Nullable
+    PairReplica getReplica();
+
+    /** Returns 0 outside a migration. */
+    long getMigrationId();
+
+    /** Returns the free memory that the pair may need at once: for copy-on-write, or for a snapshot to come. */
+    long getReserveBytes();
+
+    /** Runs in each round, after matching. Returns true if work remains that needs no further event. */
+    boolean finishRound();
+
+    /** Runs every {@link PartitionNode#TICK_NANOS}. */
+    void onTick();
+
+    /** Stops all activity and frees the pair's memory. */
+    void release();
+}

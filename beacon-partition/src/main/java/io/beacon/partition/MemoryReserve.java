@@ -1,0 +1,73 @@
+package io.beacon.partition;
+
+import io.beacon.matching.PageAllocator;
+import io.beacon.protocol.RecordQueue;
+import io.beacon.runtime.Environment;
+import io.beacon.runtime.Worker;
+
+/**
+ * Keeps enough touched pages free that neither book growth, copy-on-write nor an incoming snapshot takes a page fault on
+ * the matcher's thread. A worker touches them.
+ */
+final class MemoryReserve {
+    private static final long MEBIBYTE = 1 << 20;
+    private static final long STEP_BYTES = 16 * MEBIBYTE;
+    /** Queue records reserved per mebibyte of page reserve; the queues then take about a quarter as much again. */
+    private static final int RECORDS_PER_MEBIBYTE = 1024;
+
+    private final PageAllocator allocator;
+    private final PairTable pairs;
+    private final Worker worker;
+    private final long baseBytes;
+    private final long idleBytes;
+    private boolean reserving;
+
+    MemoryReserve(
+            Environment environment,
+            PageAllocator allocator,
+            PairTable pairs,
+            PartitionSettings settings,
+            boolean spare) {
+        this.allocator = allocator;
+        this.pairs = pairs;
+        worker = environment.createWorker("memory-reserve");
+        baseBytes = settings.reserveMebibytes() * MEBIBYTE;
+        idleBytes = spare ? Math.max(baseBytes, settings.spareReserveMebibytes() * MEBIBYTE) : baseBytes;
+    }
+
+    void reserveQueues(RecordQueue.ChunkPool entryPool, RecordQueue.ChunkPool outcomePool) {
+        int recordCount = (int) (idleBytes / MEBIBYTE) * RECORDS_PER_MEBIBYTE;
+        entryPool.reserveRecords(recordCount / 2);
+        outcomePool.reserveRecords(recordCount);
+    }
+
+    long getFreeBytes() {
+        return allocator.getFreeBytes();
+    }
+
+    boolean isFilled() {
+        return allocator.getFreeBytes() >= getRequiredBytes();
+    }
+
+    /** Starts to fill the reserve, in steps, if it is short. */
+    void refill() {
+        if (reserving || isFilled()) {
+            return;
+        }
+        reserving = true;
+        long stepTargetBytes = allocator.getFreeBytes() + Math.min(STEP_BYTES, Math.max(baseBytes, 1));
+        worker.submit(() -> allocator.reserveBytes(stepTargetBytes), failure -> {
+            reserving = false;
+            refill();
+        });
+    }
+
+    private long getRequiredBytes() {
+        HostedPair[] hostedPairs = pairs.getPairs();
+        long largestBytes = 0;
+        for (HostedPair pair : hostedPairs) {
+            largestBytes = Math.max(largestBytes, pair.getReserveBytes());
+        }
+        return hostedPairs.length == 0 ? idleBytes : baseBytes + largestBytes;
+    }
+}

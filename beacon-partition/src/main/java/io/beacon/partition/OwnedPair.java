@@ -1,0 +1,279 @@
+package io.beacon.partition;
+
+import io.beacon.journal.LogWriter;
+import io.beacon.protocol.Epochs;
+import io.beacon.protocol.codec.AbortReason;
+import io.beacon.protocol.codec.CommandBatchDecoder;
+import io.beacon.protocol.codec.PairRole;
+import io.beacon.protocol.codec.SubscriptionRejection;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.Connection;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A pair in an epoch that this partition owns: it sequences gateways' commands, and publishes outcomes once the epoch's
+ * first entry has committed. The object ends with the epoch, by a seal and handoff or by a fence.
+ */
+final class OwnedPair implements HostedPair, WriterEvents.Receiver {
+    private static final Logger LOG = LoggerFactory.getLogger(OwnedPair.class);
+    /** A new owner keeps its outcomes this long, so that consumers can resume from their cursors. */
+    private static final long RESUBSCRIPTION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long NO_SAMPLE = Long.MAX_VALUE;
+
+    final PairReplica replica;
+    final Sequencer sequencer;
+    final Publisher publisher;
+    final CheckpointSchedule checkpoints;
+    private final PartitionContext context;
+    private final LogWriter writer;
+    private final GatewayLossDetector gatewayLossDetector;
+    private final IntakeMeter intake;
+    private final long epoch;
+    private final long epochStartSequence;
+    private final long startNanos;
+    private @Nullable Runnable onActive;
+    private @Nullable SourceMigration migration;
+    private boolean active;
+    private boolean sealed;
+    private long sampledSequence = NO_SAMPLE;
+    private long sampledCommitNanos;
+    private long queueDelayNanos;
+
+    /** The replica's entries must end with the writer's EPOCH_START. onActive runs when that entry has committed. */
+    OwnedPair(
+            PartitionContext context,
+            PairReplica replica,
+            LogWriter writer,
+            WriterEvents events,
+            @Nullable Runnable onActive) {
+        this.context = context;
+        this.replica = replica;
+        this.writer = writer;
+        this.onActive = onActive;
+        epoch = events.getEpoch();
+        epochStartSequence = events.getEpochStartSequence();
+        startNanos = context.getNanos();
+        intake = new IntakeMeter(startNanos);
+        sequencer = new Sequencer(context, replica, writer);
+        publisher = new Publisher(context, replica, epoch);
+        checkpoints = new CheckpointSchedule(context, replica);
+        gatewayLossDetector = new GatewayLossDetector(context, replica.state, publisher, sequencer);
+        events.setReceiver(this);
+    }
+
+    /** Enters the pair in the partition's table and announces the route. */
+    void start() {
+        context.pairs.putPair(this);
+        if (!replica.state.isConfigured()) {
+            sequencer.enqueueEntries(context.controlEntries.encodeConfiguration(replica.definition), 0, 1);
+        }
+        context.routes.announceRoute(getPairId(), context.partitionId, epoch);
+    }
+
+    boolean isAcceptingEpoch(long frameEpoch) {
+        return frameEpoch == epoch && !sealed;
+    }
+
+    void onCommandBatch(Connection connection, CommandBatchDecoder batch, DirectBuffer buffer, int offset, int length) {
+        Publisher.Subscription subscription = publisher.findSubscription(connection);
+        if (subscription == null || subscription.subscriptionId != batch.subscriptionId()) {
+            return;
+        }
+        if (batch.firstCommandNumber() != subscription.nextCommandNumber || !sequencer.hasCapacity()) {
+            publisher.rejectSubscription(subscription, SubscriptionRejection.COMMAND_GAP);
+            return;
+        }
+        int entryCount = Sequencer.getEntryCount(length);
+        subscription.nextCommandNumber += entryCount;
+        sequencer.enqueueEntries(buffer, offset, entryCount);
+    }
+
+    void sequenceCommands() {
+        if (!sealed) {
+            sequencer.sequenceEntries();
+        }
+    }
+
+    @Override
+    public void onCommit(long committedSequence) {
+        replica.advanceCommittedSequence(committedSequence);
+        sequencer.onCommit();
+        if (sampledSequence == NO_SAMPLE) {
+            sampledSequence = committedSequence;
+            sampledCommitNanos = context.getNanos();
+        }
+    }
+
+    @Override
+    public boolean finishRound() {
+        if (!active && replica.getCommittedSequence() >= epochStartSequence) {
+            activate();
+        }
+        boolean hasWork = active && publisher.publishOutcomes(false);
+        if (replica.state.getAppliedSequence() >= sampledSequence) {
+            queueDelayNanos = Math.max(queueDelayNanos, context.getNanos() - sampledCommitNanos);
+            sampledSequence = NO_SAMPLE;
+        }
+        long firstKeptSequence = replica.state.getAppliedSequence() + 1;
+        if (migration != null) {
+            firstKeptSequence = Math.min(firstKeptSequence, migration.getFirstRequiredSequence());
+        }
+        replica.entries.removeBefore(firstKeptSequence);
+        if (replica.outcomes.getRecordCount() > context.settings.maxRetainedOutcomeCount()) {
+            replica.trimOutcomes(0);
+        }
+        if (migration != null) {
+            migration.advance();
+        }
+        return hasWork || (!sealed && sequencer.getSequenceableCount() > 0);
+    }
+
+    @Override
+    public void onTick() {
+        if (!active || sealed) {
+            return;
+        }
+        intake.addSample(context.getNanos(), sequencer.getCommandCount());
+        publisher.publishOutcomes(true);
+        if (context.getNanos() - startNanos > RESUBSCRIPTION_NANOS) {
+            replica.trimOutcomes(publisher.getRequiredSequence());
+        }
+        gatewayLossDetector.checkGateways();
+        if (migration == null) {
+            checkpoints.storeIfDue();
+        }
+    }
+
+    void startMigration(MigrationReport report, Address targetAddress) {
+        migration = new SourceMigration(context, this, report);
+        migration.start(targetAddress);
+    }
+
+    void abortMigration(long migrationId) {
+        if (migration != null && migration.getMigrationId() == migrationId && !sealed) {
+            migration.abort(AbortReason.REQUESTED);
+        }
+    }
+
+    void onMigrationEnded() {
+        migration = null;
+        sequencer.setThrottlePerSecond(0);
+        publisher.setTotalCredits(0);
+    }
+
+    /** Appends the last entry of this epoch. Nothing is sequenced or published in it afterwards. */
+    void sealEpoch(int targetPartitionId, long targetIncarnation) {
+        sealed = true;
+        long nextEpoch = Epochs.getNextHandoffEpoch(epoch);
+        sequencer.appendSeal(context.controlEntries.encodeSeal(nextEpoch, targetPartitionId, targetIncarnation));
+        context.pairs.markChanged();
+    }
+
+    /** Sends the consumers to the owner of a later epoch. */
+    void redirectConsumers(int partitionId, long laterEpoch) {
+        if (active) {
+            publisher.publishOutcomes(true);
+        }
+        context.routes.announceRoute(getPairId(), partitionId, laterEpoch);
+        publisher.rejectAllSubscriptions();
+    }
+
+    @Override
+    public void onFenced(long higherEpoch, int ownerPartitionId) {
+        if (sealed && higherEpoch == Epochs.getNextHandoffEpoch(epoch)) {
+            return; // The target's first append. Its confirmation, or the handoff timeout, ends the migration.
+        }
+        LOG.warn(
+                "fenced: pairId={}, epoch={}, higherEpoch={}, ownerPartitionId={}",
+                getPairId(),
+                Epochs.formatEpoch(epoch),
+                Epochs.formatEpoch(higherEpoch),
+                ownerPartitionId);
+        // higherEpoch is only a promise: it may never start, or start on another partition. Its owner announces it.
+        becomeFollower();
+    }
+
+    /** Ends the epoch here and keeps the book as a standby. */
+    FollowedPair becomeFollower() {
+        stop();
+        replica.discardUncommittedEntries();
+        FollowedPair follower = new FollowedPair(context, replica.definition);
+        follower.followReplica(replica);
+        return follower;
+    }
+
+    @Override
+    public void release() {
+        stop();
+        context.pairs.removePair(getPairId());
+        replica.release();
+    }
+
+    @Override
+    public int getPairId() {
+        return replica.definition.pairId();
+    }
+
+    @Override
+    public PairRole getRole() {
+        if (sealed) {
+            return PairRole.SEALED;
+        }
+        return active ? PairRole.OWNER : PairRole.TAKING_OVER;
+    }
+
+    @Override
+    public long getEpoch() {
+        return epoch;
+    }
+
+    @Override
+    public PairReplica getReplica() {
+        return replica;
+    }
+
+    @Override
+    public long getMigrationId() {
+        return migration == null ? 0 : migration.getMigrationId();
+    }
+
+    @Override
+    public long getReserveBytes() {
+        return replica.state.hasOpenSnapshot() ? 0 : replica.state.getSizeBytes();
+    }
+
+    long getIntakePerSecond() {
+        return intake.getRatePerSecond(context.getNanos(), sequencer.getCommandCount());
+    }
+
+    /** Returns the longest time from a commit to the publication of its outcomes since the last call. */
+    long takeQueueDelayNanos() {
+        long result = queueDelayNanos;
+        queueDelayNanos = 0;
+        return result;
+    }
+
+    private void activate() {
+        active = true;
+        context.pairs.markChanged();
+        if (onActive != null) {
+            onActive.run();
+            onActive = null;
+        }
+    }
+
+    private void stop() {
+        sealed = true;
+        if (migration != null) {
+            migration.abort(AbortReason.SOURCE_FENCED);
+        }
+        writer.close();
+        checkpoints.cancelStore();
+        publisher.rejectAllSubscriptions();
+    }
+}

@@ -1,0 +1,145 @@
+package io.beacon.partition;
+
+import io.beacon.cluster.PairDefinition;
+import io.beacon.matching.PairState;
+import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.codec.EntryDecoder;
+import java.nio.ByteOrder;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * This partition's copy of a pair: its state, the entries that wait to be applied and its recent outcomes. It applies
+ * only committed entries, so it stays valid when the partition changes between following and owning the pair.
+ */
+final class PairReplica {
+    /** The same in an entry and in an outcome. */
+    static final int TIMESTAMP_OFFSET = EntryDecoder.timestampNanosEncodingOffset();
+
+    private static final long NO_PROBE = Long.MAX_VALUE;
+
+    final PairDefinition definition;
+    final PairState state;
+    final RecordQueue entries;
+    final RecordQueue outcomes;
+    /** The newest checkpoint that this partition has loaded or stored, or that the previous owner named. */
+    long checkpointSequence;
+
+    private final PartitionContext context;
+    private long committedSequence;
+    private long busyNanos;
+    private long longestSliceNanos;
+    private long probeSequence = NO_PROBE;
+    private long reachedProbeSequence = -1;
+    private long probeHash;
+    private long probeNanos;
+
+    PairReplica(PartitionContext context, PairDefinition definition, PairState state) {
+        this.context = context;
+        this.definition = definition;
+        this.state = state;
+        committedSequence = state.getAppliedSequence();
+        entries = new RecordQueue(context.entryPool, committedSequence + 1);
+        outcomes = new RecordQueue(context.outcomePool, state.getOutcomeSequence() + 1);
+    }
+
+    static long getTimestampNanos(RecordQueue records, long sequence) {
+        return records.getBuffer(sequence)
+                .getLong(records.getOffset(sequence) + TIMESTAMP_OFFSET, ByteOrder.LITTLE_ENDIAN);
+    }
+
+    long getCommittedSequence() {
+        return committedSequence;
+    }
+
+    void advanceCommittedSequence(long sequence) {
+        committedSequence = Math.max(committedSequence, sequence);
+    }
+
+    /** Another owner may have written other entries at these sequence numbers. */
+    void discardUncommittedEntries() {
+        entries.removeFrom(committedSequence + 1);
+    }
+
+    boolean hasUnappliedEntries() {
+        return state.getAppliedSequence() < committedSequence;
+    }
+
+    void applySlice(int workUnits) {
+        long startNanos = context.getNanos();
+        long sequence = state.getAppliedSequence() + 1;
+        int entryCount = entries.getContiguousCount(sequence, Math.min(committedSequence, probeSequence));
+        state.applyEntries(entries.getBuffer(sequence), entries.getOffset(sequence), entryCount, workUnits, outcomes);
+        checkProbe();
+        long elapsedNanos = context.getNanos() - startNanos;
+        busyNanos += elapsedNanos;
+        longestSliceNanos = Math.max(longestSliceNanos, elapsedNanos);
+    }
+
+    /** Records the state hash when entry sequence has been applied. Has no effect if the state is past it. */
+    void setProbe(long sequence) {
+        long startedSequence = state.getAppliedSequence() + (state.isBetweenEntries() ? 0 : 1);
+        probeSequence = sequence >= startedSequence ? sequence : NO_PROBE;
+        checkProbe();
+    }
+
+    long getReachedProbeSequence() {
+        return reachedProbeSequence;
+    }
+
+    long getProbeHash() {
+        return probeHash;
+    }
+
+    long getProbeNanos() {
+        return probeNanos;
+    }
+
+    long getBusyNanos() {
+        return busyNanos;
+    }
+
+    /** Returns the duration of the longest slice since the last call. */
+    long takeLongestSliceNanos() {
+        long result = longestSliceNanos;
+        longestSliceNanos = 0;
+        return result;
+    }
+
+    /**
+     * Drops outcomes beyond the count bound, and those below requiredSequence that are older than the retention time.
+     * Age is relative to the newest outcome, so that it means the same during replay.
+     */
+    void trimOutcomes(long requiredSequence) {
+        long newestSequence = outcomes.getNextSequence() - 1;
+        outcomes.removeBefore(newestSequence + 1 - context.settings.maxRetainedOutcomeCount());
+        long retentionNanos = TimeUnit.MILLISECONDS.toNanos(context.settings.outcomeRetentionMillis());
+        while (outcomes.getRecordCount() > 0) {
+            long firstSequence = outcomes.getFirstSequence();
+            long nextChunkSequence = firstSequence + outcomes.getContiguousCount(firstSequence, newestSequence);
+            if (nextChunkSequence > Math.min(requiredSequence, newestSequence)) {
+                return;
+            }
+            long ageNanos =
+                    getTimestampNanos(outcomes, newestSequence) - getTimestampNanos(outcomes, nextChunkSequence - 1);
+            if (Math.abs(ageNanos) < retentionNanos) {
+                return;
+            }
+            outcomes.removeBefore(nextChunkSequence);
+        }
+    }
+
+    void release() {
+        entries.reset(0);
+        outcomes.reset(0);
+        state.close();
+    }
+
+    private void checkProbe() {
+        if (state.getAppliedSequence() == probeSequence) {
+            reachedProbeSequence = probeSequence;
+            probeHash = state.getStateHash();
+            probeNanos = context.getNanos();
+            probeSequence = NO_PROBE;
+        }
+    }
+}

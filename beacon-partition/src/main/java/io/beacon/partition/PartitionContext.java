@@ -1,0 +1,93 @@
+package io.beacon.partition;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.journal.JournalClient;
+import io.beacon.matching.PageAllocator;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.Records;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.Environment;
+import io.beacon.runtime.Worker;
+import io.beacon.snapshot.CheckpointClient;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The services that all pairs of one partition process share. */
+final class PartitionContext {
+    final Environment environment;
+    final PartitionSettings settings;
+    final MigrationObserver observer;
+    final int partitionId;
+    /** Distinguishes this process from earlier and later ones with the same partitionId. */
+    final long incarnation;
+
+    final PageAllocator allocator;
+    final RecordQueue.ChunkPool entryPool;
+    final RecordQueue.ChunkPool outcomePool;
+    final MessageBuffer message = new MessageBuffer();
+    final ControlEntries controlEntries = new ControlEntries();
+    /** Collects one gateway's outcomes for a frame. */
+    final UnsafeBuffer outcomeScratch;
+
+    final DelayedTask feedFlush;
+    final PairTable pairs;
+    final RouteAnnouncer routes = new RouteAnnouncer();
+    final MemoryReserve memory;
+    final Worker snapshotWorker;
+    final CheckpointClient checkpoints;
+    final CoordinatorClient coordinators;
+    private final List<JournalClient> journals = new ArrayList<>();
+
+    PartitionContext(
+            Environment environment,
+            Catalog catalog,
+            Member member,
+            PartitionSettings settings,
+            MigrationObserver observer,
+            CoordinatorClient.Listener coordinatorListener) {
+        this.environment = environment;
+        this.settings = settings;
+        this.observer = observer;
+        partitionId = member.index();
+        incarnation = environment.getRandom().nextLong(1, Long.MAX_VALUE);
+        allocator = new PageAllocator(environment.getRandom().nextLong());
+        entryPool = new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, settings.queueChunkShift());
+        outcomePool = new RecordQueue.ChunkPool(Records.OUTCOME_LENGTH, settings.queueChunkShift());
+        outcomeScratch =
+                new UnsafeBuffer(ByteBuffer.allocateDirect(Records.OUTCOME_LENGTH << (settings.queueChunkShift() + 1)));
+        pairs = new PairTable(settings);
+        feedFlush = new DelayedTask(environment, pairs::flushFeeds);
+        memory = new MemoryReserve(environment, allocator, pairs, settings, member.spare());
+        memory.reserveQueues(entryPool, outcomePool);
+        snapshotWorker = environment.createWorker("migration-snapshot");
+        checkpoints = new CheckpointClient(environment, catalog, allocator);
+        coordinators = new CoordinatorClient(environment, catalog, member, incarnation, coordinatorListener);
+        for (int group = 0; group < catalog.getJournalGroupCount(); group++) {
+            journals.add(new JournalClient(environment, catalog, group));
+        }
+    }
+
+    JournalClient getJournal(PairDefinition pair) {
+        return journals.get(pair.journalGroup());
+    }
+
+    long getNanos() {
+        return environment.getMonotonicNanos();
+    }
+
+    /** Sends the message that was last begun in {@link #message}. */
+    void sendMessage(Connection connection) {
+        connection.send(message.getBuffer(), message.getLength());
+    }
+
+    void sendMessage(Connection connection, DirectBuffer payload, int offset, int length) {
+        connection.send(message.getBuffer(), message.getLength(), payload, offset, length);
+    }
+}

@@ -1,0 +1,88 @@
+package io.beacon.partition;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.Member;
+import io.beacon.runtime.ConnectionKind;
+import io.beacon.runtime.Environment;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition: one thread that sequences, matches and publishes its pairs.
+ *
+ * <p>A command passes {@link PeerHandler}, {@link Sequencer}, the journal, {@link PairReplica} and {@link Publisher}. A
+ * migration runs between a {@link SourceMigration} and a {@link TargetMigration}; a takeover is in {@link
+ * FollowedPair}.
+ */
+public final class PartitionNode {
+    static final long TICK_NANOS = 25_000_000;
+
+    private final Member member;
+    private final PartitionContext context;
+    private final CoordinatorRequests requests;
+    private final LoadReporter loadReporter;
+    private boolean ready;
+
+    public PartitionNode(Environment environment, Catalog catalog, Member member, PartitionSettings settings) {
+        this(environment, catalog, member, settings, MigrationObserver.NONE);
+    }
+
+    public PartitionNode(
+            Environment environment,
+            Catalog catalog,
+            Member member,
+            PartitionSettings settings,
+            MigrationObserver observer) {
+        this.member = member;
+        context = new PartitionContext(environment, catalog, member, settings, observer, new CoordinatorEvents());
+        requests = new CoordinatorRequests(context);
+        loadReporter = new LoadReporter(context);
+    }
+
+    public void start() {
+        Environment environment = context.environment;
+        environment.listen(member.getInternalAddress(), ConnectionKind.INTERNAL, () -> new PeerHandler(context));
+        environment.addPoller(this::runRound);
+        environment.scheduleRepeating(TICK_NANOS, this::onTick);
+        onTick();
+    }
+
+    private boolean runRound() {
+        boolean hasWork = context.pairs.runRound();
+        if (context.pairs.takeChanged()) {
+            reportToCoordinators();
+        }
+        return hasWork;
+    }
+
+    private void onTick() {
+        for (HostedPair pair : context.pairs.getPairs()) {
+            pair.onTick();
+        }
+        context.memory.refill();
+        ready |= context.memory.isFilled();
+    }
+
+    private void reportToCoordinators() {
+        requests.broadcastMigrations();
+        loadReporter.broadcastLoad();
+    }
+
+    private final class CoordinatorEvents implements CoordinatorClient.Listener {
+        @Override
+        public void onMessage(DirectBuffer buffer, int offset, int length) {
+            requests.onMessage(buffer, offset);
+        }
+
+        @Override
+        public void onHeartbeat() {
+            reportToCoordinators();
+        }
+
+        @Override
+        public @Nullable String getNotReadyReason() {
+            return ready ? null : "touching its memory reserve";
+        }
+    }
+}

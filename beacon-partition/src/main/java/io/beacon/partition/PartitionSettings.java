@@ -1,0 +1,45 @@
+package io.beacon.partition;
+
+/**
+ * Limits and timeouts of a partition.
+ *
+ * @param sliceWorkUnits entries, or orders visited, that one pair may process before the next pair's turn
+ * @param roundWorkUnits work between two visits to the network
+ * @param maxUnappliedEntryCount how far sequencing may run ahead of matching on a pair
+ * @param maxQueuedEntryCount a pair's bound on entries in memory; beyond it a gateway has to resend later
+ * @param outcomeRetentionMillis how long outcomes stay in memory for consumers that change owner or connection
+ * @param maxRetainedOutcomeCount a pair's bound on outcomes in memory; a consumer that is further behind uses the feed
+ * @param queueChunkShift entry and outcome queues grow by 2^queueChunkShift records
+ * @param reserveMebibytes free, touched memory beyond what a snapshot of the largest pair may need
+ * @param spareReserveMebibytes the least free, touched memory of a spare that holds no pair
+ * @param checkpointEntryCount entries between checkpoints of a small pair; a large pair waits for twice its order count
+ * @param gatewayLossMillis how long a gateway stays unsubscribed before cancel-on-disconnect applies to its sessions
+ * @param snapshotBytesPerSecond a cap on a migration's snapshot transfer, or 0 for flow control alone
+ * @param cutoverBudgetMicros the target's lag at which cutover starts; it grows by 2% of the time spent in catch-up
+ * @param catchUpMillis the time in which catch-up should converge; intake is throttled if it would take longer
+ * @param progressTimeoutMillis how long a target may make no progress before the migration is aborted
+ * @param handoffTimeoutMillis how long the source waits for the target after the seal before it takes the pair back
+ */
+public record PartitionSettings(
+        int sliceWorkUnits,
+        int roundWorkUnits,
+        int maxUnappliedEntryCount,
+        int maxQueuedEntryCount,
+        int outcomeRetentionMillis,
+        int maxRetainedOutcomeCount,
+        int queueChunkShift,
+        int reserveMebibytes,
+        int spareReserveMebibytes,
+        int checkpointEntryCount,
+        int gatewayLossMillis,
+        long snapshotBytesPerSecond,
+        int cutoverBudgetMicros,
+        int catchUpMillis,
+        int progressTimeoutMillis,
+        int handoffTimeoutMillis) {
+
+    public static PartitionSettings createDefault() {
+        return new PartitionSettings(
+                256, 2048, 32_768, 1 << 20, 250, 1 << 20, 9, 32, 384, 30_000, 1000, 0, 1000, 3000, 2000, 400);
+    }
+}

@@ -1,0 +1,109 @@
+package io.beacon.partition;
+
+import io.beacon.cluster.PairDefinition;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.CommandBatchDecoder;
+import io.beacon.protocol.codec.ConsumerHelloDecoder;
+import io.beacon.protocol.codec.MigrationOfferDecoder;
+import io.beacon.protocol.codec.PairRole;
+import io.beacon.protocol.codec.SubscribeDecoder;
+import io.beacon.protocol.codec.SubscriptionRejection;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.ConnectionHandler;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One incoming connection: from a gateway, a feed, or the source of a migration. */
+final class PeerHandler implements ConnectionHandler {
+    private final PartitionContext context;
+    private final CommandBatchDecoder batchDecoder = new CommandBatchDecoder();
+    private final SubscribeDecoder subscribeDecoder = new SubscribeDecoder();
+    private @Nullable TargetMigration migration;
+
+    PeerHandler(PartitionContext context) {
+        this.context = context;
+    }
+
+    @Override
+    public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+        if (migration != null) {
+            migration.onFrame(connection, buffer, offset, length);
+            return;
+        }
+        switch (Messages.getTemplateId(buffer, offset)) {
+            case CommandBatchDecoder.TEMPLATE_ID -> onCommandBatch(connection, buffer, offset, length);
+            case SubscribeDecoder.TEMPLATE_ID ->
+                onSubscribe(connection, Messages.wrapMessage(subscribeDecoder, buffer, offset));
+            case ConsumerHelloDecoder.TEMPLATE_ID -> onConsumerHello(connection);
+            case MigrationOfferDecoder.TEMPLATE_ID ->
+                onMigrationOffer(connection, Messages.wrapMessage(new MigrationOfferDecoder(), buffer, offset));
+            default -> connection.close();
+        }
+    }
+
+    @Override
+    public void onClose(Connection connection) {
+        if (migration != null) {
+            migration.onClose(connection);
+            return;
+        }
+        context.routes.removeConsumer(connection);
+        for (HostedPair pair : context.pairs.getPairs()) {
+            if (pair instanceof OwnedPair owned) {
+                owned.publisher.removeSubscription(connection);
+            }
+        }
+    }
+
+    /** A batch in another epoch is discarded: its subscription has been rejected, so the gateway resends it. */
+    private void onCommandBatch(Connection connection, DirectBuffer buffer, int offset, int length) {
+        Messages.wrapMessage(batchDecoder, buffer, offset);
+        OwnedPair owner = findOwner(batchDecoder.pairId(), batchDecoder.epoch());
+        if (owner != null) {
+            int payloadOffset = Messages.getPayloadOffset(buffer, offset);
+            owner.onCommandBatch(connection, batchDecoder, buffer, payloadOffset, offset + length - payloadOffset);
+        }
+    }
+
+    private void onSubscribe(Connection connection, SubscribeDecoder request) {
+        OwnedPair owner = findOwner(request.pairId(), request.epoch());
+        if (owner != null) {
+            owner.publisher.addSubscription(
+                    connection, request.subscriptionId(), request.gatewayId(), request.cursor());
+        } else {
+            context.routes.rejectSubscription(
+                    connection, request.pairId(), request.subscriptionId(), SubscriptionRejection.WRONG_EPOCH, 0);
+        }
+    }
+
+    private void onConsumerHello(Connection connection) {
+        context.routes.addConsumer(connection);
+        for (HostedPair pair : context.pairs.getPairs()) {
+            if (pair instanceof OwnedPair) {
+                context.routes.sendRoute(connection, pair.getPairId());
+            }
+        }
+    }
+
+    private void onMigrationOffer(Connection connection, MigrationOfferDecoder offer) {
+        PairDefinition definition = context.coordinators.getCatalog().findPair(offer.pairId());
+        HostedPair pair = context.pairs.findPair(offer.pairId());
+        if (pair instanceof OwnedPair owned && owned.getEpoch() < offer.epoch()) {
+            pair = owned.becomeFollower();
+        } else if (pair == null && definition != null) {
+            pair = new FollowedPair(context, definition);
+        }
+        if (pair instanceof FollowedPair follower && follower.getRole() != PairRole.TAKING_OVER) {
+            migration = new TargetMigration(context, follower, connection, offer);
+            migration.start();
+        } else {
+            connection.close();
+        }
+    }
+
+    private @Nullable OwnedPair findOwner(int pairId, long epoch) {
+        return context.pairs.findPair(pairId) instanceof OwnedPair owned && owned.isAcceptingEpoch(epoch)
+                ? owned
+                : null;
+    }
+}

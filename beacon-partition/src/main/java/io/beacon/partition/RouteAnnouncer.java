@@ -1,0 +1,73 @@
+package io.beacon.partition;
+
+import io.beacon.protocol.Epochs;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.RouteEncoder;
+import io.beacon.protocol.codec.SubscriptionRejectedEncoder;
+import io.beacon.protocol.codec.SubscriptionRejection;
+import io.beacon.runtime.Connection;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** Remembers the newest route of each pair that this partition has held, and tells gateways and feeds about it. */
+final class RouteAnnouncer {
+    private record KnownRoute(int partitionId, long epoch) {}
+
+    private static final KnownRoute UNKNOWN = new KnownRoute(-1, Epochs.NONE);
+
+    private final Int2ObjectHashMap<KnownRoute> routes = new Int2ObjectHashMap<>();
+    private final List<Connection> consumers = new ArrayList<>();
+    private final MessageBuffer message = new MessageBuffer();
+    private final RouteEncoder routeEncoder = new RouteEncoder();
+    private final SubscriptionRejectedEncoder rejectionEncoder = new SubscriptionRejectedEncoder();
+
+    void addConsumer(Connection connection) {
+        consumers.add(connection);
+    }
+
+    void removeConsumer(Connection connection) {
+        consumers.remove(connection);
+    }
+
+    /** Sends the route to every consumer, unless a newer one is known. */
+    void announceRoute(int pairId, int partitionId, long epoch) {
+        if (epoch < getRoute(pairId).epoch()) {
+            return;
+        }
+        routes.put(pairId, new KnownRoute(partitionId, epoch));
+        for (int index = 0; index < consumers.size(); index++) {
+            sendRoute(consumers.get(index), pairId);
+        }
+    }
+
+    void sendRoute(Connection connection, int pairId) {
+        KnownRoute route = getRoute(pairId);
+        message.beginMessage(routeEncoder)
+                .pairId(pairId)
+                .partitionId(route.partitionId())
+                .epoch(route.epoch());
+        connection.send(message.getBuffer(), message.getLength());
+    }
+
+    void rejectSubscription(
+            Connection connection,
+            int pairId,
+            int subscriptionId,
+            SubscriptionRejection reason,
+            long firstRetainedSequence) {
+        KnownRoute route = getRoute(pairId);
+        message.beginMessage(rejectionEncoder)
+                .pairId(pairId)
+                .subscriptionId(subscriptionId)
+                .reason(reason)
+                .partitionId(route.partitionId())
+                .epoch(route.epoch())
+                .firstRetainedSequence(firstRetainedSequence);
+        connection.send(message.getBuffer(), message.getLength());
+    }
+
+    private KnownRoute getRoute(int pairId) {
+        return routes.getOrDefault(pairId, UNKNOWN);
+    }
+}

@@ -1,0 +1,130 @@
+package io.beacon.partition;
+
+import io.beacon.journal.LogWriter;
+import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.Records;
+import java.nio.ByteOrder;
+import org.agrona.DirectBuffer;
+
+/**
+ * Moves an owner's entries to the journal. Arriving entries wait at the end of the replica's entry queue, and are
+ * sequenced when they are handed to the log writer: one append per round, within the throttle.
+ */
+final class Sequencer {
+    /** The throttle allows a burst of this long at its rate. */
+    private static final long BURST_NANOS = 5_000_000;
+
+    private final PartitionContext context;
+    private final PairReplica replica;
+    private final RecordQueue entries;
+    private final LogWriter writer;
+    private long commandCount;
+    private long throttlePerSecond;
+    private long throttleClockNanos;
+    private long commitWaitStartNanos;
+
+    Sequencer(PartitionContext context, PairReplica replica, LogWriter writer) {
+        this.context = context;
+        this.replica = replica;
+        this.writer = writer;
+        entries = replica.entries;
+        if (entries.getNextSequence() != writer.getNextSequence()) {
+            throw new IllegalStateException("entry queue and log disagree: pairId=" + replica.definition.pairId()
+                    + ", queueNextSequence=" + entries.getNextSequence() + ", logNextSequence="
+                    + writer.getNextSequence());
+        }
+        commitWaitStartNanos = context.getNanos();
+    }
+
+    boolean hasCapacity() {
+        return entries.getNextSequence() - replica.state.getAppliedSequence() <= context.settings.maxQueuedEntryCount();
+    }
+
+    /** Copies entries to the queue and gives them their timestamp. */
+    void enqueueEntries(DirectBuffer buffer, int offset, int entryCount) {
+        long sequence = entries.getNextSequence();
+        entries.appendRecords(buffer, offset, entryCount);
+        long timestampNanos = context.environment.getEpochNanos();
+        for (; sequence < entries.getNextSequence(); sequence++) {
+            entries.getBuffer(sequence)
+                    .putLong(
+                            entries.getOffset(sequence) + PairReplica.TIMESTAMP_OFFSET,
+                            timestampNanos,
+                            ByteOrder.LITTLE_ENDIAN);
+        }
+        commandCount += entryCount;
+    }
+
+    void sequenceEntries() {
+        long count = getSequenceableCount();
+        if (count > 0) {
+            if (throttlePerSecond > 0) {
+                throttleClockNanos = getThrottleClockNanos() + count * 1_000_000_000 / throttlePerSecond;
+            }
+            appendThrough(getLastSequence() + count);
+        }
+    }
+
+    /** Returns how many waiting entries the throttle and the matcher's backlog admit now. */
+    long getSequenceableCount() {
+        long lastAllowedSequence = replica.state.getAppliedSequence() + context.settings.maxUnappliedEntryCount();
+        long count = Math.min(entries.getNextSequence() - 1, lastAllowedSequence) - getLastSequence();
+        if (count > 0 && throttlePerSecond > 0) {
+            return Math.min(count, (context.getNanos() - getThrottleClockNanos()) * throttlePerSecond / 1_000_000_000);
+        }
+        return count;
+    }
+
+    /** Drops the waiting entries, which their gateways resend to the next owner, and appends seal. */
+    void appendSeal(DirectBuffer seal) {
+        entries.removeFrom(writer.getNextSequence());
+        enqueueEntries(seal, 0, 1);
+        appendThrough(entries.getNextSequence() - 1);
+    }
+
+    void onCommit() {
+        commitWaitStartNanos = context.getNanos();
+    }
+
+    long getLastSequence() {
+        return writer.getNextSequence() - 1;
+    }
+
+    long getCommandCount() {
+        return commandCount;
+    }
+
+    long getThrottlePerSecond() {
+        return throttlePerSecond;
+    }
+
+    /** 0 removes the throttle. */
+    void setThrottlePerSecond(long entriesPerSecond) {
+        throttlePerSecond = entriesPerSecond;
+    }
+
+    long getCommitStallNanos() {
+        return replica.getCommittedSequence() < getLastSequence() ? context.getNanos() - commitWaitStartNanos : 0;
+    }
+
+    /** Returns the time up to which the throttle's allowance has been used. */
+    private long getThrottleClockNanos() {
+        long burstNanos = Math.max(BURST_NANOS, 2_000_000_000 / throttlePerSecond);
+        return Math.max(throttleClockNanos, context.getNanos() - burstNanos);
+    }
+
+    private void appendThrough(long lastSequence) {
+        if (replica.getCommittedSequence() >= getLastSequence()) {
+            commitWaitStartNanos = context.getNanos();
+        }
+        for (long sequence = writer.getNextSequence(); sequence <= lastSequence; ) {
+            int count = entries.getContiguousCount(sequence, lastSequence);
+            writer.appendEntries(entries.getBuffer(sequence), entries.getOffset(sequence), count);
+            sequence += count;
+        }
+    }
+
+    static int getEntryCount(int payloadLength) {
+        return payloadLength / Records.ENTRY_LENGTH;
+    }
+}

@@ -1,0 +1,254 @@
+package io.beacon.partition;
+
+import io.beacon.matching.PairState;
+import io.beacon.matching.Snapshot;
+import io.beacon.protocol.Epochs;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.AbortReason;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.HandoffConfirmedDecoder;
+import io.beacon.protocol.codec.HandoffEncoder;
+import io.beacon.protocol.codec.MigrationAcceptedDecoder;
+import io.beacon.protocol.codec.MigrationDiscardEncoder;
+import io.beacon.protocol.codec.MigrationOfferEncoder;
+import io.beacon.protocol.codec.MigrationPhase;
+import io.beacon.protocol.codec.MigrationProgressDecoder;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.ConnectionHandler;
+import io.beacon.runtime.ConnectionKind;
+import io.beacon.runtime.Environment;
+import io.beacon.snapshot.SnapshotSender;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The source's side of a migration: prepare, snapshot, catch-up, cutover, completed. It has its own connection to the
+ * target. A failure before the seal only ends the migration; after the seal the source takes the pair over in a new
+ * term, because it may never append in the sealed epoch again.
+ */
+final class SourceMigration implements ConnectionHandler {
+    /** Wakes the thread for timeouts and for the throttle. */
+    private static final long TIMER_INTERVAL_NANOS = 2_000_000;
+
+    private final PartitionContext context;
+    private final OwnedPair pair;
+    private final MigrationReport report;
+    private final MigrationProgressDecoder progressDecoder = new MigrationProgressDecoder();
+    private final HandoffEncoder handoffEncoder = new HandoffEncoder();
+    private final ExpandableArrayBuffer tail = new ExpandableArrayBuffer();
+    private Environment.@Nullable Cancellable timer;
+    private @Nullable Connection connection;
+    private @Nullable SnapshotSender sender;
+    private @Nullable CatchUp catchUp;
+    private long targetIncarnation;
+    private boolean freezePending;
+    private long targetStepCount = -1;
+    private long progressNanos;
+
+    SourceMigration(PartitionContext context, OwnedPair pair, MigrationReport report) {
+        this.context = context;
+        this.pair = pair;
+        this.report = report;
+    }
+
+    void start(Address targetAddress) {
+        enterPhase(MigrationPhase.PREPARE);
+        pair.checkpoints.cancelStore();
+        timer = context.environment.scheduleRepeating(TIMER_INTERVAL_NANOS, this::checkTimeout);
+        context.environment.connect(targetAddress, ConnectionKind.INTERNAL, this);
+    }
+
+    long getMigrationId() {
+        return report.migrationId;
+    }
+
+    /** Returns the first entry that must stay in memory for the handoff. */
+    long getFirstRequiredSequence() {
+        return catchUp == null ? Long.MAX_VALUE : catchUp.getFirstTailSequence();
+    }
+
+    @Override
+    public void onOpen(Connection opened) {
+        if (report.isEnded()) {
+            opened.close();
+            return;
+        }
+        connection = opened;
+        context.message
+                .beginMessage(new MigrationOfferEncoder())
+                .migrationId(report.migrationId)
+                .pairId(report.pairId)
+                .epoch(pair.getEpoch())
+                .sizeBytes(pair.replica.state.getSizeBytes())
+                .checkpointSequence(pair.replica.checkpointSequence);
+        context.sendMessage(opened);
+    }
+
+    @Override
+    public void onFrame(Connection source, DirectBuffer buffer, int offset, int length) {
+        switch (Messages.getTemplateId(buffer, offset)) {
+            case MigrationAcceptedDecoder.TEMPLATE_ID ->
+                onAccepted(Messages.wrapMessage(new MigrationAcceptedDecoder(), buffer, offset));
+            case MigrationProgressDecoder.TEMPLATE_ID ->
+                onProgress(source, Messages.wrapMessage(progressDecoder, buffer, offset));
+            case HandoffConfirmedDecoder.TEMPLATE_ID -> {
+                report.enterPhase(MigrationPhase.COMPLETED);
+                close();
+                pair.release();
+            }
+            default -> {
+                if (sender != null) {
+                    sender.onFrame(buffer, offset, length);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void onConnectFailed() {
+        fail(AbortReason.TARGET_UNREACHABLE);
+    }
+
+    @Override
+    public void onClose(Connection closed) {
+        fail(report.getPhase() == MigrationPhase.PREPARE ? AbortReason.TARGET_REFUSED : AbortReason.TARGET_UNREACHABLE);
+    }
+
+    /** Runs in each round, after matching and publishing. */
+    void advance() {
+        if (connection == null) {
+            return;
+        }
+        if (report.getPhase() == MigrationPhase.SNAPSHOT) {
+            advanceSnapshot(connection);
+        } else if (report.getPhase() == MigrationPhase.CATCH_UP && catchUp != null) {
+            CatchUp.Verdict verdict = catchUp.advance();
+            progressNanos = catchUp.getProgressNanos();
+            if (verdict == CatchUp.Verdict.CUT_OVER) {
+                cutOver(connection, catchUp.getFirstTailSequence());
+            } else if (verdict == CatchUp.Verdict.HASH_MISMATCH) {
+                context.message.beginMessage(new MigrationDiscardEncoder());
+                context.sendMessage(connection);
+                abort(AbortReason.HASH_MISMATCH);
+            }
+        }
+    }
+
+    /** Ends the migration. If the epoch is sealed, the caller decides what becomes of the pair. */
+    void abort(AbortReason reason) {
+        report.recordAbort(reason);
+        close();
+    }
+
+    private void onAccepted(MigrationAcceptedDecoder accepted) {
+        targetIncarnation = accepted.incarnation();
+        freezePending = accepted.needsSnapshot() == BooleanType.TRUE;
+        report.restingOrderCount = pair.replica.state.getRestingOrderCount();
+        report.intakePerSecond = pair.getIntakePerSecond();
+        enterPhase(MigrationPhase.SNAPSHOT);
+    }
+
+    private void advanceSnapshot(Connection target) {
+        PairState state = pair.replica.state;
+        long pauseNanos = pair.replica.takeLongestSliceNanos();
+        if (freezePending && state.isBetweenEntries() && !state.hasOpenSnapshot()) {
+            freezePending = false;
+            long startNanos = context.getNanos();
+            Snapshot snapshot = state.freeze();
+            report.snapshotMaxPauseNanos = context.getNanos() - startNanos;
+            report.restingOrderCount = state.getRestingOrderCount();
+            report.snapshotBytes = snapshot.getSizeBytes();
+            sender = new SnapshotSender(
+                    context.environment,
+                    context.snapshotWorker,
+                    target,
+                    snapshot,
+                    context.settings.snapshotBytesPerSecond(),
+                    () -> {});
+        } else if (sender != null) {
+            // A slice includes the page copies that the open snapshot causes.
+            report.snapshotMaxPauseNanos = Math.max(report.snapshotMaxPauseNanos, pauseNanos);
+        }
+    }
+
+    private void onProgress(Connection target, MigrationProgressDecoder progress) {
+        if (catchUp != null) {
+            catchUp.onProgress(progress);
+        } else if (report.getPhase() == MigrationPhase.SNAPSHOT && progress.appliedSequence() >= 0) {
+            closeSender();
+            enterPhase(MigrationPhase.CATCH_UP);
+            catchUp = new CatchUp(context, pair, report, target, progress.appliedSequence());
+        } else if (progress.stepCount() != targetStepCount) {
+            targetStepCount = progress.stepCount();
+            progressNanos = context.getNanos();
+        }
+    }
+
+    /** Seals the epoch, gives the target the end of the log, and only then sends the gateways to it. */
+    private void cutOver(Connection target, long firstSequence) {
+        enterPhase(MigrationPhase.CUTOVER);
+        pair.sealEpoch(report.targetPartitionId, targetIncarnation);
+        RecordQueue entries = pair.replica.entries;
+        int length = 0;
+        for (long sequence = firstSequence; sequence < entries.getNextSequence(); ) {
+            int count = entries.getContiguousCount(sequence, entries.getNextSequence() - 1);
+            tail.putBytes(
+                    length, entries.getBuffer(sequence), entries.getOffset(sequence), count * Records.ENTRY_LENGTH);
+            length += count * Records.ENTRY_LENGTH;
+            sequence += count;
+        }
+        context.message
+                .beginMessage(handoffEncoder)
+                .committedSequence(pair.replica.getCommittedSequence())
+                .firstSequence(firstSequence);
+        context.sendMessage(target, tail, 0, length);
+        target.flush();
+        pair.redirectConsumers(report.targetPartitionId, Epochs.getNextHandoffEpoch(pair.getEpoch()));
+    }
+
+    private void checkTimeout() {
+        int timeoutMillis = report.getPhase() == MigrationPhase.CUTOVER
+                ? context.settings.handoffTimeoutMillis()
+                : context.settings.progressTimeoutMillis();
+        if (context.getNanos() - progressNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMillis)) {
+            fail(AbortReason.NO_PROGRESS);
+        }
+    }
+
+    private void fail(AbortReason reason) {
+        if (report.getPhase() == MigrationPhase.CUTOVER) {
+            abort(AbortReason.HANDOFF_UNCONFIRMED);
+            pair.becomeFollower().requestTakeover(Epochs.getNextHandoffEpoch(pair.getEpoch()));
+        } else if (!report.isEnded()) {
+            abort(reason);
+        }
+    }
+
+    private void enterPhase(MigrationPhase phase) {
+        report.enterPhase(phase);
+        progressNanos = context.getNanos();
+    }
+
+    private void closeSender() {
+        if (sender != null) {
+            sender.close();
+            sender = null;
+        }
+    }
+
+    private void close() {
+        closeSender();
+        if (timer != null) {
+            timer.cancel();
+        }
+        if (connection != null) {
+            connection.close();
+        }
+        pair.onMigrationEnded();
+    }
+}

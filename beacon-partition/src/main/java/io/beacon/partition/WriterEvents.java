@@ -1,0 +1,59 @@
+package io.beacon.partition;
+
+import io.beacon.journal.LogWriter;
+import io.beacon.protocol.Epochs;
+import io.beacon.protocol.Records;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Receives a log writer's events, first for the follower that opened the writer and then for the owner it becomes. */
+final class WriterEvents implements LogWriter.Listener {
+    interface Receiver {
+        void onCommit(long committedSequence);
+
+        void onFenced(long higherEpoch, int ownerPartitionId);
+    }
+
+    private final UnsafeBuffer epochStartEntry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
+    private Receiver receiver;
+    private long epoch = Epochs.NONE;
+    private long epochStartSequence = Long.MAX_VALUE;
+
+    WriterEvents(Receiver receiver) {
+        this.receiver = receiver;
+    }
+
+    void setReceiver(Receiver receiver) {
+        this.receiver = receiver;
+    }
+
+    long getEpoch() {
+        return epoch;
+    }
+
+    /** Returns Long.MAX_VALUE until the writer has appended its EPOCH_START. */
+    long getEpochStartSequence() {
+        return epochStartSequence;
+    }
+
+    DirectBuffer getEpochStartEntry() {
+        return epochStartEntry;
+    }
+
+    @Override
+    public void onStart(long startedEpoch, long sequence, DirectBuffer entry, int offset) {
+        epoch = startedEpoch;
+        epochStartSequence = sequence;
+        epochStartEntry.putBytes(0, entry, offset, Records.ENTRY_LENGTH);
+    }
+
+    @Override
+    public void onCommit(long committedSequence) {
+        receiver.onCommit(committedSequence);
+    }
+
+    @Override
+    public void onFenced(long higherEpoch, int ownerPartitionId) {
+        receiver.onFenced(higherEpoch, ownerPartitionId);
+    }
+}
