@@ -3,6 +3,7 @@ package io.beacon.reference;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
+import org.jspecify.annotations.Nullable;
 
 /** An incoming or resting order. */
 final class Order {
@@ -17,6 +18,10 @@ final class Order {
     long filledQuantity;
     /** Increases each time that an order enters the book. */
     long insertionNumber;
+
+    // The neighbors in its price level while it rests.
+    @Nullable Order olderOrder;
+    @Nullable Order newerOrder;
 
     Order(long orderId, Session session, Side side, OrderType orderType, SelfTradePrevention selfTradePrevention) {
         this.orderId = orderId;

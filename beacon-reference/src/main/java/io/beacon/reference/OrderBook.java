@@ -5,24 +5,22 @@ import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The resting orders of a pair, by price-time priority and by account. */
 final class OrderBook {
-    // Price levels, best first. Each level iterates oldest first.
-    private final NavigableMap<Long, Set<Order>> bids = new TreeMap<>(Comparator.reverseOrder());
-    private final NavigableMap<Long, Set<Order>> asks = new TreeMap<>();
+    // Price levels, best first.
+    private final NavigableMap<Long, PriceLevel> bids = new TreeMap<>(Comparator.reverseOrder());
+    private final NavigableMap<Long, PriceLevel> asks = new TreeMap<>();
     /** accountId to clientOrderId to order. */
-    private final Map<Integer, Map<Long, Order>> ordersByAccount = new HashMap<>();
+    private final Int2ObjectHashMap<Long2ObjectHashMap<Order>> ordersByAccount = new Int2ObjectHashMap<>();
 
     private long insertionCount;
     private long orderCount;
@@ -30,16 +28,16 @@ final class OrderBook {
     void addOrder(Order order) {
         order.insertionNumber = ++insertionCount;
         getLevels(order.side)
-                .computeIfAbsent(order.price, price -> new LinkedHashSet<>())
-                .add(order);
+                .computeIfAbsent(order.price, price -> new PriceLevel())
+                .addOrder(order);
         getAccountOrders(order.session.accountId).put(order.clientOrderId, order);
         orderCount++;
     }
 
     void removeOrder(Order order) {
-        Set<Order> level = Objects.requireNonNull(getLevels(order.side).get(order.price));
-        level.remove(order);
-        if (level.isEmpty()) {
+        PriceLevel level = Objects.requireNonNull(getLevels(order.side).get(order.price));
+        level.removeOrder(order);
+        if (level.getOldestOrder() == null) {
             getLevels(order.side).remove(order.price);
         }
         getAccountOrders(order.session.accountId).remove(order.clientOrderId);
@@ -47,7 +45,7 @@ final class OrderBook {
     }
 
     void changeClientOrderId(Order order, long clientOrderId) {
-        Map<Long, Order> accountOrders = getAccountOrders(order.session.accountId);
+        Long2ObjectHashMap<Order> accountOrders = getAccountOrders(order.session.accountId);
         accountOrders.remove(order.clientOrderId);
         order.clientOrderId = clientOrderId;
         accountOrders.put(clientOrderId, order);
@@ -75,22 +73,22 @@ final class OrderBook {
 
     /** Returns whether taker would cross the book if its price were limitPrice. */
     boolean crossesBook(Order taker, long limitPrice) {
-        NavigableMap<Long, Set<Order>> levels = getOppositeLevels(taker);
+        NavigableMap<Long, PriceLevel> levels = getOppositeLevels(taker);
         return !levels.isEmpty() && isWithinLimit(taker, limitPrice, levels.firstKey());
     }
 
     /** Returns the opposite order with the highest priority; the opposite side must not be empty. */
     Order getBestMaker(Order taker) {
-        return getOppositeLevels(taker).firstEntry().getValue().iterator().next();
+        return Objects.requireNonNull(getOppositeLevels(taker).firstEntry().getValue().getOldestOrder());
     }
 
     boolean canFillCompletely(Order taker) {
         long missingQuantity = taker.quantity;
-        for (Map.Entry<Long, Set<Order>> level : getOppositeLevels(taker).entrySet()) {
+        for (Map.Entry<Long, PriceLevel> level : getOppositeLevels(taker).entrySet()) {
             if (!isWithinLimit(taker, taker.price, level.getKey())) {
                 return false;
             }
-            for (Order maker : level.getValue()) {
+            for (Order maker = level.getValue().getOldestOrder(); maker != null; maker = maker.newerOrder) {
                 if (maker.session.accountId != taker.session.accountId) {
                     missingQuantity -= maker.getRemainingQuantity();
                 } else if (taker.selfTradePrevention != SelfTradePrevention.CANCEL_MAKER) {
@@ -111,15 +109,15 @@ final class OrderBook {
         return taker.side == Side.BUY ? makerPrice <= limitPrice : makerPrice >= limitPrice;
     }
 
-    private NavigableMap<Long, Set<Order>> getLevels(Side side) {
+    private NavigableMap<Long, PriceLevel> getLevels(Side side) {
         return side == Side.BUY ? bids : asks;
     }
 
-    private NavigableMap<Long, Set<Order>> getOppositeLevels(Order taker) {
+    private NavigableMap<Long, PriceLevel> getOppositeLevels(Order taker) {
         return taker.side == Side.BUY ? asks : bids;
     }
 
-    private Map<Long, Order> getAccountOrders(int accountId) {
-        return ordersByAccount.computeIfAbsent(accountId, key -> new LinkedHashMap<>());
+    private Long2ObjectHashMap<Order> getAccountOrders(int accountId) {
+        return ordersByAccount.computeIfAbsent(accountId, (int key) -> new Long2ObjectHashMap<>());
     }
 }
