@@ -12,6 +12,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             ClusterCommand.class,
             NodeCommand.class,
+            VerifyCommand.class,
         })
 final class BeaconCommand {
     @Option(

@@ -11,7 +11,7 @@ import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.RefusalReason;
 import io.beacon.reference.Outcomes;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -29,13 +29,19 @@ public final class HistoryExporter {
     }
 
     /**
-     * Writes every record in directory to output, closes output, and returns the number of lines.
+     * Writes every record in directory to outputFile, and returns the number of lines.
      *
      * @throws IOException if the history is damaged; the records before the damage have then been written
      */
-    public static long exportDirectory(Path directory, OutputStream output) throws IOException {
+    public static long exportDirectory(Path directory, Path outputFile) throws IOException {
+        if (outputFile.toString().endsWith(FileFormat.FILE_SUFFIX)) {
+            throw new IllegalArgumentException(
+                    "the export file must not end with " + FileFormat.FILE_SUFFIX + ": outputFile=" + outputFile);
+        }
         try (HistoryDirectory history = HistoryDirectory.open(directory);
-                JsonGenerator json = new ObjectMapper().createGenerator(output).setRootValueSeparator(null)) {
+                JsonGenerator json = new ObjectMapper()
+                        .createGenerator(Files.newOutputStream(outputFile))
+                        .setRootValueSeparator(null)) {
             HistoryExporter exporter = new HistoryExporter(json);
             long lineCount = 0;
             for (StoredBlock block : history.getBlocks()) {

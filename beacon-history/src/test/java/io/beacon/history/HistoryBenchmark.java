@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Produces the figures in docs/history.md. Arguments: "generate DIRECTORY COMMANDS PAIRS RESTING_ORDERS", "record
+ * Produces the figures in docs/history.md. Arguments: "generate DIRECTORY COMMANDS PAIRS RESTING_ORDERS CANCEL_WINDOW", "record
  * DIRECTORY" or "verify DIRECTORY".
  */
 public final class HistoryBenchmark {
@@ -36,7 +36,13 @@ public final class HistoryBenchmark {
     public static void main(String[] arguments) throws IOException {
         Path directory = Path.of(arguments[1]);
         switch (arguments[0]) {
-            case "generate" -> generateHistory(directory, Long.parseLong(arguments[2]), Integer.parseInt(arguments[3]), Integer.parseInt(arguments[4]));
+            case "generate" ->
+                generateHistory(
+                        directory,
+                        Long.parseLong(arguments[2]),
+                        Integer.parseInt(arguments[3]),
+                        Integer.parseInt(arguments[4]),
+                        Integer.parseInt(arguments[5]));
             case "record" -> measureRecording(directory);
             case "verify" -> {
                 long startNanos = System.nanoTime();
@@ -47,18 +53,24 @@ public final class HistoryBenchmark {
         }
     }
 
-    private static void generateHistory(Path directory, long commandCount, int pairCount, int restingOrderCount) throws IOException {
+    private static void generateHistory(
+            Path directory, long commandCount, int pairCount, int restingOrderCount, int cancelWindow)
+            throws IOException {
         try (HistoryFile file = HistoryFile.create(directory, 0, 1)) {
-            List<HistoryWriter> writers = Stream.generate(file::createWriter).limit(WRITER_COUNT).toList();
-            new HistoryBenchmark(pairCount, event -> event.writeTo(writers)).runWorkload(commandCount, pairCount, restingOrderCount);
+            List<HistoryWriter> writers =
+                    Stream.generate(file::createWriter).limit(WRITER_COUNT).toList();
+            new HistoryBenchmark(pairCount, event -> event.writeTo(writers))
+                    .runWorkload(commandCount, pairCount, restingOrderCount, cancelWindow);
         }
-        System.out.printf("%.1f bytes/command%n", (double) Files.size(directory.resolve(FileFormat.getFileName(0))) / commandCount);
+        System.out.printf(
+                "%.1f bytes/command%n",
+                (double) Files.size(directory.resolve(FileFormat.getFileName(0))) / commandCount);
     }
 
     /** Records the same events repeatedly through one writer, including the time to close the file. */
     private static void measureRecording(Path directory) throws IOException {
         List<HistoryEvent> events = new ArrayList<>();
-        new HistoryBenchmark(1, events::add).runWorkload(50_000, 1, 10_000);
+        new HistoryBenchmark(1, events::add).runWorkload(50_000, 1, 10_000, 10_000);
         int repeatCount = 200;
         long startNanos = System.nanoTime();
         try (HistoryFile file = HistoryFile.create(directory, 0, 1)) {
@@ -67,11 +79,12 @@ public final class HistoryBenchmark {
                 events.forEach(event -> event.writeTo(writers));
             }
         }
-        System.out.printf("%.1fM records/s%n", 1e3 * repeatCount * events.size() / (double) (System.nanoTime() - startNanos));
+        System.out.printf(
+                "%.1fM records/s%n", 1e3 * repeatCount * events.size() / (double) (System.nanoTime() - startNanos));
     }
 
-    /** Fills the books, then adds orders and cancels uniformly chosen ones. One order in ten crosses the book. */
-    private void runWorkload(long commandCount, int pairCount, int restingOrderCount) {
+    /** Fills the books, then adds orders and cancels random ones of the last cancelWindow. One order in ten crosses the book. */
+    private void runWorkload(long commandCount, int pairCount, int restingOrderCount, int cancelWindow) {
         for (int sessionId = 1; sessionId <= SESSION_COUNT; sessionId++) {
             venue.logIn(sessionId, false);
         }
@@ -79,7 +92,7 @@ public final class HistoryBenchmark {
             if (openOrders.size() < restingOrderCount) {
                 addOrder(random.nextInt(1, SESSION_COUNT + 1), random.nextInt(1, pairCount + 1));
             } else {
-                cancelOrder(random.nextInt(openOrders.size()));
+                cancelOrder(openOrders.size() - 1 - random.nextInt(cancelWindow));
             }
         }
         venue.deliverAllEvents();
@@ -89,11 +102,18 @@ public final class HistoryBenchmark {
         boolean crossesBook = random.nextInt(10) == 0;
         boolean isBid = random.nextBoolean();
         long distance = crossesBook ? -1_000 : random.nextLong(1, 1_000);
-        byte[] entry = venue.createOrder(sessionId, isBid ? Side.BUY : Side.SELL, MIDDLE_PRICE + (isBid ? -distance : distance), random.nextLong(1, 100));
+        byte[] entry = venue.createOrder(
+                sessionId,
+                isBid ? Side.BUY : Side.SELL,
+                MIDDLE_PRICE + (isBid ? -distance : distance),
+                random.nextLong(1, 100));
         if (crossesBook) {
             ModelVenue.editEntry(entry).orderType(OrderType.IMMEDIATE_OR_CANCEL);
         } else {
-            openOrders.add(new OpenOrder(sessionId, pairId, new EntryDecoder().wrap(new UnsafeBuffer(entry), 0).clientOrderId()));
+            openOrders.add(new OpenOrder(
+                    sessionId,
+                    pairId,
+                    new EntryDecoder().wrap(new UnsafeBuffer(entry), 0).clientOrderId()));
         }
         submitCommand(sessionId, pairId, entry);
     }

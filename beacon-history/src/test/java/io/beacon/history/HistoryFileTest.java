@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -100,11 +98,11 @@ class HistoryFileTest {
     @Test
     void shouldExportEveryRecordAsOneLine() throws IOException {
         List<HistoryEvent> events = writeHistory(2_000);
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        Path output = directory.resolve("history.jsonl");
 
         long lineCount = HistoryExporter.exportDirectory(directory, output);
 
-        String text = output.toString(StandardCharsets.UTF_8);
+        String text = Files.readString(output);
         List<JsonNode> lines = new ObjectMapper()
                 .readerFor(JsonNode.class)
                 .<JsonNode>readValues(text)
@@ -142,7 +140,7 @@ class HistoryFileTest {
     void shouldFailExportOfDamagedHistory() throws IOException {
         writeHistory(100);
         Files.delete(getPath(0));
-        assertThatThrownBy(() -> HistoryExporter.exportDirectory(directory, new ByteArrayOutputStream()))
+        assertThatThrownBy(() -> HistoryExporter.exportDirectory(directory, directory.resolve("history.jsonl")))
                 .hasMessageContaining("missing");
     }
 

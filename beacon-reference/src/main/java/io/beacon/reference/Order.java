@@ -20,8 +20,11 @@ final class Order {
     long insertionNumber;
 
     // The neighbors in its price level while it rests.
-    @Nullable Order olderOrder;
-    @Nullable Order newerOrder;
+    @Nullable
+    Order olderOrder;
+
+    @Nullable
+    Order newerOrder;
 
     Order(long orderId, Session session, Side side, OrderType orderType, SelfTradePrevention selfTradePrevention) {
         this.orderId = orderId;

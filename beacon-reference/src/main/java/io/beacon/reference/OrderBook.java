@@ -79,7 +79,8 @@ final class OrderBook {
 
     /** Returns the opposite order with the highest priority; the opposite side must not be empty. */
     Order getBestMaker(Order taker) {
-        return Objects.requireNonNull(getOppositeLevels(taker).firstEntry().getValue().getOldestOrder());
+        return Objects.requireNonNull(
+                getOppositeLevels(taker).firstEntry().getValue().getOldestOrder());
     }
 
     boolean canFillCompletely(Order taker) {
