@@ -35,8 +35,8 @@ final class NettyNetwork {
     final Set<NettyConnection> internalConnections = new LinkedHashSet<>();
 
     private final ArrayDeque<NettyConnection> dirtyConnections = new ArrayDeque<>();
-    private final RecvByteBufAllocator internalReadAllocator = new ReadAllocator(256 << 10);
-    private final RecvByteBufAllocator clientReadAllocator = new ReadAllocator(32 << 10);
+    private final RecvByteBufAllocator internalReadAllocator = new ReadAllocator(256 << 10, 16);
+    private final RecvByteBufAllocator clientReadAllocator = new ReadAllocator(32 << 10, 1);
     private final Supplier<Worker> resolverFactory;
     private @Nullable Worker resolver;
 
@@ -127,13 +127,16 @@ final class NettyNetwork {
         return loop.register(channel);
     }
 
-    /** Reads once per connection and iteration, which bounds the delay that one connection causes the others. */
+    /**
+     * Bounds the reads per connection and iteration, and so the delay that one connection causes the others. An internal
+     * connection needs several, because it carries the traffic of thousands of clients that each get one.
+     */
     private final class ReadAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
         private final int bufferLength;
         private final BufferPool pool;
 
-        ReadAllocator(int bufferLength) {
-            super(1);
+        ReadAllocator(int bufferLength, int maxReadCount) {
+            super(maxReadCount);
             this.bufferLength = bufferLength;
             pool = new BufferPool(bufferLength, 1);
         }
