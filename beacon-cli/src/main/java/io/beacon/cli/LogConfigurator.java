@@ -10,6 +10,9 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import org.slf4j.LoggerFactory;
+import ch.qos.logback.core.filter.Filter;
+import ch.qos.logback.core.spi.FilterReply;
+import io.beacon.cli.warmup.PartitionWarmUp;
 
 /**
  * Logs to standard error from a background thread. When its queue is full, events are discarded instead of blocking the
@@ -32,6 +35,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
         console.setContext(loggers);
         console.setTarget("System.err");
         console.setEncoder(encoder);
+        console.addFilter(new WarmUpFilter());
         console.start();
 
         AsyncAppender queue = new AsyncAppender();
@@ -65,5 +69,12 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
 
     private static Level getConfiguredLevel(Level defaultLevel) {
         return Level.toLevel(System.getenv("BEACON_LOG_LEVEL"), defaultLevel);
+    }
+
+    private static final class WarmUpFilter extends Filter<ILoggingEvent> {
+        @Override
+        public FilterReply decide(ILoggingEvent event) {
+            return event.getThreadName().startsWith(PartitionWarmUp.THREAD_NAME_PREFIX) ? FilterReply.DENY : FilterReply.NEUTRAL;
+        }
     }
 }

@@ -19,6 +19,7 @@ package io.beacon.partition;
  * @param catchUpMillis the time in which catch-up should converge; intake is throttled if it would take longer
  * @param progressTimeoutMillis how long a target may make no progress before the migration is aborted
  * @param handoffTimeoutMillis how long the source waits for the target after the seal before it takes the pair back
+ * @param warmUpMillis how long the process runs synthetic load and migrations before it joins the cluster
  */
 public record PartitionSettings(
         int sliceWorkUnits,
@@ -36,10 +37,16 @@ public record PartitionSettings(
         int cutoverBudgetMicros,
         int catchUpMillis,
         int progressTimeoutMillis,
-        int handoffTimeoutMillis) {
+        int handoffTimeoutMillis,
+ int warmUpMillis) {
 
     public static PartitionSettings createDefault() {
         return new PartitionSettings(
-                256, 2048, 32_768, 1 << 20, 250, 1 << 20, 9, 32, 384, 30_000, 1000, 0, 1000, 3000, 2000, 400);
+                256, 2048, 32_768, 1 << 20, 250, 1 << 20, 9, 32, 384, 30_000, 1000, 0, 1000, 3000, 2000, 400, 4000);
+    }
+
+    /** Returns these settings with a small memory reserve, no checkpoints and no cap on the snapshot transfer. */
+    public PartitionSettings createWarmUpSettings() {
+        return new PartitionSettings(sliceWorkUnits, roundWorkUnits, maxUnappliedEntryCount, maxQueuedEntryCount, outcomeRetentionMillis, maxRetainedOutcomeCount, queueChunkShift, 2, 0, Integer.MAX_VALUE, gatewayLossMillis, 0, cutoverBudgetMicros, catchUpMillis, progressTimeoutMillis, handoffTimeoutMillis, 0);
     }
 }

@@ -1,0 +1,141 @@
+package io.beacon.cli.warmup;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.PartitionLinks;
+import io.beacon.cluster.Role;
+import io.beacon.journal.JournalNode;
+import io.beacon.journal.JournalSettings;
+import io.beacon.partition.PartitionNode;
+import io.beacon.partition.PartitionSettings;
+import io.beacon.runtime.ConnectionKind;
+import io.beacon.runtime.FileDisk;
+import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.NettyEnvironment;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Loads and compiles a partition's code before it joins the cluster, so that an idle spare can take a surge at once. It
+ * runs a throwaway cluster inside this process, on the member's own ports and on loopback: two real partitions migrate a
+ * pair back and forth under load, over real sockets, so that the compiler sees the same classes as in production.
+ */
+public final class PartitionWarmUp {
+    /** The log omits events of threads with this prefix. */
+    public static final String THREAD_NAME_PREFIX = "warm-up-";
+
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionWarmUp.class);
+    private static final int GATEWAY_COUNT = 3;
+
+    private final List<NettyEnvironment> environments = new ArrayList<>();
+    private final List<FileDisk> disks = new ArrayList<>();
+
+    private PartitionWarmUp() {}
+
+    /** Blocks for duration. directory is deleted before and after. A failure is logged: it costs only latency. */
+    public static void runWarmUp(Member member, Path directory, PartitionSettings settings, Duration duration)
+            throws IOException {
+        deleteDirectory(directory);
+        PartitionWarmUp warmUp = new PartitionWarmUp();
+        try {
+            WarmUpCoordinator coordinator = warmUp.startCluster(createCatalog(member), directory, settings);
+            CompletableFuture.anyOf(warmUp.environments.stream()
+                            .map(NettyEnvironment::getTermination)
+                            .toArray(CompletableFuture[]::new))
+                    .completeOnTimeout("elapsed", duration.toMillis(), TimeUnit.MILLISECONDS)
+                    .get();
+            long migrationCount = warmUp.environments
+                    .get(0)
+                    .call(coordinator::getMigrationCount)
+                    .get(1, TimeUnit.MINUTES);
+            LOG.info("warmed up: durationMillis={}, migrationCount={}", duration.toMillis(), migrationCount);
+        } catch (ExecutionException | TimeoutException e) {
+            LOG.warn("warm-up failed, so the first surge will be slower", e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } finally {
+            warmUp.environments.forEach(NettyEnvironment::close);
+            warmUp.disks.forEach(FileDisk::close);
+            deleteDirectory(directory);
+        }
+    }
+
+    private static Catalog createCatalog(Member self) throws IOException {
+        String host = InetAddress.getByName(self.host()).isLoopbackAddress() ? self.host() : FreePorts.LOOPBACK_HOST;
+        // The member's first port stays closed, so that no real node connects to the warm-up. The journals come first,
+        // so that their unused checkpoint addresses also lie within the member's ports.
+        int port = self.port() + 1;
+        List<Member> members = new ArrayList<>();
+        for (int index = 0; index < Catalog.JOURNAL_GROUP_SIZE; index++) {
+            members.add(new Member(Role.JOURNAL, index, host, port++, false));
+        }
+        members.add(new Member(Role.PARTITION, 0, host, port++, false));
+        members.add(new Member(Role.PARTITION, 1, host, port, false));
+        members.add(new Member(Role.COORDINATOR, 0, host, self.port() + Member.PORT_COUNT - 1, false));
+        List<PairDefinition> pairs = List.of(
+                PairDefinition.createDefault(1, "WARM-UP-1", 0, 0), PairDefinition.createDefault(2, "WARM-UP-2", 0, 1));
+        return new Catalog(0, members, pairs, 0, List.of(), List.of());
+    }
+
+    private WarmUpCoordinator startCluster(Catalog catalog, Path directory, PartitionSettings settings)
+            throws IOException {
+        NettyEnvironment driver = NettyEnvironment.start(THREAD_NAME_PREFIX + "driver");
+        environments.add(driver);
+        WarmUpCoordinator coordinator = new WarmUpCoordinator(driver);
+        driver.execute(() -> startDriver(driver, catalog, coordinator));
+        for (Member journal : catalog.getMembers(Role.JOURNAL)) {
+            FileDisk disk = FileDisk.open(directory.resolve(journal.getName()));
+            disks.add(disk);
+            NettyEnvironment environment =
+                    NettyEnvironment.start(THREAD_NAME_PREFIX + journal.getName(), new UnsyncedDisk(disk));
+            environments.add(environment);
+            environment.execute(
+                    () -> new JournalNode(environment, catalog, journal, JournalSettings.createDefault()).start());
+        }
+        for (Member partition : catalog.getMembers(Role.PARTITION)) {
+            NettyEnvironment environment = NettyEnvironment.start(THREAD_NAME_PREFIX + partition.getName());
+            environments.add(environment);
+            environment.execute(
+                    () -> new PartitionNode(environment, catalog, partition, settings.createWarmUpSettings()).start());
+        }
+        return coordinator;
+    }
+
+    private static void startDriver(NettyEnvironment driver, Catalog catalog, WarmUpCoordinator coordinator) {
+        driver.listen(
+                catalog.getMembers(Role.COORDINATOR).get(0).getInternalAddress(),
+                ConnectionKind.INTERNAL,
+                () -> coordinator);
+        // gatewayId 0 subscribes as a feed does.
+        for (int gatewayId = 0; gatewayId <= GATEWAY_COUNT; gatewayId++) {
+            PartitionLinks links = new PartitionLinks(driver, catalog, gatewayId);
+            for (PairDefinition pair : catalog.pairs()) {
+                WarmUpTraffic.startTraffic(driver.getRandom(), links, gatewayId, pair.pairId());
+            }
+        }
+    }
+
+    private static void deleteDirectory(Path directory) throws IOException {
+        if (Files.exists(directory)) {
+            try (Stream<Path> paths = Files.walk(directory)) {
+                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(path);
+                }
+            }
+        }
+    }
+}
