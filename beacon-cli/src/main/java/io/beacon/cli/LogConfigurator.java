@@ -8,11 +8,11 @@ import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
-import ch.qos.logback.core.spi.ContextAwareBase;
-import org.slf4j.LoggerFactory;
 import ch.qos.logback.core.filter.Filter;
+import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.spi.FilterReply;
 import io.beacon.cli.warmup.PartitionWarmUp;
+import org.slf4j.LoggerFactory;
 
 /**
  * Logs to standard error from a background thread. When its queue is full, events are discarded instead of blocking the
@@ -74,7 +74,9 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     private static final class WarmUpFilter extends Filter<ILoggingEvent> {
         @Override
         public FilterReply decide(ILoggingEvent event) {
-            return event.getThreadName().startsWith(PartitionWarmUp.THREAD_NAME_PREFIX) ? FilterReply.DENY : FilterReply.NEUTRAL;
+            return event.getThreadName().startsWith(PartitionWarmUp.THREAD_NAME_PREFIX)
+                    ? FilterReply.DENY
+                    : FilterReply.NEUTRAL;
         }
     }
 }

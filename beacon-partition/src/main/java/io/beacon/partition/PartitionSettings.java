@@ -38,7 +38,7 @@ public record PartitionSettings(
         int catchUpMillis,
         int progressTimeoutMillis,
         int handoffTimeoutMillis,
- int warmUpMillis) {
+        int warmUpMillis) {
 
     public static PartitionSettings createDefault() {
         return new PartitionSettings(
@@ -47,6 +47,23 @@ public record PartitionSettings(
 
     /** Returns these settings with a small memory reserve, no checkpoints and no cap on the snapshot transfer. */
     public PartitionSettings createWarmUpSettings() {
-        return new PartitionSettings(sliceWorkUnits, roundWorkUnits, maxUnappliedEntryCount, maxQueuedEntryCount, outcomeRetentionMillis, maxRetainedOutcomeCount, queueChunkShift, 2, 0, Integer.MAX_VALUE, gatewayLossMillis, 0, cutoverBudgetMicros, catchUpMillis, progressTimeoutMillis, handoffTimeoutMillis, 0);
+        return new PartitionSettings(
+                sliceWorkUnits,
+                roundWorkUnits,
+                maxUnappliedEntryCount,
+                maxQueuedEntryCount,
+                outcomeRetentionMillis,
+                maxRetainedOutcomeCount,
+                queueChunkShift,
+                2,
+                0,
+                Integer.MAX_VALUE,
+                gatewayLossMillis,
+                0,
+                cutoverBudgetMicros,
+                catchUpMillis,
+                progressTimeoutMillis,
+                handoffTimeoutMillis,
+                0);
     }
 }

@@ -12,6 +12,7 @@ public interface NodeRole {
     static NodeRole createRole(ClusterFile file, Role role) {
         return switch (role) {
             case GATEWAY -> new GatewayRole(file);
+            case PARTITION -> new PartitionRole(file);
             case JOURNAL -> new JournalRole(file);
             default -> throw new IllegalArgumentException("this build does not contain the role " + role.getLabel());
         };

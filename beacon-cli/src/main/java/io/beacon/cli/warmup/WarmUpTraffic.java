@@ -33,7 +33,8 @@ final class WarmUpTraffic implements PairSubscription.Listener {
     private final RandomGenerator random;
     private final int gatewayId;
     private final PairSubscription subscription;
-    private final UnsafeBuffer batch = new UnsafeBuffer(ByteBuffer.allocateDirect(MAX_BATCH_COUNT * Records.ENTRY_LENGTH));
+    private final UnsafeBuffer batch =
+            new UnsafeBuffer(ByteBuffer.allocateDirect(MAX_BATCH_COUNT * Records.ENTRY_LENGTH));
     private final EntryEncoder entry = new EntryEncoder();
     private final OutcomeDecoder outcome = new OutcomeDecoder();
     private long lastCounter;
@@ -63,7 +64,8 @@ final class WarmUpTraffic implements PairSubscription.Listener {
     public void onOutcomes(int partitionId, long epoch, DirectBuffer buffer, int offset, int outcomeCount) {
         for (int index = 0; index < outcomeCount; index++) {
             outcome.wrap(buffer, offset + index * Records.OUTCOME_LENGTH);
-            boolean isAck = outcome.outcomeType() == OutcomeType.ACCEPTED || outcome.outcomeType() == OutcomeType.REJECTED;
+            boolean isAck =
+                    outcome.outcomeType() == OutcomeType.ACCEPTED || outcome.outcomeType() == OutcomeType.REJECTED;
             if (isAck && RequestSequences.getCounter(outcome.requestSequence()) == lastCounter) {
                 batchCount = 0;
             }
