@@ -82,7 +82,7 @@ final class BinaryAdapter {
         @Override
         public void onHeartbeat() {
             encoder.sendHeartbeat(connection);
-            session.checkBufferLimit();
+            session.recordOutput();
         }
 
         @Override
@@ -95,7 +95,7 @@ final class BinaryAdapter {
                         "more than " + MAX_PAIR_LISTS_PER_SECOND + " ListPairs per second");
             } else {
                 encoder.sendPairList(connection);
-                session.checkBufferLimit();
+                session.recordOutput();
             }
         }
 
@@ -123,11 +123,6 @@ final class BinaryAdapter {
         @Override
         public long getQueuedBytes() {
             return connection.getQueuedBytes();
-        }
-
-        @Override
-        public void setReadPaused(boolean paused) {
-            connection.setReadPaused(paused);
         }
     }
 }

@@ -115,7 +115,7 @@ public final class GatewayNode {
     }
 
     private boolean poll() {
-        boolean workRemains = sessionManager.pollSessions();
+        boolean workRemains = sessionManager.getLoginScheduler().pollLogins();
         router.pollChannels();
         resources.clock().endRound();
         return workRemains;

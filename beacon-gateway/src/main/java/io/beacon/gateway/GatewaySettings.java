@@ -51,7 +51,7 @@ public record GatewaySettings(
 
     public static GatewaySettings createDefault() {
         return new GatewaySettings(
-                2, 50, 500, 10, 65_536, 2_000_000, 48L << 20, 192L << 20, 32_768, 10_000, 10_000, 200);
+                4, 50, 500, 10, 65_536, 2_000_000, 48L << 20, 96L << 20, 32_768, 10_000, 10_000, 200);
     }
 
     private static void requirePositive(String name, long value) {

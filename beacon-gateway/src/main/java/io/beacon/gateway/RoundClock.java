@@ -2,11 +2,10 @@ package io.beacon.gateway;
 
 import io.beacon.runtime.Environment;
 
-/** Numbers the rounds of the event loop, and reads the monotonic clock at most once in each. */
+/** Reads the monotonic clock at most once in each round of the event loop. */
 final class RoundClock {
     private final Environment environment;
-    private long roundNumber;
-    private long sampledRoundNumber = -1;
+    private boolean sampled;
     private long sampledNanos;
 
     RoundClock(Environment environment) {
@@ -14,18 +13,14 @@ final class RoundClock {
     }
 
     long getNanos() {
-        if (sampledRoundNumber != roundNumber) {
-            sampledRoundNumber = roundNumber;
+        if (!sampled) {
+            sampled = true;
             sampledNanos = environment.getMonotonicNanos();
         }
         return sampledNanos;
     }
 
-    long getRoundNumber() {
-        return roundNumber;
-    }
-
     void endRound() {
-        roundNumber++;
+        sampled = false;
     }
 }

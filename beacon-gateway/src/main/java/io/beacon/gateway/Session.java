@@ -28,7 +28,8 @@ final class Session {
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
-    private static final int MAX_ROUND_INPUT_COUNT = 2048;
+    /** Asking a transport for its queued bytes costs an extra round of pollers, so not every message does it. */
+    private static final int BUFFER_CHECK_MESSAGE_COUNT = 16;
 
     private final SessionManager manager;
     private final ShardResources resources;
@@ -46,8 +47,7 @@ final class Session {
     private boolean accountDisabled;
     private long nextRequestSequence;
     private int idleTickCount;
-    private long inputRoundNumber;
-    private int roundInputCount;
+    private int uncheckedMessageCount;
 
     Session(SessionManager manager, SessionTransport transport) {
         this.manager = manager;
@@ -107,13 +107,6 @@ final class Session {
         if (state == State.ACTIVE) {
             idleTickCount = 0;
         }
-        if (inputRoundNumber != resources.clock().getRoundNumber()) {
-            inputRoundNumber = resources.clock().getRoundNumber();
-            roundInputCount = 0;
-        }
-        if (++roundInputCount == MAX_ROUND_INPUT_COUNT) {
-            manager.pauseForRound(transport);
-        }
     }
 
     void startLogin(LoginRequest request) {
@@ -165,8 +158,12 @@ final class Session {
         }
     }
 
-    /** Disconnects the client if it has more undelivered data than its limit. */
-    void checkBufferLimit() {
+    /** Records one message that was sent or held. Disconnects a client whose undelivered data is above its limit. */
+    void recordOutput() {
+        if (++uncheckedMessageCount < BUFFER_CHECK_MESSAGE_COUNT) {
+            return;
+        }
+        uncheckedMessageCount = 0;
         long bufferedBytes = getBufferedBytes();
         if (bufferedBytes > resources.settings().maxSessionBufferBytes()) {
             disconnect(
@@ -288,7 +285,7 @@ final class Session {
         }
         command.getSessionPair().attached = true;
         reorderBuffer.acknowledgeCommand(command, partitionId, epoch, buffer, offset);
-        checkBufferLimit();
+        recordOutput();
     }
 
     void onOrderReport(int pairId, int partitionId, long epoch, DirectBuffer buffer, int offset) {
@@ -301,12 +298,12 @@ final class Session {
         } else {
             login.deferReport(pairId, partitionId, epoch, buffer, offset);
         }
-        checkBufferLimit();
+        recordOutput();
     }
 
     void refuseCommand(Slot command, RefusalReason reason) {
         reorderBuffer.refuseCommand(command, reason);
-        checkBufferLimit();
+        recordOutput();
     }
 
     private boolean checkCommand(long requestSequence) {

@@ -3,7 +3,6 @@ package io.beacon.gateway;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.protocol.codec.DisconnectReason;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,7 +18,6 @@ final class SessionManager {
     private final AccessControl accessControl;
     private final LoginScheduler loginScheduler;
     private final CommandFields controlFields = new CommandFields();
-    private final ArrayDeque<SessionTransport> pausedTransports = new ArrayDeque<>();
 
     SessionManager(ShardResources resources, Router router, ApiKeys apiKeys) {
         this.resources = resources;
@@ -58,20 +56,6 @@ final class SessionManager {
     void updateCatalog(Catalog catalog) {
         accessControl.updateCatalog(catalog);
         resources.sessionTable().copySessions().forEach(Session::checkAccess);
-    }
-
-    /** Stops reading from a client until the end of the round, so that the other clients are read too. */
-    void pauseForRound(SessionTransport transport) {
-        transport.setReadPaused(true);
-        pausedTransports.addLast(transport);
-    }
-
-    /** Ends a round. Returns true if work remains that needs no further event. */
-    boolean pollSessions() {
-        while (!pausedTransports.isEmpty()) {
-            pausedTransports.removeFirst().setReadPaused(false);
-        }
-        return loginScheduler.pollLogins();
     }
 
     /** Runs every {@link #TICK_MILLIS}. Timeouts count ticks, so a pause of this process disconnects no client. */

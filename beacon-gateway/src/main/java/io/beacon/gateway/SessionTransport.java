@@ -23,6 +23,4 @@ interface SessionTransport {
 
     /** Returns the bytes that were sent and that the operating system has not accepted yet. */
     long getQueuedBytes();
-
-    void setReadPaused(boolean paused);
 }

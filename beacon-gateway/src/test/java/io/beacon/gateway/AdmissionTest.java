@@ -4,7 +4,6 @@ import static io.beacon.gateway.ScriptedCluster.SPARE_PARTITION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.protocol.codec.EntryType;
-import io.beacon.protocol.codec.HeartbeatEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -171,19 +170,6 @@ class AdmissionTest {
         assertThat(client.waitForClose()).containsExactly("DISCONNECT SLOW_CONSUMER retryable");
         pair.committing = true;
         assertThat(smallClient.waitForResults()).hasSize(30).allMatch(event -> event.startsWith("ACCEPTED"));
-    }
-
-    @Test
-    void shouldResumeReadingAfterBurstOfOneClient() {
-        startCluster(Map.of());
-        client.message.beginMessage(new HeartbeatEncoder());
-        for (int index = 0; index < 5000; index++) {
-            client.sendMessage();
-        }
-        cluster.runForMillis(5);
-        client.sendOrders(1, 1);
-
-        assertThat(client.waitForResults()).hasSize(5001).endsWith("ACCEPTED 1");
     }
 
     private void startCluster(Map<String, Integer> settings) {
