@@ -5,7 +5,7 @@ import java.util.Locale;
 
 /** A key of the cluster file that lists members. Each has its own ports, so one can grow without moving another's. */
 enum MemberGroup {
-    ZOOKEEPERS(Role.ZOOKEEPER, 700, 1),
+    ZOOKEEPERS(Role.ZOOKEEPER, 700, 0),
     COORDINATORS(Role.COORDINATOR, 600, 1),
     JOURNALS(Role.JOURNAL, 800, Catalog.JOURNAL_GROUP_SIZE),
     FEEDS(Role.FEED, 400, 1),

@@ -77,7 +77,7 @@ public final class JvmOptions {
         return role != Role.ZOOKEEPER && role != Role.COORDINATOR;
     }
 
-    /** Books, journal entries and outcomes are off the heap. A gateway's session buffers are on it. */
+    /** Books, journal entries and outcomes are off the heap. A feed's cache and a gateway's buffers are on it. */
     private static long getHeapMebibytes(ClusterFile file, Role role) {
         int configuredMebibytes = file.getProcessSettings(role).heapMebibytes();
         if (configuredMebibytes > 0) {
@@ -85,7 +85,8 @@ public final class JvmOptions {
         }
         return switch (role) {
             case ZOOKEEPER -> 128;
-            case COORDINATOR, JOURNAL, FEED, PARTITION -> 256;
+            case COORDINATOR, JOURNAL, PARTITION -> 256;
+            case FEED -> 512;
             case GATEWAY -> 1024;
         };
     }
