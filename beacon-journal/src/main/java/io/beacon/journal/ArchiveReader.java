@@ -90,7 +90,9 @@ final class ArchiveReader {
 
     /** Verifies every checksum of a file, and returns its index. */
     ArchiveIndex verifyFile(long segmentId) throws IOException {
-        evictIndex(segmentId);
+        if (!files.hasArchive(segmentId)) {
+            throw new JournalFiles.DamageException(segmentId, "missing");
+        }
         ArchiveIndex index = readIndex(segmentId);
         readStateRecords(segmentId);
         try (DiskFile file = openFile(segmentId)) {

@@ -7,14 +7,17 @@ import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.runtime.Environment;
+import java.util.HashSet;
 import java.util.List;
-import org.agrona.collections.Long2LongHashMap;
+import java.util.Set;
 
 /** Writes and reads the logs of one journal group. Create one per environment and group; it keeps its links open. */
 public final class JournalClient {
+    private record Seal(int pairId, long epoch) {}
+
     private final WriterChannel writers;
     private final ReaderChannel readers;
-    private final Long2LongHashMap handoffEpochByPairId = new Long2LongHashMap(Epochs.NONE);
+    private final Set<Seal> usedSeals = new HashSet<>();
 
     public JournalClient(Environment environment, Catalog catalog, int group) {
         this(environment, catalog, group, JournalClientSettings.createDefault());
@@ -61,11 +64,11 @@ public final class JournalClient {
             throw new IllegalArgumentException("tail does not lead from previousSequence=" + previousSequence
                     + " to a SEAL for this owner: pairId=" + pairId + ", epoch=" + Epochs.formatEpoch(epoch));
         }
-        if (epoch <= handoffEpochByPairId.get(pairId)) {
+        if (!usedSeals.add(new Seal(pairId, epoch))) {
             throw new IllegalStateException(
-                    "SEAL was already used or superseded: pairId=" + pairId + ", epoch=" + Epochs.formatEpoch(epoch));
+                    "SEAL was already used: pairId=" + pairId + ", epoch=" + Epochs.formatEpoch(epoch));
         }
-        handoffEpochByPairId.put(pairId, epoch);
+
         Promise promise = writers.createPromise(epoch, partitionId, incarnation);
         LogPosition base = new LogPosition(previousSequence, previousEpoch);
         EpochWriter writer = new EpochWriter(writers, pairId, promise, base, previousSequence, listener);

@@ -44,7 +44,7 @@ record JournalFiles(Disk disk, int memberIndex) {
     static final String SEGMENT_SUFFIX = ".wal";
     static final String ARCHIVE_SUFFIX = ".lz4";
     /** Exists from the discovery of an empty or damaged disk until the replica has caught up. */
-    static final String INCOMPLETE_MARKER_NAME = "incomplete";
+    private static final String INCOMPLETE_MARKER_NAME = "incomplete";
 
     static final String INCOMPLETE_MARKER_PATH = WAL_DIRECTORY + "/" + INCOMPLETE_MARKER_NAME;
     private static final int FILES_PER_DIRECTORY = 1000;
@@ -108,6 +108,16 @@ record JournalFiles(Disk disk, int memberIndex) {
             throw new IllegalStateException(path + " has formatVersion=" + version + ", memberIndex=" + fileMemberIndex
                     + "; expected formatVersion=" + FORMAT_VERSION + ", memberIndex=" + memberIndex);
         }
+    }
+
+    boolean isMarkedIncomplete() throws IOException {
+        return disk.listFiles(WAL_DIRECTORY).contains(INCOMPLETE_MARKER_NAME);
+    }
+
+    /** Opening a missing file would create it. */
+    boolean hasArchive(long segmentId) throws IOException {
+        String directory = getArchiveDirectory(segmentId);
+        return disk.listFiles(directory).contains(getArchivePath(segmentId).substring(directory.length() + 1));
     }
 
     /** Returns the identifiers of the write-ahead log segments in ascending order. */

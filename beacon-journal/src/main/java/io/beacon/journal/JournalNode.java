@@ -34,9 +34,7 @@ public final class JournalNode {
             }
         };
         var unused = new CoordinatorClient(environment, catalog, member, environment.getEpochNanos(), listener);
-        List<Member> peers = catalog.getJournalGroup(member.index() / Catalog.JOURNAL_GROUP_SIZE).stream()
-                .filter(peer -> peer.index() != member.index())
-                .toList();
+        List<Member> group = catalog.getJournalGroup(member.index() / Catalog.JOURNAL_GROUP_SIZE);
         JournalFiles files = new JournalFiles(environment.getDisk(), member.index());
         long startTime = environment.getEpochNanos();
         AtomicReference<StorageLoader.Result> loaded = new AtomicReference<>();
@@ -46,7 +44,7 @@ public final class JournalNode {
         };
         loadJobs = new BackgroundJobs(environment, "journal-load", settings);
         loadJobs.startJob(loadJob, () -> true, () -> {
-            replica = new Replica(environment, member, peers, settings, files, Objects.requireNonNull(loaded.get()));
+            replica = new Replica(environment, member, group, settings, files, Objects.requireNonNull(loaded.get()));
         });
     }
 

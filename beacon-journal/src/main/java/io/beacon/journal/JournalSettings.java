@@ -12,6 +12,7 @@ package io.beacon.journal;
  * @param backgroundPauseMicros the pause after each such step, unless the work is overdue
  * @param blockEntryCount entries per compressed archive block
  * @param readEntryCount the most entries in one answer to a reader or peer
+ * @param scrubIntervalMillis one archive file is verified per interval
  * @param memoryChunkShift entries are held in memory in chunks of 2^memoryChunkShift
  */
 public record JournalSettings(
@@ -23,6 +24,7 @@ public record JournalSettings(
         int backgroundPauseMicros,
         int blockEntryCount,
         int readEntryCount,
+        int scrubIntervalMillis,
         int memoryChunkShift) {
 
     public JournalSettings {
@@ -34,16 +36,17 @@ public record JournalSettings(
         requireRange("backgroundPauseMicros", backgroundPauseMicros, 0, 1_000_000);
         requireRange("blockEntryCount", blockEntryCount, 1, 1 << 16);
         requireRange("readEntryCount", readEntryCount, 1, 1 << 16);
+        requireRange("scrubIntervalMillis", scrubIntervalMillis, 1, Integer.MAX_VALUE);
         requireRange("memoryChunkShift", memoryChunkShift, 0, 16);
     }
 
     public static JournalSettings createDefault() {
-        return new JournalSettings(2 << 20, 32 << 20, 192L << 20, 8 << 20, 256 << 10, 1_000, 1024, 4096, 8);
+        return new JournalSettings(2 << 20, 32 << 20, 192L << 20, 8 << 20, 256 << 10, 1_000, 1024, 4096, 10_000, 8);
     }
 
     /** Returns settings that make a few dozen entries fill a segment, for simulations. */
     public static JournalSettings createSmall() {
-        return new JournalSettings(2 << 10, 16 << 10, 256 << 10, 64 << 10, 4 << 10, 1_000, 16, 64, 4);
+        return new JournalSettings(2 << 10, 16 << 10, 256 << 10, 64 << 10, 4 << 10, 1_000, 16, 64, 200, 4);
     }
 
     private static void requireRange(String name, long value, long minimum, long maximum) {

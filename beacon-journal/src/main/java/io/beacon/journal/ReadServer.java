@@ -39,7 +39,9 @@ final class ReadServer {
     private final JournalStorage storage;
     private final int readEntryCount;
     private final Worker archiveWorker;
+    /** Used only on archiveWorker. */
     private final ArchiveReader archiveReader;
+
     private final LongConsumer onDamagedArchive;
     private final MessageBuffer message = new MessageBuffer();
     private final JournalReadResultEncoder resultEncoder = new JournalReadResultEncoder();
@@ -50,18 +52,17 @@ final class ReadServer {
     /** The first one is running on the worker. */
     private final ArrayDeque<Read> archiveReads = new ArrayDeque<>();
 
-    /** archiveReader is used only on archiveWorker. onDamagedArchive receives the segmentId of a damaged file. */
+    /**  onDamagedArchive receives the segmentId of a damaged file. */
     ReadServer(
             Environment environment,
             JournalStorage storage,
             JournalSettings settings,
-            Worker archiveWorker,
-            ArchiveReader archiveReader,
+            JournalFiles files,
             LongConsumer onDamagedArchive) {
         this.environment = environment;
         this.storage = storage;
-        this.archiveWorker = archiveWorker;
-        this.archiveReader = archiveReader;
+        archiveWorker = environment.createWorker("journal-read");
+        archiveReader = new ArchiveReader(files);
         this.onDamagedArchive = onDamagedArchive;
         readEntryCount = settings.readEntryCount();
     }
@@ -104,6 +105,10 @@ final class ReadServer {
         while (!waitingReads.isEmpty() && nowNanos - waitingReads.get(0).arrivalNanos() >= MAX_WAIT_NANOS) {
             serveCommittedEntries(waitingReads.remove(0));
         }
+    }
+
+    void onArchiveReplaced(long segmentId) {
+        archiveWorker.submit(() -> archiveReader.evictIndex(segmentId), failure -> {});
     }
 
     private static boolean isCommitted(Read read) {

@@ -38,6 +38,7 @@ final class Replica {
     private final Recovery recovery;
     private final Acceptor acceptor;
     private final ReadServer readServer;
+    private final ArchiveRepair repair;
     private final MessageBuffer message = new MessageBuffer();
     private final JournalAppendDecoder appendDecoder = new JournalAppendDecoder();
     private final JournalCommitNoticeDecoder noticeDecoder = new JournalCommitNoticeDecoder();
@@ -47,22 +48,19 @@ final class Replica {
     Replica(
             Environment environment,
             Member self,
-            List<Member> peerMembers,
+            List<Member> group,
             JournalSettings settings,
             JournalFiles files,
             StorageLoader.Result loaded) {
+        List<Member> peerMembers =
+                group.stream().filter(member -> member.index() != self.index()).toList();
         storage = new JournalStorage(environment, files, settings, loaded, replies::releaseSealedReplies);
         peers = new ReplicaLinks(environment, peerMembers, new PeerListener());
         catchUp = new CatchUp(environment, storage, peers, settings);
         recovery = new Recovery(self, peerMembers, storage, replies, peers, catchUp);
         acceptor = new Acceptor(storage, replies, catchUp, recovery::isRecovered);
-        readServer = new ReadServer(
-                environment,
-                storage,
-                settings,
-                environment.createWorker("journal-read"),
-                new ArchiveReader(files),
-                segmentId -> LOGGER.error("damaged archive file: {}", JournalFiles.getArchivePath(segmentId)));
+        readServer = new ReadServer(environment, storage, settings, files, this::onDamagedArchive);
+        repair = new ArchiveRepair(environment, files, settings, storage, group, readServer::onArchiveReplaced);
         environment.addPoller(this::pollWork);
         environment.scheduleRepeating(TIMER_NANOS, this::onTimer);
         environment.listen(self.getInternalAddress(), ConnectionKind.INTERNAL, RequestHandler::new);
@@ -92,6 +90,11 @@ final class Replica {
         catchUp.onTimer();
         recovery.onTimer();
         readServer.onTimer();
+        repair.onTimer();
+    }
+
+    private void onDamagedArchive(long segmentId) {
+        repair.reportDamage(segmentId);
     }
 
     private void mergeVector(long incarnationVector) {

@@ -21,11 +21,7 @@ final class SegmentFormat {
     record Scan(
             List<ByteBuffer> batches,
             boolean closed,
-            @Nullable String damage) {
-        boolean isUnused() {
-            return batches.isEmpty() && damage == null;
-        }
-    }
+            @Nullable String damage) {}
 
     static final int HEADER_LENGTH = 32;
     static final int BATCH_HEADER_LENGTH = 17;

@@ -43,26 +43,25 @@ final class StorageLoader {
         }
         List<ArchiveContent> contents = new ArrayList<>();
         List<Long> damagedIds = new ArrayList<>();
-        boolean previousClosed = true;
+        SegmentReplay replay = new SegmentReplay(files, state, archiveId);
         for (long segmentId : segmentIds) {
             if (segmentId <= archiveId) {
                 continue;
             }
-            SegmentFormat.Scan scan = SegmentFormat.scanSegment(files, segmentId);
+            SegmentReplay.Result result = replay.replaySegment(segmentId);
             String path = JournalFiles.getSegmentPath(segmentId);
-            if (scan.isUnused()) {
-                files.disk().deleteFile(path);
-            } else if (!previousClosed || segmentId != archiveId + contents.size() + 1) {
-                reportDamage(path + ": the preceding segment is missing or incomplete");
-                files.disk().renameFile(path, path + damagedSuffix);
-            } else {
-                if (scan.damage() != null) {
-                    reportDamage(scan.damage());
+            if (result.damage() != null) {
+                reportDamage(result.damage());
+            }
+            if (result.applied()) {
+                contents.add(state.captureArchiveContent(segmentId));
+                if (result.damage() != null) {
                     damagedIds.add(segmentId);
                 }
-                scan.batches().forEach(batch -> StateRecords.applyRecords(batch, state));
-                contents.add(state.captureArchiveContent(segmentId));
-                previousClosed = scan.closed();
+            } else if (result.damage() != null) {
+                files.disk().renameFile(path, path + damagedSuffix);
+            } else {
+                files.disk().deleteFile(path);
             }
         }
         files.syncDirectory(JournalFiles.WAL_DIRECTORY);
@@ -73,9 +72,7 @@ final class StorageLoader {
             String path = JournalFiles.getSegmentPath(segmentId);
             files.disk().renameFile(path, path + damagedSuffix);
         }
-        boolean incomplete =
-                files.disk().listFiles(JournalFiles.WAL_DIRECTORY).contains(JournalFiles.INCOMPLETE_MARKER_NAME);
-        return new Result(state, archiveId + contents.size(), incomplete, files.listSegmentIds());
+        return new Result(state, archiveId + contents.size(), files.isMarkedIncomplete(), files.listSegmentIds());
     }
 
     /** Returns the identifier of the newest archive file with readable state, or 0. */
@@ -88,6 +85,8 @@ final class StorageLoader {
                 ByteBuffer records = reader.readStateRecords(archiveId);
                 if (records.hasRemaining()) {
                     StateRecords.applyRecords(records, state);
+                    // The previous process may have stopped between the rename of this file and the sync.
+                    files.syncDirectory(JournalFiles.getArchiveDirectory(archiveId));
                     break;
                 }
                 reportDamage(path + ": no state records");

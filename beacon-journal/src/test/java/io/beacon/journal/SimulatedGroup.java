@@ -1,0 +1,143 @@
+package io.beacon.journal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.simulatedruntime.SimulatedDisk;
+import io.beacon.simulatedruntime.SimulatedHost;
+import io.beacon.simulatedruntime.SimulatedProcess;
+import io.beacon.simulatedruntime.SimulatedWorld;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Three replicas in a simulated world, and the oracle that checks their clients. */
+final class SimulatedGroup {
+    static final long MILLISECOND = TimeUnit.MILLISECONDS.toNanos(1);
+    static final long SECOND = TimeUnit.SECONDS.toNanos(1);
+
+    private static final int VERIFIER_ID = 99;
+
+    final SimulatedWorld world;
+    final Catalog catalog;
+    final CommitOracle oracle = new CommitOracle();
+    private final JournalSettings settings;
+    private final JournalNode[] nodes = new JournalNode[3];
+    private final SimulatedProcess[] processes = new SimulatedProcess[3];
+    private long entryCount;
+
+    SimulatedGroup(long seed, JournalSettings settings) {
+        this.settings = settings;
+        world = new SimulatedWorld(seed);
+        List<Member> members = IntStream.range(0, 3)
+                .mapToObj(index -> new Member(Role.JOURNAL, index, getHostName(index), 7000, false))
+                .toList();
+        catalog = new Catalog(0, members, List.of(), 1, List.of(), List.of());
+        for (int index = 0; index < 3; index++) {
+            startReplica(index);
+        }
+    }
+
+    /** Returns a group whose replicas all vote. */
+    static SimulatedGroup startGroup(long seed) {
+        SimulatedGroup group = new SimulatedGroup(seed, JournalSettings.createSmall());
+        group.waitUntilReady();
+        return group;
+    }
+
+    static String getHostName(int replicaIndex) {
+        return "journal-" + replicaIndex;
+    }
+
+    long createEntryId() {
+        return ++entryCount;
+    }
+
+    SimulatedHost getHost(int replicaIndex) {
+        return world.getHost(getHostName(replicaIndex));
+    }
+
+    SimulatedDisk getDisk(int replicaIndex) {
+        return getHost(replicaIndex).getDisk();
+    }
+
+    SimulatedProcess getProcess(int replicaIndex) {
+        return processes[replicaIndex];
+    }
+
+    void startReplica(int replicaIndex) {
+        processes[replicaIndex] = world.startProcess(getHostName(replicaIndex), environment -> {
+            nodes[replicaIndex] =
+                    new JournalNode(environment, catalog, catalog.members().get(replicaIndex), settings);
+            nodes[replicaIndex].start();
+        });
+    }
+
+    void startStoppedReplicas() {
+        for (int index = 0; index < 3; index++) {
+            if (!processes[index].isAlive()) {
+                startReplica(index);
+            }
+        }
+    }
+
+    void killReplica(int replicaIndex) {
+        processes[replicaIndex].kill();
+    }
+
+    void restartReplica(int replicaIndex) {
+        killReplica(replicaIndex);
+        startReplica(replicaIndex);
+    }
+
+    String getNotReadyReason(int replicaIndex) {
+        return processes[replicaIndex].isAlive() ? nodes[replicaIndex].getNotReadyReason() : "stopped";
+    }
+
+    boolean isReady(int replicaIndex) {
+        return getNotReadyReason(replicaIndex) == null;
+    }
+
+    void waitUntilReady() {
+        waitUntil("all replicas are ready", () -> isReady(0) && isReady(1) && isReady(2));
+    }
+
+    void waitUntil(String description, BooleanSupplier condition) {
+        assertThat(world.runUntil(condition, 30 * SECOND))
+                .as(() -> description + "; notReadyReasons="
+                        + IntStream.range(0, 3)
+                                .mapToObj(this::getNotReadyReason)
+                                .toList())
+                .isTrue();
+    }
+
+    /** Makes {@link #verifyLog} depend on the other replicas. */
+    void hideFromVerifier(int replicaIndex) {
+        world.getNetwork()
+                .cut(
+                        getHostName(replicaIndex),
+                        world.getHost("partition-" + VERIFIER_ID).getName());
+    }
+
+    /** Reads a pair's log from its start to the oracle's last entry; the oracle compares each entry. */
+    void verifyLog(int pairId) {
+        SimulatedClient client = new SimulatedClient(this, VERIFIER_ID);
+        long lastSequence = oracle.getLastSequence(pairId);
+        SimulatedClient.Reader reader = client.startReader(pairId, 1);
+        waitUntil("pairId=" + pairId + " is read to " + lastSequence, () -> reader.nextSequence > lastSequence);
+        client.process.kill();
+    }
+
+    JournalChecker.Report checkFiles(int replicaIndex) {
+        try {
+            return JournalChecker.checkFiles(getDisk(replicaIndex).openDisk(), replicaIndex);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
