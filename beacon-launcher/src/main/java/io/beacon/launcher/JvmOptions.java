@@ -33,6 +33,8 @@ public final class JvmOptions {
                 "-Xms" + heapMebibytes + "m",
                 "-Xmx" + heapMebibytes + "m",
                 "-XX:MaxDirectMemorySize=" + directMebibytes + "m",
+                // With the default of 21 MiB, loading classes triggers a full collection.
+                "-XX:MetaspaceSize=128m",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:-OmitStackTraceInFastThrow",
                 // The counters are otherwise a mapped file, and a write to it can wait for the disk in a safepoint.
