@@ -10,6 +10,7 @@ import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
+import io.beacon.protocol.codec.SubscriptionRejection;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
 import java.nio.ByteOrder;
@@ -205,10 +206,10 @@ public final class PairSubscription {
         if (!isCurrentAttempt(rejection.subscriptionId())) {
             return;
         }
-        switch (rejection.reason()) {
-            case CURSOR_NOT_RETAINED -> startRecovery(rejection.firstRetainedSequence());
-            case COMMAND_GAP -> requestOutcomes(false);
-            default -> retryLater();
+        if (rejection.reason() == SubscriptionRejection.CURSOR_NOT_RETAINED) {
+            startRecovery(rejection.firstRetainedSequence());
+        } else {
+            retryLater();
         }
     }
 

@@ -223,6 +223,20 @@ class RouteChangeTest {
     }
 
     @Test
+    void shouldResendAfterOwnerReportsCommandGap() {
+        pair.committing = false;
+        client.sendOrders(1, 3);
+        cluster.runForMillis(2);
+        pair.uncommittedEntries.removeLast();
+        pair.committing = true;
+
+        source.process.execute(() -> source.subscriptions.forEach(
+                each -> source.sendRejection(each, SubscriptionRejection.COMMAND_GAP, 1, pair.epoch)));
+
+        assertAcceptedOnce(3);
+    }
+
+    @Test
     void shouldRetryRejectedSubscriptionWithoutAnyRoute() {
         cluster.sealPair(1, SPARE_PARTITION_ID);
         cluster.runForMillis(200);
