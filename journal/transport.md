@@ -48,5 +48,7 @@ faster than the other two; the likely cause, not confirmed, is that both threads
 
 The first version read each connection once per iteration, for fairness. A gateway shard with 3,000 busy clients then
 had 40 ms iterations, in which its one partition link could deliver only 256 KiB. Offered 80,000 commands/s, it
-acknowledged 36,000 to 55,000 and refused the rest. With up to 16 reads per iteration on internal connections it
-acknowledged all of them, and also 160,000/s. Client connections keep one read.
+acknowledged 36,000 to 55,000 and refused the rest. Allowing 16 reads on internal connections fixed that rate, but not
+160,000/s (26,000 to 39,000 acks/s in five of six runs): Netty stops at a read that does not fill its buffer, and the
+socket's receive buffer was smaller than that. Reading on after any read of 16 KiB or more gave 158,000 to 159,000
+acks/s and no refusal. Client connections keep one read.

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.util.NetUtil;
+import io.netty.util.UncheckedBooleanSupplier;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -26,6 +27,11 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of closing a channel.
 final class NettyNetwork {
     private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+    /**
+     * A read this long may have emptied a full socket buffer, which the sender refills at once. Netty would stop at the
+     * first read that does not fill its own, larger buffer, and the kernel would then never grow the socket's.
+     */
+    private static final int MIN_BULK_READ_LENGTH = 16 << 10;
 
     final EventLoop loop;
     /** By ascending buffer size. An idle connection holds no buffer. */
@@ -144,6 +150,13 @@ final class NettyNetwork {
         @Override
         public ExtendedHandle newHandle() {
             return new MaxMessageHandle() {
+                private final UncheckedBooleanSupplier mayHaveMoreData = () -> lastBytesRead() >= MIN_BULK_READ_LENGTH;
+
+                @Override
+                public boolean continueReading(UncheckedBooleanSupplier unused) {
+                    return super.continueReading(mayHaveMoreData);
+                }
+
                 @Override
                 public ByteBuf allocate(ByteBufAllocator unused) {
                     loop.markBusy();
