@@ -62,7 +62,7 @@ needs no flow control between feed and gateway. Because a refusal rests on the a
 
 ## Evidence
 
-`RandomFaultTest` runs real clients against gateways that are killed, paused and cut off while pairs move, and compares
+`RandomFaultTest` runs real clients against gateways that are killed, paused and disconnected while pairs move, and compares
 what each client received with the pair's chain. It passed 1,000 seeds. Seven defects were introduced one at a time: no
 resend, a fill before its held ack, a refusal before the feed has answered, no chain check, reports of the previous login,
 frames of an old subscription, and cancels that overtake. Each failed at least one named test. Thirty random seeds caught
