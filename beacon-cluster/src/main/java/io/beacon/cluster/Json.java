@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -36,9 +37,24 @@ public final class Json {
 
     /** Throws IllegalArgumentException if json is not a document of that type. */
     public static <T> T parseJson(String json, Class<T> type) {
+        return readValue(MAPPER.readerFor(type), json, type);
+    }
+
+    /** Also rejects unknown keys and trailing text, for input that a person wrote. */
+    public static <T> T parseStrictJson(String json, Class<T> type) {
+        ObjectReader reader = MAPPER.readerFor(type)
+                .withFeatures(
+                        DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+                        DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
+                        DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+                .without(DeserializationFeature.ACCEPT_FLOAT_AS_INT);
+        return readValue(reader, json, type);
+    }
+
+    private static <T> T readValue(ObjectReader reader, String json, Class<T> type) {
         T value;
         try {
-            value = MAPPER.readValue(json, type);
+            value = reader.readValue(json);
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException(
                     "invalid JSON for " + type.getSimpleName() + ": " + e.getOriginalMessage(), e);

@@ -11,6 +11,8 @@ public interface NodeRole {
 
     static NodeRole createRole(ClusterFile file, Role role) {
         return switch (role) {
+            case ZOOKEEPER -> new ZooKeeperRole();
+            case COORDINATOR -> new CoordinatorRole(file);
             case GATEWAY -> new GatewayRole(file);
             case PARTITION -> new PartitionRole(file);
             case JOURNAL -> new JournalRole(file);

@@ -1,0 +1,16 @@
+package io.beacon.cli.node;
+
+import io.beacon.coordinator.store.EmbeddedZooKeeper;
+import java.io.IOException;
+
+/** Runs one member of the embedded ZooKeeper ensemble. */
+final class ZooKeeperRole implements NodeRole {
+    @Override
+    public void start(NodeContext context) throws IOException {
+        EmbeddedZooKeeper server = EmbeddedZooKeeper.start(
+                context.getCatalog(),
+                context.getMember(),
+                context.getDataDirectory().resolve("zookeeper"));
+        context.supervise("zookeeper-main", server.getTermination());
+    }
+}

@@ -1,0 +1,80 @@
+package io.beacon.coordinator;
+
+import io.beacon.cluster.Json;
+import io.beacon.coordinator.admin.AdminException;
+import io.beacon.coordinator.admin.AdminException.Kind;
+import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
+import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
+import io.beacon.coordinator.admin.AdminMessages.MigrateRequest;
+import io.beacon.coordinator.admin.AdminMessages.PolicyRequest;
+import io.beacon.coordinator.admin.AdminMessages.TradingStatusRequest;
+import io.beacon.coordinator.admin.MigrationRecord;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Maps the admin API's methods and paths to {@link AdminService}. docs/operations.md lists them. */
+final class AdminRoutes {
+    private static final Pattern IDENTIFIER = Pattern.compile("/(\\d{1,18})(?=/|$)");
+
+    private AdminRoutes() {}
+
+    /** Runs on the environment's thread. Throws {@link AdminException} if the request is refused. */
+    static CompletableFuture<?> routeRequest(AdminService admin, String method, String path, String body) {
+        Matcher identifier = IDENTIFIER.matcher(path);
+        long id = identifier.find() ? Long.parseLong(identifier.group(1)) : -1;
+        // No pair, partition, session or account has the highest int as its identifier.
+        int shortId = (int) Math.min(id, Integer.MAX_VALUE);
+        Object result =
+                switch (method + " " + identifier.replaceFirst("/{id}")) {
+                    case "GET /v1/leader" -> admin.getLeadership();
+                    case "GET /v1/status" -> admin.getStatus();
+                    case "GET /v1/migrations" -> new MigrationRecord.History(admin.getMigrations());
+                    case "GET /v1/migrations/{id}" -> admin.getMigration(id);
+                    case "PUT /v1/policy" ->
+                        admin.setPolicyEnabled(
+                                requireKey(parseBody(body, PolicyRequest.class).enabled(), "enabled"));
+                    case "POST /v1/pairs" -> admin.addPair(parseBody(body, AddPairRequest.class));
+                    case "POST /v1/pairs/{id}/migrate" ->
+                        admin.migratePair(
+                                shortId, parseBody(body, MigrateRequest.class).targetPartitionId());
+                    case "POST /v1/pairs/{id}/abort" -> admin.abortMigration(shortId);
+                    case "PUT /v1/pairs/{id}/trading-status" ->
+                        admin.setTradingStatus(
+                                shortId,
+                                requireKey(
+                                        parseBody(body, TradingStatusRequest.class)
+                                                .tradingStatus(),
+                                        "trading_status"));
+                    case "POST /v1/partitions" -> admin.addPartition(parseBody(body, AddPartitionRequest.class));
+                    case "POST /v1/partitions/{id}/drain" -> admin.setDraining(shortId, true);
+                    case "POST /v1/partitions/{id}/undrain" -> admin.setDraining(shortId, false);
+                    case "POST /v1/keys" -> {
+                        CreateKeyRequest request = parseBody(body, CreateKeyRequest.class);
+                        yield admin.createKey(request.accountId(), request.privileged());
+                    }
+                    case "POST /v1/keys/{id}/revoke" -> admin.revokeKey(shortId);
+                    case "POST /v1/accounts/{id}/disable" -> admin.setAccountDisabled(shortId, true);
+                    case "POST /v1/accounts/{id}/enable" -> admin.setAccountDisabled(shortId, false);
+                    default -> throw new AdminException(Kind.NOT_FOUND, "unknown route: " + method + " " + path);
+                };
+        return result instanceof CompletableFuture<?> pending ? pending : CompletableFuture.completedFuture(result);
+    }
+
+    private static <T> T parseBody(String body, Class<T> type) {
+        try {
+            return Json.parseStrictJson(body.isBlank() ? "{}" : body, type);
+        } catch (IllegalArgumentException e) {
+            throw new AdminException(Kind.INVALID_REQUEST, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static <T> T requireKey(@Nullable T value, String key) {
+        if (value == null) {
+            throw new AdminException(Kind.INVALID_REQUEST, "the request body lacks the key " + key);
+        }
+        return value;
+    }
+}

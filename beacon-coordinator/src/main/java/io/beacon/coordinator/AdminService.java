@@ -1,0 +1,251 @@
+package io.beacon.coordinator;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.coordinator.admin.AdminException;
+import io.beacon.coordinator.admin.AdminException.Kind;
+import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
+import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
+import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
+import io.beacon.coordinator.admin.AdminMessages.Leadership;
+import io.beacon.coordinator.admin.ClusterStatus;
+import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.protocol.codec.TradingStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The operations of the admin API, on the environment's thread. A request that is refused throws {@link AdminException}
+ * and changes nothing. All but getLeadership and getStatus need the leader.
+ */
+public final class AdminService {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminService.class);
+    private static final String STORE = "the store";
+
+    private final CoordinatorContext context;
+    private final ApiKeys apiKeys;
+    private final Supplier<@Nullable Leader> currentLeader;
+
+    AdminService(CoordinatorContext context, ApiKeys apiKeys, Supplier<@Nullable Leader> currentLeader) {
+        this.context = context;
+        this.apiKeys = apiKeys;
+        this.currentLeader = currentLeader;
+    }
+
+    public Leadership getLeadership() {
+        return new Leadership(context.member.getName(), currentLeader.get() != null);
+    }
+
+    public ClusterStatus getStatus() {
+        return new StatusBuilder(context, currentLeader.get()).buildStatus();
+    }
+
+    public List<MigrationRecord> getMigrations() {
+        requireLeader();
+        return context.migrations.getRecords();
+    }
+
+    public MigrationRecord getMigration(long migrationId) {
+        requireLeader();
+        return requireFound(context.migrations.findRecord(migrationId), "migrationId", migrationId);
+    }
+
+    public MigrationRecord migratePair(int pairId, @Nullable Integer requestedTargetId) {
+        Leader leader = requireLeader();
+        PairView pair = requirePair(pairId);
+        MigrationRecord active = context.migrations.findActiveRecord(pairId);
+        if (active != null) {
+            throw createConflict("the pair is migrating: pairId=" + pairId + ", migrationId=" + active.migrationId());
+        }
+        PairCopy owner = context.failures.findOwner(pair);
+        if (owner == null || leader.ownership.isRecovering(pair)) {
+            throw createConflict("the pair has no working owner: pairId=" + pairId);
+        }
+        int targetId = requestedTargetId == null ? leader.migrations.chooseTarget(owner) : requestedTargetId;
+        if (requestedTargetId == null && targetId < 0) {
+            throw createConflict("no other partition is ready to receive the pair: pairId=" + pairId);
+        }
+        PartitionView target = requirePartition(targetId);
+        String reason = context.failures.getUnavailableReason(target);
+        if (target == owner.partition) {
+            reason = "it owns the pair";
+        } else if (leader.control.drainingPartitionIds.contains(targetId)) {
+            reason = "it is draining";
+        }
+        if (reason != null) {
+            throw createConflict(target.member.getName() + " cannot receive pair " + pairId + ": " + reason);
+        }
+        return leader.migrations.startMigration(
+                owner, targetId, MigrationRecord.Trigger.OPERATOR, "requested by an operator");
+    }
+
+    public MigrationRecord abortMigration(int pairId) {
+        Leader leader = requireLeader();
+        MigrationRecord active =
+                context.migrations.findActiveRecord(requirePair(pairId).getId());
+        if (active == null) {
+            throw createConflict("the pair is not migrating: pairId=" + pairId);
+        }
+        LOG.info("abort requested: pairId={}, migrationId={}", pairId, active.migrationId());
+        leader.migrations.requestAbort(active);
+        return active;
+    }
+
+    public CompletableFuture<Acknowledgement> setPolicyEnabled(boolean enabled) {
+        Leader leader = requireLeader();
+        CompletableFuture<Acknowledgement> result = leader.requests.addRequest(STORE);
+        leader.control.policyEnabled = enabled;
+        leader.control.record.writeDocument(
+                createAcknowledger(result, "automatic migration is " + (enabled ? "on" : "off")));
+        return result;
+    }
+
+    public CompletableFuture<Acknowledgement> setTradingStatus(int pairId, TradingStatus status) {
+        Leader leader = requireLeader();
+        PairView pair = requirePair(pairId);
+        if (!pair.definition.isTradingPair() || status == TradingStatus.NULL_VAL) {
+            throw new AdminException(
+                    Kind.INVALID_REQUEST, "invalid trading status change: pairId=" + pairId + ", status=" + status);
+        }
+        CompletableFuture<Acknowledgement> result = leader.requests.addRequest("the owner of pair " + pairId);
+        if (!leader.tradingStatuses.startChange(
+                pair, status, createAcknowledger(result, pair.definition.symbol() + " is " + status))) {
+            result.cancel(false);
+            throw createConflict("another trading status change is pending: pairId=" + pairId);
+        }
+        return result;
+    }
+
+    public CompletableFuture<PairDefinition> addPair(AddPairRequest request) {
+        Leader leader = requireLeader();
+        PairDefinition pair =
+                CatalogAdditions.createPair(leader.catalogs.getLatest(), leader.control.drainingPartitionIds, request);
+        CompletableFuture<PairDefinition> result = leader.requests.addRequest(STORE);
+        LOG.info("adding a pair: {}", pair);
+        leader.catalogs.addPair(pair, () -> result.complete(pair));
+        return result;
+    }
+
+    public CompletableFuture<Member> addPartition(AddPartitionRequest request) {
+        Leader leader = requireLeader();
+        Member member = CatalogAdditions.createPartition(leader.catalogs.getLatest(), request);
+        CompletableFuture<Member> result = leader.requests.addRequest(STORE);
+        LOG.info("adding a partition: {}", member);
+        leader.control.addedPartitionIds.add(member.index());
+        leader.control.record.writeDocument();
+        leader.catalogs.addMember(member, () -> result.complete(member));
+        return result;
+    }
+
+    public CompletableFuture<Acknowledgement> setDraining(int partitionId, boolean draining) {
+        Leader leader = requireLeader();
+        PartitionView partition = requirePartition(partitionId);
+        if (draining
+                && context.view.partitions.stream()
+                        .noneMatch(other -> other != partition
+                                && context.failures.isReady(other)
+                                && !leader.control.drainingPartitionIds.contains(other.getId()))) {
+            throw createConflict("no other partition is ready to receive the pairs: partitionId=" + partitionId);
+        }
+        CompletableFuture<Acknowledgement> result = leader.requests.addRequest(STORE);
+        if (draining) {
+            leader.control.drainingPartitionIds.add(partitionId);
+        } else {
+            leader.control.drainingPartitionIds.remove(partitionId);
+        }
+        leader.control.record.writeDocument(createAcknowledger(
+                result, partition.member.getName() + (draining ? " is draining" : " accepts pairs")));
+        return result;
+    }
+
+    public CompletableFuture<CreatedKey> createKey(int accountId, boolean privileged) {
+        Leader leader = requireLeader();
+        requireIdentifier("accountId", accountId);
+        int sessionId = leader.control.allocateSessionId(context.clock.getEpochNanos());
+        if (sessionId > ControlState.MAX_ID) {
+            throw createConflict("no session identifier is left: maxSessionId=" + ControlState.MAX_ID);
+        }
+        CompletableFuture<CreatedKey> result = leader.requests.addRequest(STORE);
+        LOG.info("creating a key: sessionId={}, accountId={}, privileged={}", sessionId, accountId, privileged);
+        String key = apiKeys.createKey(new ApiKeys.Identity(sessionId, accountId, privileged));
+        leader.control.record.writeDocument(
+                () -> result.complete(new CreatedKey(key, sessionId, accountId, privileged)));
+        return result;
+    }
+
+    public CompletableFuture<Acknowledgement> revokeKey(int sessionId) {
+        Leader leader = requireLeader();
+        requireIdentifier("sessionId", sessionId);
+        CompletableFuture<Acknowledgement> result = leader.requests.addRequest(STORE);
+        leader.catalogs.revokeSession(
+                sessionId, createAcknowledger(result, "the key of session " + sessionId + " is revoked"));
+        return result;
+    }
+
+    public CompletableFuture<Acknowledgement> setAccountDisabled(int accountId, boolean disabled) {
+        Leader leader = requireLeader();
+        requireIdentifier("accountId", accountId);
+        CompletableFuture<Acknowledgement> result =
+                leader.requests.addRequest(disabled ? "every pair to cancel the account's orders" : STORE);
+        if (disabled) {
+            leader.cancellations.startCancellation(
+                    accountId,
+                    createAcknowledger(result, "account " + accountId + " is disabled, and its orders are cancelled"));
+            leader.catalogs.setAccountDisabled(accountId, true, () -> {});
+        } else {
+            leader.catalogs.setAccountDisabled(
+                    accountId, false, createAcknowledger(result, "account " + accountId + " is enabled"));
+        }
+        return result;
+    }
+
+    private static Runnable createAcknowledger(CompletableFuture<Acknowledgement> result, String message) {
+        return () -> {
+            LOG.info("admin request applied: {}", message);
+            result.complete(new Acknowledgement(message));
+        };
+    }
+
+    private Leader requireLeader() {
+        Leader leader = currentLeader.get();
+        if (leader == null || !leader.catalogs.isSynchronized()) {
+            throw new AdminException(
+                    Kind.UNAVAILABLE,
+                    context.member.getName() + (leader == null ? " is not the leader" : " is loading its records"));
+        }
+        return leader;
+    }
+
+    private PairView requirePair(int pairId) {
+        return requireFound(context.view.findPair(pairId), "pairId", pairId);
+    }
+
+    private PartitionView requirePartition(int partitionId) {
+        return requireFound(context.view.findPartition(partitionId), "partitionId", partitionId);
+    }
+
+    private static <T> T requireFound(@Nullable T value, String name, long identifier) {
+        if (value == null) {
+            throw new AdminException(Kind.NOT_FOUND, "unknown " + name + "=" + identifier);
+        }
+        return value;
+    }
+
+    private static void requireIdentifier(String name, int value) {
+        if (value < 1 || value > ControlState.MAX_ID) {
+            throw new AdminException(
+                    Kind.INVALID_REQUEST,
+                    name + " must be from 1 to " + ControlState.MAX_ID + ": " + name + "=" + value);
+        }
+    }
+
+    private static AdminException createConflict(String message) {
+        return new AdminException(Kind.CONFLICT, message);
+    }
+}

@@ -1,0 +1,117 @@
+package io.beacon.coordinator;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminException;
+import io.beacon.coordinator.admin.AdminException.Kind;
+import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
+import java.math.BigDecimal;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Validates requests for a new pair or partition, and fills in their defaults. */
+final class CatalogAdditions {
+    private static final int MAX_DECIMAL_SCALE = 18;
+
+    private CatalogAdditions() {}
+
+    static PairDefinition createPair(Catalog catalog, Set<Integer> drainingPartitionIds, AddPairRequest request) {
+        String symbol = request.symbol();
+        // The command line accepts a symbol or an identifier, so a symbol cannot be a number.
+        if (symbol == null || !symbol.matches("(?!\\d+$)[A-Za-z0-9][\\w./-]{0,31}")) {
+            throw createInvalidRequest(
+                    "symbol must be 1 to 32 letters, digits or the characters _./- and not a number: symbol=" + symbol);
+        }
+        if (catalog.pairs().stream().anyMatch(pair -> pair.symbol().equalsIgnoreCase(symbol))) {
+            throw new AdminException(Kind.CONFLICT, "the pair exists: symbol=" + symbol);
+        }
+        List<Integer> groups =
+                IntStream.range(0, catalog.getJournalGroupCount()).boxed().toList();
+        List<Member> partitions = catalog.getMembers(Role.PARTITION);
+        List<Integer> homes = partitions.stream()
+                .filter(member -> !member.spare() && !drainingPartitionIds.contains(member.index()))
+                .map(Member::index)
+                .toList();
+        int pairId =
+                catalog.pairs().stream().mapToInt(PairDefinition::pairId).max().orElse(0) + 1;
+        PairDefinition defaults = PairDefinition.createDefault(
+                pairId,
+                symbol,
+                chooseValue("journalGroup", request.journalGroup(), groups, catalog, PairDefinition::journalGroup),
+                chooseValue(
+                        "homePartitionId", request.homePartitionId(), homes, catalog, PairDefinition::homePartitionId));
+        return new PairDefinition(
+                pairId,
+                symbol,
+                defaults.journalGroup(),
+                defaults.homePartitionId(),
+                requireIncrement("tickSize", request.tickSize() == null ? defaults.tickSize() : request.tickSize()),
+                requireIncrement("lotSize", request.lotSize() == null ? defaults.lotSize() : request.lotSize()),
+                defaults.maxPrice(),
+                defaults.minQuantity(),
+                defaults.maxQuantity(),
+                defaults.maxAccountOrderCount(),
+                defaults.maxRestingOrderCount());
+    }
+
+    static Member createPartition(Catalog catalog, AddPartitionRequest request) {
+        String host = request.host();
+        int port = request.port();
+        if (host == null || !host.matches("[\\w.:-]{1,253}") || port < 1 || port > 65_536 - Member.PORT_COUNT) {
+            throw createInvalidRequest("invalid address: host=" + host + ", port=" + port);
+        }
+        for (Member member : catalog.members()) {
+            if (member.host().equals(host) && Math.abs(member.port() - port) < Member.PORT_COUNT) {
+                throw new AdminException(
+                        Kind.CONFLICT,
+                        "each member uses " + Member.PORT_COUNT + " ports, and these overlap: port=" + port + ", "
+                                + member.getName() + " has port=" + member.port());
+            }
+        }
+        int partitionId = catalog.getMembers(Role.PARTITION).stream()
+                        .mapToInt(Member::index)
+                        .max()
+                        .orElse(-1)
+                + 1;
+        return new Member(Role.PARTITION, partitionId, host, port, request.spare());
+    }
+
+    /** Returns the requested value if it is allowed, and without a request the allowed value with the fewest pairs. */
+    private static int chooseValue(
+            String name,
+            @Nullable Integer requested,
+            List<Integer> allowed,
+            Catalog catalog,
+            ToIntFunction<PairDefinition> getValue) {
+        return allowed.stream()
+                .filter(value -> requested == null || requested.equals(value))
+                .min(Comparator.comparingLong(value -> catalog.pairs().stream()
+                        .filter(pair -> getValue.applyAsInt(pair) == value)
+                        .count()))
+                .orElseThrow(() -> createInvalidRequest("invalid " + name + "=" + requested + ", allowed=" + allowed));
+    }
+
+    /** A PAIR_CONFIGURATION entry holds an increment as a 32-bit unscaled value and an 8-bit scale. */
+    private static BigDecimal requireIncrement(String name, BigDecimal value) {
+        BigDecimal stripped = value.stripTrailingZeros();
+        if (value.signum() <= 0
+                || stripped.scale() > MAX_DECIMAL_SCALE
+                || stripped.scale() < -MAX_DECIMAL_SCALE
+                || stripped.setScale(Math.max(0, stripped.scale())).precision() > 9) {
+            throw createInvalidRequest(name + " must be positive, with at most 9 significant digits and "
+                    + MAX_DECIMAL_SCALE + " decimal places: " + name + "=" + value);
+        }
+        return stripped.setScale(Math.max(0, stripped.scale()));
+    }
+
+    private static AdminException createInvalidRequest(String message) {
+        return new AdminException(Kind.INVALID_REQUEST, message);
+    }
+}

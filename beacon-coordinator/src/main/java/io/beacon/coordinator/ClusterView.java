@@ -1,0 +1,96 @@
+package io.beacon.coordinator;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.policy.PolicySettings;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The newest catalog, and the reports about its members and pairs. Followers keep it too, so a new leader is warm. */
+final class ClusterView {
+    final List<NodeView> nodes = new ArrayList<>();
+    final List<PartitionView> partitions = new ArrayList<>();
+    final List<PairView> pairs = new ArrayList<>();
+
+    private final PolicySettings settings;
+    private final Int2ObjectHashMap<NodeView> nodesByKey = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<PairView> pairsById = new Int2ObjectHashMap<>();
+    private Catalog catalog;
+
+    ClusterView(Catalog catalog, PolicySettings settings) {
+        this.settings = settings;
+        this.catalog = catalog;
+        setCatalog(catalog);
+    }
+
+    Catalog getCatalog() {
+        return catalog;
+    }
+
+    /** Keeps what is known about the members and pairs that remain. */
+    void setCatalog(Catalog newCatalog) {
+        catalog = newCatalog;
+        Map<Integer, NodeView> previousNodes = new HashMap<>(nodesByKey);
+        nodesByKey.clear();
+        nodes.clear();
+        partitions.clear();
+        for (Member member : catalog.members()) {
+            if (member.role() != Role.ZOOKEEPER) {
+                addNode(member, previousNodes.remove(getKey(member.role().getCode(), member.index())));
+            }
+        }
+        pairs.clear();
+        for (PairDefinition definition : catalog.pairs()) {
+            PairView pair = pairsById.computeIfAbsent(definition.pairId(), id -> new PairView(definition, settings));
+            pair.definition = definition;
+            pair.copies.removeIf(copy -> previousNodes.containsValue(copy.partition));
+            pairs.add(pair);
+        }
+    }
+
+    @Nullable
+    NodeView findNode(short roleCode, int index) {
+        return nodesByKey.get(getKey(roleCode, index));
+    }
+
+    @Nullable
+    PartitionView findPartition(int partitionId) {
+        return findNode(Role.PARTITION.getCode(), partitionId) instanceof PartitionView partition
+                        && partition.getId() == partitionId
+                ? partition
+                : null;
+    }
+
+    @Nullable
+    PairView findPair(int pairId) {
+        return pairsById.get(pairId);
+    }
+
+    /** Returns whether a connected node has a catalog that this coordinator has not obtained yet. */
+    boolean isCatalogBehind() {
+        return nodes.stream().anyMatch(node -> node.connection != null && node.catalogVersion > catalog.version());
+    }
+
+    private void addNode(Member member, @Nullable NodeView previous) {
+        NodeView node = previous;
+        if (node == null) {
+            node = member.role() == Role.PARTITION ? new PartitionView(member, settings) : new NodeView(member);
+        }
+        node.member = member;
+        nodesByKey.put(getKey(member.role().getCode(), member.index()), node);
+        nodes.add(node);
+        if (node instanceof PartitionView partition) {
+            partitions.add(partition);
+        }
+    }
+
+    private static int getKey(short roleCode, int index) {
+        return index << 8 | roleCode;
+    }
+}

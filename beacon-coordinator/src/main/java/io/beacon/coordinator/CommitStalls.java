@@ -1,0 +1,64 @@
+package io.beacon.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.beacon.protocol.codec.PairRole;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Tells an owner that is cut off from its journal group from one whose group is down or slow. */
+final class CommitStalls {
+    /** The timeout's multiple while no other partition uses the group, so nothing shows that it works. */
+    private static final int IDLE_GROUP_FACTOR = 4;
+    /** The timeout's multiple while other partitions stall too, which points to the group's disks. */
+    private static final int SHARED_STALL_FACTOR = 20;
+
+    private final CoordinatorContext context;
+    private final Map<Integer, Long> quorumMissingNanos = new HashMap<>();
+
+    CommitStalls(CoordinatorContext context) {
+        this.context = context;
+    }
+
+    void updateQuorums() {
+        for (int group = context.fileCatalog.getJournalGroupCount() - 1; group >= 0; group--) {
+            if (!context.failures.hasJournalQuorum(group)) {
+                quorumMissingNanos.put(group, context.clock.getNanos());
+            }
+        }
+    }
+
+    /** Returns when the pair's journal group was last seen without a quorum, or {@link RunClock#NEVER}. */
+    long getQuorumMissingNanos(PairView pair) {
+        return quorumMissingNanos.getOrDefault(pair.definition.journalGroup(), RunClock.NEVER);
+    }
+
+    boolean isCutOff(PairCopy owner) {
+        long timeoutNanos = MILLISECONDS.toNanos(context.settings.commitStallTimeoutMillis());
+        if (owner.commitStallNanos < timeoutNanos) {
+            return false;
+        }
+        long nowNanos = context.clock.getNanos();
+        long stallNanos = Math.min(owner.commitStallNanos, nowNanos - getQuorumMissingNanos(owner.pair));
+        int othersCommitting = 0;
+        int othersStalling = 0;
+        for (PairView pair : context.view.pairs) {
+            PairCopy other = pair.lastOwner;
+            if (other == null
+                    || other.partition == owner.partition
+                    || other.role != PairRole.OWNER
+                    || pair.definition.journalGroup() != owner.pair.definition.journalGroup()
+                    || !context.failures.isRunning(other.partition)) {
+                continue;
+            }
+            if (other.commitStallNanos >= timeoutNanos / 2) {
+                othersStalling++;
+            } else if (nowNanos - other.progressNanos < timeoutNanos / 2) {
+                othersCommitting++;
+            }
+        }
+        int factor =
+                othersCommitting > othersStalling ? 1 : othersStalling == 0 ? IDLE_GROUP_FACTOR : SHARED_STALL_FACTOR;
+        return stallNanos >= factor * timeoutNanos;
+    }
+}

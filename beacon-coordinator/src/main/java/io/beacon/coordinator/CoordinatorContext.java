@@ -1,0 +1,36 @@
+package io.beacon.coordinator;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.runtime.Environment;
+
+/** The state that a coordinator keeps whether or not it is the leader. */
+final class CoordinatorContext {
+    final Member member;
+    final Catalog fileCatalog;
+    final CoordinatorSettings settings;
+    final RunClock clock;
+    final ClusterView view;
+    final FailureDetector failures;
+    final LoadReports loadReports;
+    final MigrationLog migrations;
+    final Instructions instructions = new Instructions();
+
+    CoordinatorContext(Environment environment, Catalog fileCatalog, Member member, CoordinatorSettings settings) {
+        this.member = member;
+        this.fileCatalog = fileCatalog;
+        this.settings = settings;
+        clock = new RunClock(environment);
+        view = new ClusterView(fileCatalog, settings.policy());
+        failures = new FailureDetector(view, clock, settings);
+        loadReports = new LoadReports(view, clock);
+        migrations = new MigrationLog(view, clock, settings.migrationHistoryCount());
+    }
+
+    /** Replaces the view's catalog by a newer one, which some leader has stored. */
+    void adoptCatalog(Catalog catalog) {
+        if (catalog.version() > view.getCatalog().version()) {
+            view.setCatalog(catalog);
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package io.beacon.coordinator;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.coordinator.admin.AdminTokens;
+import io.beacon.coordinator.store.EmbeddedZooKeeper;
+import io.beacon.coordinator.store.ZooKeeperStore;
+import io.beacon.runtime.Environment;
+import java.util.concurrent.Executor;
+
+/** A production coordinator: a {@link CoordinatorNode} with ZooKeeper and the admin API's HTTP server. */
+public final class CoordinatorServer implements AutoCloseable {
+    private final ZooKeeperStore store;
+    private final AdminServer adminServer;
+
+    private CoordinatorServer(ZooKeeperStore store, AdminServer adminServer) {
+        this.store = store;
+        this.adminServer = adminServer;
+    }
+
+    /** Call on the environment's thread, to which environmentThread submits tasks. It does not wait for ZooKeeper. */
+    public static CoordinatorServer start(
+            Environment environment,
+            Executor environmentThread,
+            Catalog catalog,
+            Member member,
+            byte[] clusterSecret,
+            CoordinatorSettings settings) {
+        String connectString = settings.zookeeperConnectString().isEmpty()
+                ? EmbeddedZooKeeper.getConnectString(catalog)
+                : settings.zookeeperConnectString();
+        if (connectString.isEmpty()) {
+            throw new IllegalArgumentException("the cluster has no ZooKeeper member, and"
+                    + " settings.coordinator.zookeeper_connect_string is empty");
+        }
+        ZooKeeperStore store = new ZooKeeperStore(
+                environmentThread,
+                member.getName(),
+                connectString,
+                settings.zookeeperRootPath(),
+                settings.zookeeperSessionTimeoutMillis());
+        CoordinatorNode node =
+                new CoordinatorNode(environment, catalog, member, new ApiKeys(clusterSecret), store, settings);
+        AdminServer adminServer = new AdminServer(
+                member.getHttpAddress(), AdminTokens.createToken(clusterSecret), node.getAdmin(), environmentThread);
+        node.start();
+        return new CoordinatorServer(store, adminServer);
+    }
+
+    /** Leaves the election and stops the HTTP server. The caller closes the environment. */
+    @Override
+    public void close() {
+        store.close();
+        adminServer.close();
+    }
+}

@@ -1,0 +1,96 @@
+package io.beacon.coordinator;
+
+import io.beacon.coordinator.policy.PolicySettings;
+
+/**
+ * Timeouts and limits of a coordinator.
+ *
+ * @param heartbeatTimeoutMillis the silence after which a partition has failed, while heartbeats are regular
+ * @param maxHeartbeatTimeoutMillis the limit to which that timeout grows while heartbeats are irregular
+ * @param reconnectGraceMillis the longest wait for partitions to report after this coordinator started, was paused or
+ *     was cut off
+ * @param placementTimeoutMillis how long a starting cluster waits for a pair's home partition
+ * @param handoffTimeoutMillis how long a pair may have no owner during a handoff between two running partitions
+ * @param takeoverTimeoutMillis how long a takeover may make no progress; it doubles with each reassignment
+ * @param commitStallTimeoutMillis how long an owner's commits may stall while others commit to its journal group
+ * @param recoveryTargetMillis a pair whose estimated recovery takes longer keeps a standby
+ * @param zookeeperConnectString an external ensemble, or empty for the cluster's ZooKeeper members
+ */
+public record CoordinatorSettings(
+        long heartbeatTimeoutMillis,
+        long maxHeartbeatTimeoutMillis,
+        long reconnectGraceMillis,
+        long placementTimeoutMillis,
+        long handoffTimeoutMillis,
+        long takeoverTimeoutMillis,
+        long commitStallTimeoutMillis,
+        long recoveryTargetMillis,
+        long checkpointLoadBytesPerSecond,
+        long replayEntriesPerSecond,
+        int maxStandbyCountPerPartition,
+        int migrationHistoryCount,
+        String zookeeperConnectString,
+        String zookeeperRootPath,
+        int zookeeperSessionTimeoutMillis,
+        PolicySettings policy) {
+
+    public CoordinatorSettings {
+        if (heartbeatTimeoutMillis < 100 || maxHeartbeatTimeoutMillis < heartbeatTimeoutMillis) {
+            throw new IllegalArgumentException("heartbeat_timeout_millis must be from 100 to"
+                    + " max_heartbeat_timeout_millis: heartbeat_timeout_millis=" + heartbeatTimeoutMillis
+                    + ", max_heartbeat_timeout_millis=" + maxHeartbeatTimeoutMillis);
+        }
+        if (checkpointLoadBytesPerSecond <= 0 || replayEntriesPerSecond <= 0) {
+            throw new IllegalArgumentException("rates must be positive: checkpoint_load_bytes_per_second="
+                    + checkpointLoadBytesPerSecond + ", replay_entries_per_second=" + replayEntriesPerSecond);
+        }
+        if (migrationHistoryCount < 1 || migrationHistoryCount > 5_000) {
+            throw new IllegalArgumentException(
+                    "migration_history_count must be from 1 to 5000: migration_history_count=" + migrationHistoryCount);
+        }
+        if (!zookeeperRootPath.matches("(/[\\w-]+)+")) {
+            throw new IllegalArgumentException(
+                    "zookeeper_root_path must be a path such as /beacon: zookeeper_root_path=" + zookeeperRootPath);
+        }
+    }
+
+    public static CoordinatorSettings createDefault() {
+        return new CoordinatorSettings(
+                400,
+                1_500,
+                2_000,
+                30_000,
+                1_000,
+                2_000,
+                500,
+                250,
+                500_000_000,
+                2_000_000,
+                2,
+                500,
+                "",
+                "/beacon",
+                1_500,
+                PolicySettings.createDefault());
+    }
+
+    public CoordinatorSettings withPolicy(PolicySettings newPolicy) {
+        return new CoordinatorSettings(
+                heartbeatTimeoutMillis,
+                maxHeartbeatTimeoutMillis,
+                reconnectGraceMillis,
+                placementTimeoutMillis,
+                handoffTimeoutMillis,
+                takeoverTimeoutMillis,
+                commitStallTimeoutMillis,
+                recoveryTargetMillis,
+                checkpointLoadBytesPerSecond,
+                replayEntriesPerSecond,
+                maxStandbyCountPerPartition,
+                migrationHistoryCount,
+                zookeeperConnectString,
+                zookeeperRootPath,
+                zookeeperSessionTimeoutMillis,
+                newPolicy);
+    }
+}

@@ -1,0 +1,187 @@
+package io.beacon.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.Role;
+import io.beacon.protocol.codec.PairRole;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which nodes are running, and whether this coordinator's view is good enough to act on a node's absence. It is
+ * not while no partition is heard, nor for a grace period after such an interval, a pause or the start.
+ */
+final class FailureDetector {
+    private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
+    /** The heartbeat timeout is this multiple of the longest recent gap between a partition's heartbeats. */
+    private static final double GAP_FACTOR = 2.5;
+
+    private static final double GAP_DECAY_NANOS = 15e9;
+
+    private final ClusterView view;
+    private final RunClock clock;
+    private final CoordinatorSettings settings;
+    private final long minTimeoutNanos;
+    private final long maxGraceNanos;
+    private double recentGapNanos;
+    private long recentGapTimeNanos;
+    private long timeoutNanos;
+    private long contactNanos = RunClock.NEVER;
+    private long firstContactNanos = RunClock.NEVER;
+    private long graceStartNanos;
+    private long graceEndNanos = RunClock.NEVER;
+
+    FailureDetector(ClusterView view, RunClock clock, CoordinatorSettings settings) {
+        this.view = view;
+        this.clock = clock;
+        this.settings = settings;
+        minTimeoutNanos = MILLISECONDS.toNanos(settings.heartbeatTimeoutMillis());
+        maxGraceNanos = MILLISECONDS.toNanos(settings.reconnectGraceMillis());
+        timeoutNanos = minTimeoutNanos;
+    }
+
+    void recordHeartbeat(NodeView node, @Nullable String notReadyReason) {
+        long nowNanos = clock.getNanos();
+        if (node instanceof PartitionView partition) {
+            if (!isReady(partition)) {
+                partition.readyNanos = nowNanos;
+            }
+            if (node.heartbeatNanos >= node.connectedNanos) {
+                recordGap(nowNanos - node.heartbeatNanos, nowNanos);
+            }
+            if (isIsolated(nowNanos)) {
+                startGrace(nowNanos - contactNanos, nowNanos);
+            }
+            if (firstContactNanos == RunClock.NEVER) {
+                firstContactNanos = nowNanos;
+            }
+            contactNanos = nowNanos;
+        }
+        node.heartbeatNanos = nowNanos;
+        node.notReadyReason = notReadyReason;
+    }
+
+    void recordDisconnect() {
+        if (view.partitions.stream().noneMatch(partition -> partition.connection != null)) {
+            contactNanos = Math.min(contactNanos, clock.getNanos() - minTimeoutNanos);
+        }
+    }
+
+    /** Call before each round of decisions. */
+    void updateTimeouts() {
+        long nowNanos = clock.getNanos();
+        long pauseNanos = clock.takeSkippedNanos();
+        if (pauseNanos > minTimeoutNanos) {
+            // The other nodes may have closed their connections to this one in the meantime.
+            LOG.warn("the coordinator was paused: pauseMillis={}", pauseNanos / 1_000_000);
+            startGrace(pauseNanos, nowNanos);
+        } else if (pauseNanos > 0) {
+            recordGap(pauseNanos, nowNanos);
+        }
+        if (nowNanos < graceEndNanos && haveAllPartitionsReconnected()) {
+            graceEndNanos = nowNanos;
+        }
+        timeoutNanos = Math.min(
+                Math.max(minTimeoutNanos, (long) (GAP_FACTOR * getRecentGapNanos(nowNanos))),
+                MILLISECONDS.toNanos(settings.maxHeartbeatTimeoutMillis()));
+    }
+
+    /** Returns whether a node that is not running may be treated as failed. */
+    boolean isViewReliable() {
+        long nowNanos = clock.getNanos();
+        return !isIsolated(nowNanos) && nowNanos >= graceEndNanos;
+    }
+
+    /** Returns when a partition was first heard, or {@link RunClock#NEVER}. */
+    long getFirstContactNanos() {
+        return firstContactNanos;
+    }
+
+    boolean isRunning(NodeView node) {
+        if (node.connection == null) {
+            return false;
+        }
+        long silenceNanos = clock.getNanos() - node.heartbeatNanos;
+        return node instanceof PartitionView partition
+                ? partition.reportConnectionNumber == node.connectionNumber && silenceNanos < timeoutNanos
+                : silenceNanos < timeoutNanos + CoordinatorClient.OTHER_HEARTBEAT_INTERVAL_NANOS;
+    }
+
+    boolean isReady(NodeView node) {
+        return node.notReadyReason == null && isRunning(node);
+    }
+
+    @Nullable
+    String getUnavailableReason(NodeView node) {
+        if (node.connection == null) {
+            return node.connectionNumber == 0 ? "has not connected" : "connection lost";
+        }
+        return isRunning(node)
+                ? node.notReadyReason
+                : "no heartbeat for " + (clock.getNanos() - node.heartbeatNanos) / 1_000_000 + " ms";
+    }
+
+    /** Returns the running partition's copy that owns the pair in its highest epoch. */
+    @Nullable
+    PairCopy findOwner(PairView pair) {
+        for (int index = 0; index < pair.copies.size(); index++) {
+            PairCopy copy = pair.copies.get(index);
+            if (copy.role == PairRole.OWNER && copy.epoch == pair.highestEpoch && isRunning(copy.partition)) {
+                return copy;
+            }
+        }
+        return null;
+    }
+
+    @Nullable
+    PairCopy findRunningCopy(PairView pair, PairRole role) {
+        for (PairCopy copy : pair.copies) {
+            if (copy.role == role && isRunning(copy.partition)) {
+                return copy;
+            }
+        }
+        return null;
+    }
+
+    boolean hasJournalQuorum(int group) {
+        int readyCount = 0;
+        for (int replica = 0; replica < Catalog.JOURNAL_GROUP_SIZE; replica++) {
+            NodeView node = view.findNode(Role.JOURNAL.getCode(), group * Catalog.JOURNAL_GROUP_SIZE + replica);
+            if (node != null && isReady(node)) {
+                readyCount++;
+            }
+        }
+        return readyCount > Catalog.JOURNAL_GROUP_SIZE / 2;
+    }
+
+    private boolean isIsolated(long nowNanos) {
+        return nowNanos - contactNanos > minTimeoutNanos / 2;
+    }
+
+    /** TCP retransmission and reconnection back off, so the other nodes may need as long again as the outage. */
+    private void startGrace(long outageNanos, long nowNanos) {
+        graceStartNanos = nowNanos - Math.min(outageNanos, minTimeoutNanos / 2);
+        graceEndNanos =
+                Math.max(graceEndNanos, nowNanos + Math.min(Math.max(outageNanos, minTimeoutNanos), maxGraceNanos));
+    }
+
+    private boolean haveAllPartitionsReconnected() {
+        return view.partitions.stream()
+                .allMatch(partition -> partition.connectedNanos >= graceStartNanos && isRunning(partition));
+    }
+
+    /** A gap of several timeouts was an outage, and says nothing about scheduling delays. */
+    private void recordGap(long gapNanos, long nowNanos) {
+        if (gapNanos > minTimeoutNanos / GAP_FACTOR && gapNanos < 2 * timeoutNanos) {
+            recentGapNanos = Math.max(getRecentGapNanos(nowNanos), (double) gapNanos);
+            recentGapTimeNanos = nowNanos;
+        }
+    }
+
+    private double getRecentGapNanos(long nowNanos) {
+        return recentGapNanos * StrictMath.exp((recentGapTimeNanos - nowNanos) / GAP_DECAY_NANOS);
+    }
+}

@@ -1,0 +1,91 @@
+package io.beacon.coordinator;
+
+import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.AbortMigrationEncoder;
+import io.beacon.protocol.codec.EntryEncoder;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.FollowPairEncoder;
+import io.beacon.protocol.codec.MigratePairEncoder;
+import io.beacon.protocol.codec.ReleasePairEncoder;
+import io.beacon.protocol.codec.StatusEntryEncoder;
+import io.beacon.protocol.codec.SubmitEntryEncoder;
+import io.beacon.protocol.codec.TakeOverPairEncoder;
+import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.runtime.Connection;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Encodes the leader's messages to partitions. Any may be lost; callers repeat until a report shows the effect. */
+final class Instructions {
+    static final long REPEAT_INTERVAL_MILLIS = 100;
+
+    private static final long MAX_QUEUED_BYTES = 4 << 20;
+    private static final UnsafeBuffer NO_PAYLOAD = new UnsafeBuffer(new byte[0]);
+
+    private final MessageBuffer message = new MessageBuffer();
+
+    void sendTakeOver(PartitionView partition, PairView pair) {
+        message.beginMessage(new TakeOverPairEncoder()).pairId(pair.getId()).observedEpoch(pair.highestEpoch);
+        sendMessage(partition, NO_PAYLOAD);
+    }
+
+    void sendFollow(PartitionView partition, PairView pair) {
+        message.beginMessage(new FollowPairEncoder()).pairId(pair.getId());
+        sendMessage(partition, NO_PAYLOAD);
+    }
+
+    /** Returns false, and sends nothing, if the copy was released within the repeat interval. */
+    boolean sendRelease(PairCopy copy, RunClock clock) {
+        if (!clock.hasElapsed(copy.releaseSentNanos, REPEAT_INTERVAL_MILLIS)) {
+            return false;
+        }
+        copy.releaseSentNanos = clock.getNanos();
+        message.beginMessage(new ReleasePairEncoder()).pairId(copy.pair.getId()).observedEpoch(copy.pair.highestEpoch);
+        sendMessage(copy.partition, NO_PAYLOAD);
+        return true;
+    }
+
+    void sendMigrate(PartitionView source, MigrationRecord migration) {
+        message.beginMessage(new MigratePairEncoder())
+                .migrationId(migration.migrationId())
+                .pairId(migration.pairId())
+                .epoch(migration.sourceEpoch())
+                .targetPartitionId(migration.targetPartitionId());
+        sendMessage(source, NO_PAYLOAD);
+    }
+
+    void sendAbort(PartitionView source, MigrationRecord migration) {
+        message.beginMessage(new AbortMigrationEncoder())
+                .migrationId(migration.migrationId())
+                .pairId(migration.pairId());
+        sendMessage(source, NO_PAYLOAD);
+    }
+
+    void sendTradingStatus(PairCopy owner, TradingStatus status) {
+        UnsafeBuffer entry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
+        new StatusEntryEncoder()
+                .wrap(entry, 0)
+                .entryType(EntryType.TRADING_STATUS)
+                .tradingStatus(status);
+        sendEntry(owner, entry);
+    }
+
+    void sendCancelAccount(PairCopy owner, int accountId) {
+        UnsafeBuffer entry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
+        new EntryEncoder().wrap(entry, 0).entryType(EntryType.CANCEL_ACCOUNT).accountId(accountId);
+        sendEntry(owner, entry);
+    }
+
+    private void sendEntry(PairCopy owner, UnsafeBuffer entry) {
+        message.beginMessage(new SubmitEntryEncoder()).pairId(owner.pair.getId());
+        sendMessage(owner.partition, entry);
+    }
+
+    private void sendMessage(PartitionView partition, UnsafeBuffer payload) {
+        Connection connection = partition.connection;
+        if (connection != null && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+            connection.send(message.getBuffer(), message.getLength(), payload, 0, payload.capacity());
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package io.beacon.coordinator;
+
+import io.beacon.coordinator.store.CoordinatorStore;
+import java.util.Map;
+
+/** One term of leadership: the stored records, and the loop that reconciles the cluster with them. */
+final class Leader {
+    private static final long SLOW_INTERVAL_MILLIS = 200;
+
+    final ControlState control;
+    final CatalogKeeper catalogs;
+    final Placements placements;
+    final OwnershipReconciler ownership;
+    final MigrationDriver migrations;
+    final TradingStatusChanges tradingStatuses;
+    final AccountCancellations cancellations;
+    final PendingRequests requests;
+
+    private final RunClock clock;
+    private final StandbyPlanner standbys;
+    private long slowRoundNanos = RunClock.NEVER;
+
+    Leader(
+            CoordinatorContext context,
+            CoordinatorStore store,
+            Map<String, String> records,
+            Runnable distributeCatalog) {
+        clock = context.clock;
+        control = new ControlState(store, records);
+        catalogs = new CatalogKeeper(context, control, store, records, distributeCatalog);
+        placements = new Placements(context, store, records);
+        ownership = new OwnershipReconciler(context, control, placements);
+        migrations = new MigrationDriver(context, control, placements, ownership, store, records);
+        standbys = new StandbyPlanner(context, control, ownership);
+        tradingStatuses = new TradingStatusChanges(context);
+        cancellations = new AccountCancellations(context, control, catalogs);
+        requests = new PendingRequests(clock);
+    }
+
+    void reconcileCluster() {
+        catalogs.synchronizeCatalog();
+        if (!catalogs.isSynchronized()) {
+            return;
+        }
+        ownership.reconcileOwners();
+        migrations.reconcileMigrations();
+        tradingStatuses.advanceChanges();
+        cancellations.advanceCancellations();
+        if (clock.hasElapsed(slowRoundNanos, SLOW_INTERVAL_MILLIS)) {
+            slowRoundNanos = clock.getNanos();
+            standbys.reconcileStandbys();
+            placements.updatePlacements();
+            requests.expireRequests();
+        }
+    }
+}

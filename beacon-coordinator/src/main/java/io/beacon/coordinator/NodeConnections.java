@@ -1,0 +1,194 @@
+package io.beacon.coordinator;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Json;
+import io.beacon.cluster.Role;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.CatalogUpdateDecoder;
+import io.beacon.protocol.codec.CatalogUpdateEncoder;
+import io.beacon.protocol.codec.MigrationStatusDecoder;
+import io.beacon.protocol.codec.NodeHeartbeatDecoder;
+import io.beacon.protocol.codec.PartitionLoadDecoder;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.ConnectionHandler;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Receives the nodes' reports, and exchanges the catalog with them. */
+final class NodeConnections {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeConnections.class);
+    private static final long CATALOG_REQUEST_INTERVAL_MILLIS = 100;
+
+    private final CoordinatorContext context;
+    private final BooleanSupplier leading;
+    private final Runnable onChange;
+    private final NodeHeartbeatDecoder heartbeat = new NodeHeartbeatDecoder();
+    private final PartitionLoadDecoder load = new PartitionLoadDecoder();
+    private final MigrationStatusDecoder migrationStatus = new MigrationStatusDecoder();
+    private final MessageBuffer catalogMessage = new MessageBuffer();
+    /** Each member's open connections. A gateway has one per shard. */
+    private final Map<NodeView, List<Handler>> handlersByMember = new LinkedHashMap<>();
+
+    private @Nullable Catalog encodedCatalog;
+    private long acceptedCount;
+    private long catalogRequestNanos = RunClock.NEVER;
+
+    /** onChange runs after an event that the leader should act on before its next tick. */
+    NodeConnections(CoordinatorContext context, BooleanSupplier leading, Runnable onChange) {
+        this.context = context;
+        this.leading = leading;
+        this.onChange = onChange;
+    }
+
+    ConnectionHandler createHandler() {
+        return new Handler(++acceptedCount);
+    }
+
+    /** Sends the view's catalog to each node that lacks it. */
+    void distributeCatalog() {
+        handlersByMember.values().forEach(handlers -> handlers.forEach(Handler::sendCatalogIfNewer));
+    }
+
+    private void sendCatalog(Connection connection) {
+        Catalog catalog = context.view.getCatalog();
+        if (encodedCatalog == null || encodedCatalog.version() != catalog.version()) {
+            encodedCatalog = catalog;
+            catalogMessage.beginMessage(new CatalogUpdateEncoder()).json(Json.formatJson(catalog));
+        }
+        connection.send(catalogMessage.getBuffer(), catalogMessage.getLength());
+    }
+
+    private final class Handler implements ConnectionHandler {
+        private final long connectionNumber;
+        private @Nullable NodeView node;
+        private @Nullable Connection openConnection;
+        private long incarnation;
+        private long catalogVersion;
+        private long sentCatalogVersion;
+        private @Nullable String notReadyReason;
+        private boolean unknownMemberLogged;
+
+        Handler(long connectionNumber) {
+            this.connectionNumber = connectionNumber;
+        }
+
+        @Override
+        public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+            PartitionView partition = node instanceof PartitionView view && view.connection == connection ? view : null;
+            switch (Messages.getTemplateId(buffer, offset)) {
+                case NodeHeartbeatDecoder.TEMPLATE_ID ->
+                    onHeartbeat(connection, Messages.wrapMessage(heartbeat, buffer, offset));
+                case PartitionLoadDecoder.TEMPLATE_ID -> {
+                    if (partition != null
+                            && context.loadReports.applyReport(partition, Messages.wrapMessage(load, buffer, offset))) {
+                        onChange.run();
+                    }
+                }
+                case MigrationStatusDecoder.TEMPLATE_ID -> {
+                    if (partition != null) {
+                        context.migrations.applyStatus(Messages.wrapMessage(migrationStatus, buffer, offset));
+                    }
+                }
+                case CatalogUpdateDecoder.TEMPLATE_ID -> {
+                    String json = Messages.wrapMessage(new CatalogUpdateDecoder(), buffer, offset)
+                            .json();
+                    context.adoptCatalog(Json.parseJson(json, Catalog.class));
+                }
+                default -> {} // From a newer version.
+            }
+        }
+
+        @Override
+        public void onClose(Connection connection) {
+            if (node == null) {
+                return;
+            }
+            getHandlers(node).remove(this);
+            if (node.connection == connection) {
+                LOG.info("connection lost: member={}", node.member.getName());
+                node.connection = null;
+                context.failures.recordDisconnect();
+                onChange.run();
+            }
+        }
+
+        void sendCatalogIfNewer() {
+            long version = context.view.getCatalog().version();
+            if (openConnection != null && Math.max(catalogVersion, sentCatalogVersion) < version) {
+                sentCatalogVersion = version;
+                sendCatalog(openConnection);
+            }
+        }
+
+        private void onHeartbeat(Connection connection, NodeHeartbeatDecoder message) {
+            openConnection = connection;
+            incarnation = message.incarnation();
+            catalogVersion = message.catalogVersion();
+            notReadyReason = message.ready() == BooleanType.TRUE ? null : message.detail();
+            if (catalogVersion > context.view.getCatalog().version()
+                    && context.clock.hasElapsed(catalogRequestNanos, CATALOG_REQUEST_INTERVAL_MILLIS)) {
+                // A node answers an older catalog with its own.
+                catalogRequestNanos = context.clock.getNanos();
+                sendCatalog(connection);
+            }
+            NodeView sender = context.view.findNode(message.role(), message.memberIndex());
+            if (sender == null) {
+                if (!unknownMemberLogged) {
+                    unknownMemberLogged = true;
+                    LOG.warn(
+                            "heartbeat from a member that is not in the catalog: roleCode={}, index={}",
+                            message.role(),
+                            message.memberIndex());
+                }
+                return;
+            }
+            if (sender != node) {
+                if (node != null) {
+                    getHandlers(node).remove(this);
+                }
+                node = sender;
+                getHandlers(sender).add(this);
+            }
+            // Followers serve a restarted node too, so that it learns of revoked keys while there is no leader.
+            if (catalogVersion == 0 || leading.getAsBoolean()) {
+                sendCatalogIfNewer();
+            }
+            if (sender.connection == null || connectionNumber >= sender.connectionNumber) {
+                updateMember(sender, connection);
+            }
+        }
+
+        /** The newest connection represents a member. A gateway is as ready and as current as its worst shard. */
+        private void updateMember(NodeView sender, Connection connection) {
+            if (sender.connection != connection) {
+                sender.connection = connection;
+                sender.connectionNumber = connectionNumber;
+                sender.connectedNanos = context.clock.getNanos();
+            }
+            sender.catalogVersion = catalogVersion;
+            String reason = notReadyReason;
+            if (sender.member.role() == Role.GATEWAY) {
+                for (Handler shard : getHandlers(sender)) {
+                    if (shard.incarnation == incarnation) {
+                        sender.catalogVersion = Math.min(sender.catalogVersion, shard.catalogVersion);
+                        reason = reason == null ? shard.notReadyReason : reason;
+                    }
+                }
+            }
+            context.failures.recordHeartbeat(sender, reason);
+        }
+
+        private List<Handler> getHandlers(NodeView member) {
+            return handlersByMember.computeIfAbsent(member, key -> new ArrayList<>());
+        }
+    }
+}

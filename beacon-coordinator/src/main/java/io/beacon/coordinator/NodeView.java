@@ -1,0 +1,26 @@
+package io.beacon.coordinator;
+
+import io.beacon.cluster.Member;
+import io.beacon.runtime.Connection;
+import org.jspecify.annotations.Nullable;
+
+/** What a coordinator has heard from one member. Times are those of {@link RunClock}. */
+class NodeView {
+    Member member;
+
+    @Nullable
+    Connection connection;
+    /** Orders the connections that this coordinator has accepted; 0 until the member has connected. */
+    long connectionNumber;
+
+    long connectedNanos = RunClock.NEVER;
+    long heartbeatNanos = RunClock.NEVER;
+    long catalogVersion;
+
+    @Nullable
+    String notReadyReason;
+
+    NodeView(Member member) {
+        this.member = member;
+    }
+}

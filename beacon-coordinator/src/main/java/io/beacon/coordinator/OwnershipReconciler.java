@@ -1,0 +1,256 @@
+package io.beacon.coordinator;
+
+import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.protocol.Epochs;
+import io.beacon.protocol.codec.PairRole;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives every pair one working owner: it orders takeovers, reassigns those that make no progress, and releases stale
+ * owners. Safety never depends on it; a wrong decision costs one takeover.
+ */
+final class OwnershipReconciler {
+    private static final Logger LOG = LoggerFactory.getLogger(OwnershipReconciler.class);
+    /** Reports of different partitions arrive in any order, so a new owner's may follow the old one's. */
+    private static final long REPORT_SKEW_MILLIS = 100;
+
+    private static final int MAX_TIMEOUT_DOUBLING_COUNT = 5;
+
+    /** The recovery of one pair, from the loss of a working owner until there is one again. */
+    private static final class Recovery {
+        final long startNanos;
+
+        @Nullable
+        PartitionView target;
+
+        long observedEpoch;
+        long orderedNanos;
+        long sentNanos;
+        int reassignmentCount;
+
+        Recovery(long startNanos) {
+            this.startNanos = startNanos;
+        }
+    }
+
+    private final CoordinatorContext context;
+    private final FailureDetector failures;
+    private final RunClock clock;
+    private final Placements placements;
+    private final CommitStalls stalls;
+    private final TakeoverTargets targets;
+    private final Map<Integer, Recovery> recoveries = new HashMap<>();
+
+    OwnershipReconciler(CoordinatorContext context, ControlState control, Placements placements) {
+        this.context = context;
+        this.placements = placements;
+        failures = context.failures;
+        clock = context.clock;
+        stalls = new CommitStalls(context);
+        targets = new TakeoverTargets(context, control, placements);
+    }
+
+    boolean isRecovering(PairView pair) {
+        return recoveries.containsKey(pair.getId());
+    }
+
+    void reconcileOwners() {
+        stalls.updateQuorums();
+        if (failures.isViewReliable()) {
+            context.view.pairs.forEach(this::reconcilePair);
+        }
+    }
+
+    private void reconcilePair(PairView pair) {
+        PairCopy owner = failures.findOwner(pair);
+        Recovery recovery = recoveries.get(pair.getId());
+        boolean working = owner != null && !stalls.isCutOff(owner);
+        // An ordered takeover may already have fenced an owner that has reappeared, so it runs to its end.
+        if (owner != null && working && (recovery == null || !isOrderOpen(pair, recovery, owner))) {
+            if (recovery != null) {
+                finishRecovery(owner, recovery);
+            }
+            releaseRivals(owner);
+            return;
+        }
+        if (recovery == null) {
+            recovery = new Recovery(clock.getNanos());
+            recoveries.put(pair.getId(), recovery);
+        }
+        if (isTakeoverProgressing(pair, recovery) || (owner == null && isOwnerExpected(pair, recovery))) {
+            return;
+        }
+        if (working) {
+            recovery.target = null;
+            return;
+        }
+        if (owner != null) {
+            targets.suspectPartition(owner.partition);
+        }
+        orderTakeover(pair, recovery, owner);
+    }
+
+    private boolean isOrderOpen(PairView pair, Recovery recovery, PairCopy owner) {
+        return recovery.target != null
+                && recovery.target != owner.partition
+                && pair.highestEpoch == recovery.observedEpoch;
+    }
+
+    /** Also repeats an order that the target has not confirmed, and cancels a takeover that is stuck. */
+    private boolean isTakeoverProgressing(PairView pair, Recovery recovery) {
+        PairCopy stuck = null;
+        for (PairCopy copy : pair.copies) {
+            if (copy.role == PairRole.TAKING_OVER && failures.isRunning(copy.partition)) {
+                if (!hasTimedOut(pair, recovery, copy.progressNanos)) {
+                    return true;
+                }
+                stuck = stuck == null || copy.partition == recovery.target ? copy : stuck;
+            }
+        }
+        PartitionView target = recovery.target;
+        if (target != null && failures.isRunning(target)) {
+            if (!hasTimedOut(pair, recovery, recovery.orderedNanos)) {
+                if (clock.hasElapsed(recovery.sentNanos, Instructions.REPEAT_INTERVAL_MILLIS)) {
+                    sendOrder(pair, recovery, target);
+                }
+                return true;
+            }
+            LOG.warn("takeover made no progress: pairId={}, partitionId={}", pair.getId(), target.getId());
+            targets.suspectPartition(target);
+            recovery.reassignmentCount++;
+        }
+        recovery.target = null;
+        if (stuck != null) {
+            targets.suspectPartition(stuck.partition);
+            context.instructions.sendRelease(stuck, clock);
+        }
+        return false;
+    }
+
+    /** No takeover can finish without a journal quorum, and a large checkpoint loads without visible progress. */
+    private boolean hasTimedOut(PairView pair, Recovery recovery, long progressNanos) {
+        long timeoutMillis = context.settings.takeoverTimeoutMillis()
+                << Math.min(recovery.reassignmentCount, MAX_TIMEOUT_DOUBLING_COUNT);
+        long loadMillis = pair.lastOwner == null ? 0 : StandbyPlanner.estimateRecoveryMillis(pair.lastOwner, context);
+        return clock.hasElapsed(
+                Math.max(progressNanos, stalls.getQuorumMissingNanos(pair)), timeoutMillis + loadMillis);
+    }
+
+    /** Returns whether an owner should appear without an order: after a handoff, or once the home partition starts. */
+    private boolean isOwnerExpected(PairView pair, Recovery recovery) {
+        PairCopy lastOwner = pair.lastOwner;
+        if (lastOwner != null && !failures.isRunning(lastOwner.partition)) {
+            return false;
+        }
+        MigrationRecord migration = context.migrations.findActiveRecord(pair.getId());
+        if (migration != null) {
+            PartitionView target = context.view.findPartition(migration.targetPartitionId());
+            if (target == null || !failures.isRunning(target)) {
+                return false;
+            }
+        }
+        if (migration != null
+                || failures.findRunningCopy(pair, PairRole.SEALED) != null
+                || failures.findRunningCopy(pair, PairRole.TARGET) != null) {
+            return !clock.hasElapsed(recovery.startNanos, context.settings.handoffTimeoutMillis());
+        }
+        return !clock.hasElapsed(recovery.startNanos, REPORT_SKEW_MILLIS)
+                || (lastOwner == null && isHomeStarting(pair));
+    }
+
+    private boolean isHomeStarting(PairView pair) {
+        PartitionView home = context.view.findPartition(placements.getHomePartitionId(pair));
+        return home != null
+                && !failures.isReady(home)
+                && !context.loadReports.hasJoinedRunningCluster()
+                && !clock.hasElapsed(failures.getFirstContactNanos(), context.settings.placementTimeoutMillis());
+    }
+
+    private void orderTakeover(PairView pair, Recovery recovery, @Nullable PairCopy stalledOwner) {
+        PartitionView target =
+                targets.chooseTarget(pair, stalledOwner == null ? null : stalledOwner.partition, this::findAssignee);
+        if (target == null) {
+            return;
+        }
+        LOG.info(
+                "ordering a takeover: pairId={}, epoch={}, partitionId={}, cause={}",
+                pair.getId(),
+                Epochs.formatEpoch(pair.highestEpoch),
+                target.getId(),
+                describeCause(pair, stalledOwner));
+        recovery.target = target;
+        recovery.observedEpoch = pair.highestEpoch;
+        recovery.orderedNanos = clock.getNanos();
+        sendOrder(pair, recovery, target);
+    }
+
+    private void sendOrder(PairView pair, Recovery recovery, PartitionView target) {
+        recovery.sentNanos = clock.getNanos();
+        PairCopy copy = pair.findCopy(target);
+        if (copy != null && copy.role == PairRole.OWNER) {
+            context.instructions.sendRelease(copy, clock);
+        }
+        context.instructions.sendTakeOver(target, pair);
+    }
+
+    private String describeCause(PairView pair, @Nullable PairCopy stalledOwner) {
+        if (stalledOwner != null) {
+            return "commits of " + stalledOwner.partition.member.getName() + " stalled for "
+                    + stalledOwner.commitStallNanos / 1_000_000 + " ms";
+        }
+        PairCopy lastOwner = pair.lastOwner;
+        if (lastOwner == null) {
+            return "no partition owns the pair";
+        }
+        String reason = failures.getUnavailableReason(lastOwner.partition);
+        return lastOwner.partition.member.getName() + ": " + (reason == null ? "no longer owns the pair" : reason);
+    }
+
+    private @Nullable PartitionView findAssignee(PairView pair) {
+        Recovery recovery = recoveries.get(pair.getId());
+        if (recovery != null && recovery.target != null) {
+            return recovery.target;
+        }
+        PairCopy owner = failures.findOwner(pair);
+        return owner == null ? null : owner.partition;
+    }
+
+    private void finishRecovery(PairCopy owner, Recovery recovery) {
+        recoveries.remove(owner.pair.getId());
+        if (recovery.target != null) {
+            LOG.info(
+                    "pair has an owner: pairId={}, epoch={}, partitionId={}, recoveryMillis={}",
+                    owner.pair.getId(),
+                    Epochs.formatEpoch(owner.epoch),
+                    owner.partition.getId(),
+                    (clock.getNanos() - recovery.startNanos) / 1_000_000);
+        }
+    }
+
+    /** Releases stale owners, and takeovers that the owner has overtaken or that are stuck. */
+    private void releaseRivals(PairCopy owner) {
+        for (int index = 0; index < owner.pair.copies.size(); index++) {
+            PairCopy copy = owner.pair.copies.get(index);
+            if (copy == owner || !failures.isRunning(copy.partition)) {
+                continue;
+            }
+            // The delay spares a migration's source whose SEALED report is still on its way.
+            boolean stale = copy.role == PairRole.OWNER && clock.hasElapsed(owner.roleNanos, REPORT_SKEW_MILLIS);
+            boolean superseded = copy.role == PairRole.TAKING_OVER
+                    && (copy.roleNanos < owner.roleNanos
+                            || clock.hasElapsed(copy.progressNanos, context.settings.takeoverTimeoutMillis()));
+            if ((stale || superseded) && context.instructions.sendRelease(copy, clock)) {
+                LOG.info(
+                        "releasing a stale copy: pairId={}, epoch={}, role={}, partitionId={}",
+                        copy.pair.getId(),
+                        Epochs.formatEpoch(copy.epoch),
+                        copy.role,
+                        copy.partition.getId());
+            }
+        }
+    }
+}

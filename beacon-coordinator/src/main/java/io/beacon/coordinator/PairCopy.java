@@ -1,0 +1,48 @@
+package io.beacon.coordinator;
+
+import io.beacon.protocol.codec.PairRole;
+
+/** One pair on one partition, as last reported. The fields mirror a row of PartitionLoad. */
+final class PairCopy {
+    final PairView pair;
+    final PartitionView partition;
+    PairRole role = PairRole.NULL_VAL;
+    short tradingStatus;
+    long epoch;
+    long appliedSequence;
+    long checkpointSequence;
+    long commandCount;
+    long busyNanos;
+    long commitStallNanos;
+    long restingOrderCount;
+    long sizeBytes;
+
+    /** The partition's report that last listed this copy. */
+    long reportCount;
+    /** When the copy took its role. */
+    long roleNanos;
+    /** When its role, epoch, applied sequence or size last changed. */
+    long progressNanos;
+
+    long releaseSentNanos = RunClock.NEVER;
+
+    /** Whether the sampled fields come from the same ownership as the reported ones. */
+    boolean sampled;
+
+    long sampledCommandCount;
+    long sampledBusyNanos;
+    long sampledRestingOrderCount;
+    /** The largest queue delay of the last complete sample. */
+    long queueDelayNanos;
+
+    long pendingQueueDelayNanos;
+
+    PairCopy(PairView pair, PartitionView partition) {
+        this.pair = pair;
+        this.partition = partition;
+    }
+
+    boolean isStandby() {
+        return role == PairRole.STANDBY || role == PairRole.LOADING;
+    }
+}

@@ -1,0 +1,39 @@
+package io.beacon.coordinator;
+
+import io.beacon.cluster.PairDefinition;
+import io.beacon.coordinator.policy.PolicySettings;
+import io.beacon.coordinator.policy.SurgeDetector;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the partitions have reported about one pair. */
+final class PairView {
+    final List<PairCopy> copies = new ArrayList<>();
+    final SurgeDetector surge;
+    PairDefinition definition;
+    /** The highest epoch that was reported or stored. An owner with a lower one is stale. */
+    long highestEpoch;
+    /** The latest owner's last report, also after it has failed or dropped the pair. */
+    @Nullable
+    PairCopy lastOwner;
+
+    PairView(PairDefinition definition, PolicySettings settings) {
+        this.definition = definition;
+        surge = new SurgeDetector(settings);
+    }
+
+    int getId() {
+        return definition.pairId();
+    }
+
+    @Nullable
+    PairCopy findCopy(PartitionView partition) {
+        for (int index = 0; index < copies.size(); index++) {
+            if (copies.get(index).partition == partition) {
+                return copies.get(index);
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,41 @@
+package io.beacon.coordinator;
+
+import io.beacon.cluster.Member;
+import io.beacon.coordinator.policy.OverloadDetector;
+import io.beacon.coordinator.policy.PolicySettings;
+import io.beacon.protocol.codec.PairRole;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A partition's latest report. */
+final class PartitionView extends NodeView {
+    final List<PairCopy> copies = new ArrayList<>();
+    final OverloadDetector overload;
+    long incarnation;
+    long reportCount;
+    /** The connection that delivered the latest report. */
+    long reportConnectionNumber;
+
+    long readyNanos;
+    long queueDelayNanos;
+    /** The partition's own clock at the end of the last load sample. */
+    long sampledMonotonicNanos;
+
+    long sampledBusyNanos;
+
+    PartitionView(Member member, PolicySettings settings) {
+        super(member);
+        overload = new OverloadDetector(settings);
+    }
+
+    int getId() {
+        return member.index();
+    }
+
+    List<PairView> getPairs(PairRole role) {
+        return copies.stream()
+                .filter(copy -> copy.role == role)
+                .map(copy -> copy.pair)
+                .toList();
+    }
+}

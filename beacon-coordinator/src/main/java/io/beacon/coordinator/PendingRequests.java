@@ -1,0 +1,54 @@
+package io.beacon.coordinator;
+
+import io.beacon.coordinator.admin.AdminException;
+import io.beacon.coordinator.admin.AdminException.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Admin requests that wait for the store or for a partition. Each ends by its timeout or with the leader's term. */
+final class PendingRequests {
+    static final long TIMEOUT_MILLIS = 10_000;
+
+    private static final int MAX_REQUEST_COUNT = 1_024;
+
+    private record Request(CompletableFuture<?> result, String description, long startNanos) {}
+
+    private final RunClock clock;
+    private final List<Request> requests = new ArrayList<>();
+
+    PendingRequests(RunClock clock) {
+        this.clock = clock;
+    }
+
+    /** description says what the request waits for. Call it before changing any state, because it may throw. */
+    <T> CompletableFuture<T> addRequest(String description) {
+        if (requests.size() >= MAX_REQUEST_COUNT) {
+            throw new AdminException(Kind.UNAVAILABLE, "too many pending requests: requestCount=" + requests.size());
+        }
+        CompletableFuture<T> result = new CompletableFuture<>();
+        requests.add(new Request(result, description, clock.getNanos()));
+        return result;
+    }
+
+    void expireRequests() {
+        failRequests(TIMEOUT_MILLIS, "timed out after " + TIMEOUT_MILLIS + " ms");
+    }
+
+    void failAllRequests() {
+        failRequests(0, "the coordinator lost its leadership");
+    }
+
+    private void failRequests(long minAgeMillis, String cause) {
+        for (Request request : List.copyOf(requests)) {
+            if (clock.hasElapsed(request.startNanos(), minAgeMillis)) {
+                request.result()
+                        .completeExceptionally(new AdminException(
+                                Kind.TIMEOUT,
+                                cause + " while waiting for " + request.description()
+                                        + "; the request may still take effect"));
+            }
+        }
+        requests.removeIf(request -> request.result().isDone());
+    }
+}

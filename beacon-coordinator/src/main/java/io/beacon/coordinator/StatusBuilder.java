@@ -1,0 +1,169 @@
+package io.beacon.coordinator;
+
+import io.beacon.coordinator.admin.ClusterStatus;
+import io.beacon.coordinator.admin.ClusterStatus.NodeStatus;
+import io.beacon.coordinator.admin.ClusterStatus.PairStatus;
+import io.beacon.coordinator.admin.ClusterStatus.PartitionStatus;
+import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.protocol.codec.PairRole;
+import io.beacon.protocol.codec.TradingStatus;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Converts a coordinator's view to a {@link ClusterStatus}. */
+final class StatusBuilder {
+    private static final int MAX_LISTED_PAIR_COUNT = 10;
+
+    private final CoordinatorContext context;
+    private final FailureDetector failures;
+    private final @Nullable Leader leader;
+
+    StatusBuilder(CoordinatorContext context, @Nullable Leader leader) {
+        this.context = context;
+        this.leader = leader;
+        failures = context.failures;
+    }
+
+    ClusterStatus buildStatus() {
+        List<NodeStatus> nodes =
+                context.view.nodes.stream().map(this::buildNode).toList();
+        List<PairStatus> pairs =
+                context.view.pairs.stream().map(this::buildPair).toList();
+        List<String> problems = listProblems(nodes, pairs);
+        return new ClusterStatus(
+                problems.isEmpty(),
+                context.member.getName(),
+                leader != null,
+                leader != null && leader.control.policyEnabled,
+                context.view.getCatalog().version(),
+                problems,
+                nodes,
+                context.view.partitions.stream().map(this::buildPartition).toList(),
+                pairs,
+                context.migrations.getActiveRecords());
+    }
+
+    private List<String> listProblems(List<NodeStatus> nodes, List<PairStatus> pairs) {
+        List<String> problems = new ArrayList<>();
+        if (leader == null) {
+            problems.add(context.member.getName() + " is not the leader: an election is in progress, ZooKeeper has no"
+                    + " quorum, or the leader is unreachable; without a leader no failed pair is taken over");
+        } else {
+            problems.addAll(leader.catalogs.getConflicts());
+            if (!leader.catalogs.isSynchronized()) {
+                problems.add("the leader has not stored the catalog yet");
+            }
+        }
+        for (NodeStatus node : nodes) {
+            if (!node.ready()) {
+                problems.add(node.name() + ": " + node.unavailableReason());
+            }
+        }
+        Map<String, List<String>> symbolsByReason = new LinkedHashMap<>();
+        for (PairStatus pair : pairs) {
+            if (pair.unavailableReason() != null) {
+                symbolsByReason
+                        .computeIfAbsent(pair.unavailableReason(), reason -> new ArrayList<>())
+                        .add(pair.symbol());
+            }
+        }
+        symbolsByReason.forEach((reason, symbols) -> {
+            int listedCount = Math.min(symbols.size(), MAX_LISTED_PAIR_COUNT);
+            String omitted = symbols.size() > listedCount ? " and " + (symbols.size() - listedCount) + " more" : "";
+            problems.add(String.join(", ", symbols.subList(0, listedCount)) + omitted + ": " + reason);
+        });
+        return problems;
+    }
+
+    private NodeStatus buildNode(NodeView node) {
+        String reason = failures.getUnavailableReason(node);
+        return new NodeStatus(
+                node.member.getName(),
+                node.member.role().getLabel(),
+                node.member.index(),
+                node.member.getInternalAddress().toString(),
+                node.connection != null,
+                reason == null,
+                reason);
+    }
+
+    private PartitionStatus buildPartition(PartitionView partition) {
+        boolean running = failures.isRunning(partition);
+        List<PairView> owned = partition.copies.stream()
+                .filter(copy -> failures.findOwner(copy.pair) == copy)
+                .map(copy -> copy.pair)
+                .toList();
+        return new PartitionStatus(
+                partition.getId(),
+                partition.member.spare(),
+                failures.isReady(partition),
+                leader != null && leader.control.drainingPartitionIds.contains(partition.getId()),
+                running ? partition.overload.getUtilization() : 0,
+                Math.round(
+                        owned.stream().mapToDouble(pair -> pair.surge.getRate()).sum()),
+                running ? partition.queueDelayNanos : 0,
+                owned.stream().map(PairView::getId).sorted().toList(),
+                partition.copies.stream()
+                        .filter(copy -> running && copy.isStandby())
+                        .map(copy -> copy.pair.getId())
+                        .sorted()
+                        .toList());
+    }
+
+    private PairStatus buildPair(PairView pair) {
+        PairCopy owner = failures.findOwner(pair);
+        PairCopy figures = pair.lastOwner;
+        PairCopy standby = failures.findRunningCopy(pair, PairRole.STANDBY);
+        MigrationRecord migration = context.migrations.findActiveRecord(pair.getId());
+        String reason = getUnavailableReason(pair, owner);
+        return new PairStatus(
+                pair.getId(),
+                pair.definition.symbol(),
+                pair.definition.journalGroup(),
+                leader == null ? pair.definition.homePartitionId() : leader.placements.getHomePartitionId(pair),
+                owner == null ? -1 : owner.partition.getId(),
+                pair.highestEpoch,
+                reason == null,
+                reason,
+                figures == null
+                        ? "UNKNOWN"
+                        : TradingStatus.get(figures.tradingStatus).name(),
+                pair.surge.getState().isHot(),
+                owner == null ? 0 : Math.round(pair.surge.getRate()),
+                owner == null ? 0 : owner.queueDelayNanos,
+                figures == null ? 0 : figures.appliedSequence,
+                figures == null ? 0 : figures.restingOrderCount,
+                figures == null ? 0 : figures.sizeBytes,
+                standby == null ? -1 : standby.partition.getId(),
+                migration == null ? 0 : migration.migrationId());
+    }
+
+    private @Nullable String getUnavailableReason(PairView pair, @Nullable PairCopy owner) {
+        int group = pair.definition.journalGroup();
+        if (!failures.hasJournalQuorum(group)) {
+            return "journal group " + group + " has fewer than 2 ready replicas";
+        }
+        if (owner != null) {
+            return owner.commitStallNanos / 1_000_000 < context.settings.commitStallTimeoutMillis()
+                    ? null
+                    : owner.partition.member.getName() + " cannot commit to journal group " + group;
+        }
+        PairCopy successor = failures.findRunningCopy(pair, PairRole.TAKING_OVER);
+        if (successor != null) {
+            return successor.partition.member.getName() + " is taking over";
+        }
+        if (failures.findRunningCopy(pair, PairRole.SEALED) != null) {
+            return "in cutover";
+        }
+        if (pair.lastOwner != null && !failures.isRunning(pair.lastOwner.partition)) {
+            return "the owner, " + pair.lastOwner.partition.member.getName() + ", has failed";
+        }
+        PartitionView home = context.view.findPartition(pair.definition.homePartitionId());
+        return home == null || failures.isReady(home)
+                ? "no owner yet"
+                : "no owner, and the home partition, " + home.member.getName() + ", is not ready";
+    }
+}

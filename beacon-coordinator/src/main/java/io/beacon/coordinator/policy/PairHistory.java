@@ -1,0 +1,63 @@
+package io.beacon.coordinator.policy;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.beacon.coordinator.admin.MigrationRecord.Trigger;
+import java.util.HashMap;
+import java.util.Map;
+
+/** What the policy remembers of one pair's migrations, so that it neither repeats a failure nor oscillates. */
+final class PairHistory {
+    private static final int MAX_DOUBLING_COUNT = 6;
+    /** A pair that leaves within this many cool-down periods of its return has returned too early. */
+    private static final int RECURRENCE_FACTOR = 4;
+
+    private final PolicySettings settings;
+    private final Map<Integer, Long> exclusionEndNanos = new HashMap<>();
+    private long retryNanos = Long.MIN_VALUE;
+    private int abortCount;
+    private int earlyReturnCount;
+    private long movedNanos = Long.MIN_VALUE;
+    private boolean returned;
+
+    PairHistory(PolicySettings settings) {
+        this.settings = settings;
+    }
+
+    void recordCompletion(Trigger trigger, long nowNanos) {
+        if (returned && (trigger == Trigger.SURGE || trigger == Trigger.OVERLOAD)) {
+            boolean early = nowNanos - movedNanos < RECURRENCE_FACTOR * getCoolDownNanos();
+            earlyReturnCount = early ? Math.min(earlyReturnCount + 1, MAX_DOUBLING_COUNT) : 0;
+        }
+        returned = trigger == Trigger.RETURN;
+        movedNanos = nowNanos;
+        abortCount = 0;
+    }
+
+    void recordAbort(int targetPartitionId, long nowNanos) {
+        exclusionEndNanos.put(targetPartitionId, nowNanos + MILLISECONDS.toNanos(settings.targetExclusionMillis()));
+        holdUntil(nowNanos + (MILLISECONDS.toNanos(settings.retryDelayMillis()) << abortCount));
+        abortCount = Math.min(abortCount + 1, MAX_DOUBLING_COUNT);
+    }
+
+    void holdUntil(long endNanos) {
+        retryNanos = Math.max(retryNanos, endNanos);
+    }
+
+    boolean isHeld(long nowNanos) {
+        return nowNanos < retryNanos;
+    }
+
+    boolean isExcluded(int partitionId, long nowNanos) {
+        return nowNanos < exclusionEndNanos.getOrDefault(partitionId, Long.MIN_VALUE);
+    }
+
+    /** Returns whether the pair has stayed on its partition for its cool-down period. */
+    boolean isSettled(long nowNanos) {
+        return movedNanos <= nowNanos - getCoolDownNanos();
+    }
+
+    long getCoolDownNanos() {
+        return MILLISECONDS.toNanos(settings.coolDownMillis()) << earlyReturnCount;
+    }
+}

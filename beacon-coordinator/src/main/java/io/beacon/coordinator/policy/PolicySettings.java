@@ -1,0 +1,50 @@
+package io.beacon.coordinator.policy;
+
+/**
+ * The thresholds of docs/migration-policy.md.
+ *
+ * @param surgeFactor a pair is above its threshold at this multiple of its baseline rate
+ * @param minHotCommandsPerSecond the lowest threshold
+ * @param hotCommandsPerSecond the highest threshold, and that of a pair without a baseline
+ * @param confirmationMillis how long a pair must stay above its threshold to be hot
+ * @param overloadUtilization a partition is overloaded at this utilization, together with overloadQueueDelayMicros
+ * @param targetUtilization no pair moves to a shared partition whose utilization would then exceed this
+ * @param coolDownMillis how long a pair must be cool, and its home partition ready, before the pair returns
+ * @param retryDelayMillis the delay after a pair's first aborted migration; it doubles with each further one
+ * @param targetExclusionMillis how long a pair avoids the target of its aborted migration
+ * @param operatorAbortHoldMillis how long the policy leaves a pair alone after an operator aborted its migration
+ */
+public record PolicySettings(
+        double surgeFactor,
+        long minHotCommandsPerSecond,
+        long hotCommandsPerSecond,
+        long confirmationMillis,
+        double overloadUtilization,
+        long overloadQueueDelayMicros,
+        double targetUtilization,
+        long coolDownMillis,
+        long retryDelayMillis,
+        long targetExclusionMillis,
+        long operatorAbortHoldMillis,
+        int maxConcurrentMigrationCount) {
+
+    public PolicySettings {
+        if (surgeFactor <= 2) {
+            throw new IllegalArgumentException("surge_factor must be above 2: surge_factor=" + surgeFactor);
+        }
+        if (minHotCommandsPerSecond <= 0 || hotCommandsPerSecond < minHotCommandsPerSecond) {
+            throw new IllegalArgumentException("min_hot_commands_per_second must be positive and at most"
+                    + " hot_commands_per_second: min_hot_commands_per_second=" + minHotCommandsPerSecond
+                    + ", hot_commands_per_second=" + hotCommandsPerSecond);
+        }
+        if (confirmationMillis <= 0 || maxConcurrentMigrationCount <= 0) {
+            throw new IllegalArgumentException("confirmation_millis and max_concurrent_migration_count must be"
+                    + " positive: confirmation_millis=" + confirmationMillis + ", max_concurrent_migration_count="
+                    + maxConcurrentMigrationCount);
+        }
+    }
+
+    public static PolicySettings createDefault() {
+        return new PolicySettings(4, 5_000, 100_000, 170, 0.85, 5_000, 0.8, 10_000, 250, 10_000, 60_000, 8);
+    }
+}

@@ -1,0 +1,152 @@
+package io.beacon.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
+import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.coordinator.admin.MigrationRecord.Trigger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The policy inside the coordinator, against scripted partitions. All durations are simulated time. */
+class AutomaticMigrationTest {
+    private final ScriptedCluster cluster = ScriptedCluster.startCluster(1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {20_000, 200_000})
+    void shouldMoveARampingPairToASpareAndReturnItWhenCool(int peakPerSecond) {
+        for (int step = 1; step <= 100; step++) {
+            cluster.getLog(1).commandsPerSecond = 3_000 + (peakPerSecond - 3_000) * step / 100.0;
+            cluster.runMillis(20);
+        }
+        cluster.runMillis(30_000);
+
+        assertThat(cluster.getOwnerId(1)).isEqualTo(3);
+        assertThat(cluster.getMigrations()).singleElement().satisfies(migration -> {
+            assertThat(migration.automatic()).isTrue();
+            assertThat(migration.isCompleted()).isTrue();
+            assertThat(migration.getDetectionNanos()).isBetween(150_000_000L, 250_000_000L);
+            assertThat(migration.explanation()).contains("thresholdPerSecond=120");
+        });
+
+        cluster.getLog(1).commandsPerSecond = 3_000;
+        cluster.runMillis(30_000);
+        assertThat(cluster.getOwnerId(1)).isZero();
+        assertThat(cluster.getMigrations())
+                .extracting(MigrationRecord::trigger)
+                .containsExactly(Trigger.SURGE, Trigger.RETURN);
+        assertThat(cluster.takeoverOrders).isEmpty();
+    }
+
+    @Test
+    void shouldMoveNothingWhileThePolicyIsOffAlsoUnderANewLeader() {
+        cluster.completeRequest(admin -> admin.setPolicyEnabled(false));
+        cluster.getLog(1).commandsPerSecond = 200_000;
+        cluster.getProcess(cluster.findLeaderName()).kill();
+        cluster.runMillis(5_000);
+        assertThat(cluster.getMigrations()).isEmpty();
+
+        cluster.completeRequest(admin -> admin.setPolicyEnabled(true));
+        cluster.runMillis(1_000);
+        assertThat(cluster.getOwnerId(1)).isEqualTo(3);
+    }
+
+    @Test
+    void shouldKeepAHotPairWhereAnOperatorMovedIt() {
+        cluster.getLog(1).commandsPerSecond = 200_000;
+        cluster.runMillis(1_000);
+        cluster.waitUntilFinished(cluster.callAdmin(admin -> admin.migratePair(1, 1)));
+        cluster.runMillis(500);
+        cluster.ensemble.expireLeaderSession();
+        cluster.runMillis(30_000);
+        assertThat(cluster.getOwnerId(1)).isEqualTo(1);
+
+        cluster.getLog(1).commandsPerSecond = 3_000;
+        cluster.waitUntil("the return", () -> cluster.getOwnerId(1) == 0);
+    }
+
+    @Test
+    void shouldKeepACoolPairWhereAnOperatorMovedItUntilItSurges() {
+        cluster.waitUntilFinished(cluster.callAdmin(admin -> admin.migratePair(1, 1)));
+        cluster.runMillis(30_000);
+        assertThat(cluster.getOwnerId(1)).isEqualTo(1);
+
+        cluster.getLog(1).commandsPerSecond = 200_000;
+        cluster.waitUntil("the move", () -> cluster.getOwnerId(1) == 3);
+        cluster.getLog(1).commandsPerSecond = 3_000;
+        cluster.waitUntil("the return", () -> cluster.getOwnerId(1) == 1);
+    }
+
+    @Test
+    void shouldNotRestartAMigrationThatAnOperatorAborted() {
+        cluster.snapshotMillis = 2_000;
+        cluster.getLog(1).commandsPerSecond = 200_000;
+        cluster.runMillis(500);
+        cluster.callAdmin(admin -> admin.abortMigration(1));
+        cluster.runMillis(20_000);
+
+        assertThat(cluster.getMigrations())
+                .extracting(migration -> migration.progress().abortReason())
+                .containsExactly("REQUESTED");
+        assertThat(cluster.getPartition(3).copies).isEmpty();
+    }
+
+    @Test
+    void shouldAbandonAFailingTargetForAnother() {
+        cluster.getPartition(3).refusesMigrations = true;
+        cluster.getLog(1).commandsPerSecond = 200_000;
+        cluster.runMillis(1_500);
+
+        assertThat(cluster.getMigrations())
+                .extracting(MigrationRecord::targetPartitionId)
+                .containsExactly(3, 4);
+        assertThat(cluster.getOwnerId(1)).isEqualTo(4);
+    }
+
+    @Test
+    void shouldKeepAHotPairOnItsSpareAfterAllCoordinatorsRestart() {
+        cluster.getLog(1).commandsPerSecond = 20_000;
+        cluster.runMillis(2_000);
+        cluster.restartMembers(Role.COORDINATOR);
+        cluster.runMillis(40_000);
+
+        assertThat(cluster.getOwnerId(1)).isEqualTo(3);
+        assertThat(cluster.getMigrations()).extracting(MigrationRecord::trigger).containsExactly(Trigger.SURGE);
+    }
+
+    @Test
+    void shouldGiveAWaitingHotPairASpareThatJoins() {
+        cluster.getLog(1).commandsPerSecond = 300_000;
+        cluster.getLog(4).commandsPerSecond = 150_000;
+        cluster.getLog(7).commandsPerSecond = 400_000;
+        cluster.runMillis(3_000);
+        assertThat(cluster.getOwnerIds(1, 4, 7)).filteredOn(id -> id >= 3).containsExactlyInAnyOrder(3, 4);
+
+        Member spare =
+                cluster.completeRequest(admin -> admin.addPartition(new AddPartitionRequest("new", 9_000, true)));
+        cluster.startMember(spare);
+        cluster.runMillis(2_000);
+        assertThat(cluster.getOwnerIds(1, 4, 7)).containsExactlyInAnyOrder(3, 4, 5);
+    }
+
+    @Test
+    void shouldDrainAPartitionWithThePolicyOffAndKeepTheSparesEmpty() {
+        cluster.completeRequest(admin -> admin.setPolicyEnabled(false));
+        cluster.completeRequest(admin -> admin.setDraining(2, true));
+        cluster.runMillis(3_000);
+        assertThat(cluster.getOwnerIds(0, 7, 8, 9)).containsOnly(0, 1);
+        assertThat(cluster.getMigrations()).hasSize(4).noneMatch(MigrationRecord::automatic);
+
+        cluster.completeRequest(admin -> admin.setPolicyEnabled(true));
+        cluster.runMillis(20_000);
+        assertThat(cluster.getPartition(2).copies).isEmpty();
+
+        cluster.completeRequest(admin -> admin.setDraining(2, false));
+        cluster.runMillis(3_000);
+        assertThat(cluster.getOwnerIds(0, 7, 8, 9)).containsOnly(2);
+        assertThat(cluster.takeoverOrders).isEmpty();
+    }
+}

@@ -1,0 +1,172 @@
+package io.beacon.coordinator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminClient;
+import io.beacon.coordinator.admin.AdminException;
+import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import io.beacon.coordinator.admin.AdminTokens;
+import io.beacon.coordinator.admin.ClusterStatus;
+import io.beacon.coordinator.store.EmbeddedZooKeeper;
+import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.NettyEnvironment;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Coordinators with real sockets, HTTP and embedded ZooKeeper. No partition runs. */
+@Timeout(180)
+class CoordinatorServerTest {
+    private static final byte[] SECRET = "the secret of the test cluster".getBytes(UTF_8);
+
+    private final Map<String, AutoCloseable> running = new LinkedHashMap<>();
+    private Catalog catalog;
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void stopMembers() throws Exception {
+        for (Role role : List.of(Role.COORDINATOR, Role.ZOOKEEPER)) {
+            for (Member member : catalog.getMembers(role)) {
+                stopMember(member.getName());
+            }
+        }
+    }
+
+    @Test
+    void shouldKeepRecordsAcrossLeaderChangesAndEnsembleRestarts() throws Exception {
+        AdminClient client = startCluster(3);
+        client.setPolicyEnabled(false);
+        client.addPair(new AddPairRequest("SOL-USD", null, null, null, null));
+        int firstSessionId = client.createKey(1, false).sessionId();
+
+        String firstLeader = client.getStatus().coordinator();
+        stopMember(firstLeader);
+        stopMember("zookeeper-0");
+        ClusterStatus status = waitForLeader(client);
+        assertThat(status.coordinator()).isNotEqualTo(firstLeader);
+        assertThat(status.policyEnabled()).isFalse();
+
+        stopMembers();
+        startMembers();
+        status = waitForLeader(client);
+        assertThat(status.policyEnabled()).isFalse();
+        assertThat(status.findPair(1).symbol()).isEqualTo("SOL-USD");
+        assertThat(status.problems()).contains("partition-0: has not connected");
+        assertThat(client.createKey(1, false).sessionId()).isGreaterThan(firstSessionId);
+    }
+
+    @Test
+    void shouldAuthenticateAndValidateHttpRequests() throws Exception {
+        AdminClient client = startCluster(1);
+        waitForLeader(client);
+        String token = AdminTokens.createToken(SECRET);
+
+        assertThat(sendRequest("GET", "/health", "", "")).startsWith("200");
+        assertThat(sendRequest("GET", "/v1/status", "", "")).startsWith("401");
+        assertThat(sendRequest("PUT", "/v1/policy", "x", "{\"enabled\":false}")).startsWith("401");
+        assertThat(sendRequest("GET", "/v1/unknown", token, "")).startsWith("404");
+        assertThat(sendRequest("POST", "/v1/pairs/4294967296/abort", token, "")).startsWith("404");
+        assertThat(sendRequest("PUT", "/v1/policy", token, "{")).startsWith("400");
+        assertThat(sendRequest("PUT", "/v1/policy", token, ""))
+                .startsWith("400")
+                .contains("enabled");
+        assertThat(sendRequest("POST", "/v1/pairs/0/migrate", token, "{\"target\":1}"))
+                .startsWith("400");
+        assertThat(sendRequest("POST", "/v1/pairs/0/migrate", token, "")).startsWith("409");
+        assertThat(client.getStatus().policyEnabled()).isTrue();
+        assertThatExceptionOfType(AdminException.class)
+                .isThrownBy(() -> new AdminClient(catalog, "another secret".getBytes(UTF_8)).getStatus())
+                .extracting(AdminException::getKind)
+                .isEqualTo(AdminException.Kind.UNAUTHORIZED);
+    }
+
+    private AdminClient startCluster(int memberCount) throws IOException {
+        List<Member> members = new ArrayList<>();
+        int port = FreePorts.findRange((2 * memberCount + 4) * Member.PORT_COUNT);
+        for (Role role : List.of(Role.ZOOKEEPER, Role.COORDINATOR, Role.JOURNAL, Role.PARTITION)) {
+            int count = role == Role.JOURNAL ? 3 : role == Role.PARTITION ? 1 : memberCount;
+            for (int index = 0; index < count; index++, port += Member.PORT_COUNT) {
+                members.add(new Member(role, index, FreePorts.LOOPBACK_HOST, port, false));
+            }
+        }
+        catalog = new Catalog(0, members, List.of(PairDefinition.createSessionRegistry(0)), 1, List.of(), List.of());
+        startMembers();
+        return new AdminClient(catalog, SECRET, Duration.ofSeconds(60));
+    }
+
+    private void startMembers() throws IOException {
+        for (Member member : catalog.getMembers(Role.ZOOKEEPER)) {
+            running.put(
+                    member.getName(), EmbeddedZooKeeper.start(catalog, member, directory.resolve(member.getName())));
+        }
+        for (Member member : catalog.getMembers(Role.COORDINATOR)) {
+            NettyEnvironment environment = NettyEnvironment.start(member.getName());
+            CoordinatorServer server = environment
+                    .call(() -> CoordinatorServer.start(
+                            environment,
+                            environment::execute,
+                            catalog,
+                            member,
+                            SECRET,
+                            CoordinatorSettings.createDefault()))
+                    .join();
+            running.put(member.getName(), () -> {
+                server.close();
+                environment.close();
+            });
+        }
+    }
+
+    private void stopMember(String name) throws Exception {
+        AutoCloseable member = running.remove(name);
+        if (member != null) {
+            member.close();
+        }
+    }
+
+    private static ClusterStatus waitForLeader(AdminClient client) {
+        while (true) {
+            assertThat(client.getMigrations()).isEmpty();
+            ClusterStatus status = client.getStatus();
+            if (status.leader()) {
+                return status;
+            }
+        }
+    }
+
+    /** Returns the status code and the body. */
+    private String sendRequest(String method, String path, String token, String body) throws Exception {
+        URI uri = URI.create("http://" + catalog.findMember(Role.COORDINATOR, 0).getHttpAddress() + path);
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(uri).method(method, HttpRequest.BodyPublishers.ofString(body));
+        if (!token.isEmpty()) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        request.timeout(Duration.ofSeconds(15));
+        HttpResponse<String> response = HttpClient.newBuilder()
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .build()
+                .send(request.build(), HttpResponse.BodyHandlers.ofString());
+        return response.statusCode() + " " + response.body();
+    }
+}

@@ -1,0 +1,296 @@
+package io.beacon.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.Member;
+import io.beacon.protocol.Epochs;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.AbortMigrationDecoder;
+import io.beacon.protocol.codec.AbortReason;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.FollowPairDecoder;
+import io.beacon.protocol.codec.MigratePairDecoder;
+import io.beacon.protocol.codec.MigrationPhase;
+import io.beacon.protocol.codec.MigrationStatusEncoder;
+import io.beacon.protocol.codec.PairRole;
+import io.beacon.protocol.codec.PartitionLoadEncoder;
+import io.beacon.protocol.codec.ReleasePairDecoder;
+import io.beacon.protocol.codec.StatusEntryDecoder;
+import io.beacon.protocol.codec.SubmitEntryDecoder;
+import io.beacon.protocol.codec.TakeOverPairDecoder;
+import io.beacon.runtime.Environment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.agrona.DirectBuffer;
+
+/**
+ * A partition that follows the coordinator's side of cluster.xml without a journal or a book. Its load comes from the
+ * rates in {@link ScriptedCluster.PairLog}, with a capacity of one million commands per second.
+ */
+final class ScriptedPartition implements CoordinatorClient.Listener {
+    static final long NANOS_PER_COMMAND = 1_000;
+
+    static final class Copy {
+        PairRole role;
+        long epoch;
+        double commandCount;
+        long stallStartNanos;
+    }
+
+    private static final class Migration {
+        long migrationId;
+        int pairId;
+        int targetId;
+        long epoch;
+        long prepareEpochNanos;
+        long endEpochNanos;
+        MigrationPhase phase = MigrationPhase.SNAPSHOT;
+        AbortReason abortReason = AbortReason.NONE;
+    }
+
+    final Map<Integer, Copy> copies = new TreeMap<>();
+    final CoordinatorClient client;
+    boolean commitsStall;
+    boolean takeoversStall;
+    boolean refusesMigrations;
+    String notReadyReason;
+
+    private final ScriptedCluster cluster;
+    private final Environment environment;
+    private final int partitionId;
+    private final long incarnation;
+    private final MessageBuffer message = new MessageBuffer();
+    private final List<Migration> migrations = new ArrayList<>();
+    private long lastReportNanos;
+    private long busyNanos;
+
+    ScriptedPartition(ScriptedCluster cluster, Environment environment, Member member) {
+        this.cluster = cluster;
+        this.environment = environment;
+        partitionId = member.index();
+        incarnation = environment.getRandom().nextLong();
+        lastReportNanos = environment.getMonotonicNanos();
+        client = new CoordinatorClient(environment, cluster.fileCatalog, member, incarnation, this);
+    }
+
+    PairRole getRole(int pairId) {
+        return copies.containsKey(pairId) ? copies.get(pairId).role : null;
+    }
+
+    @Override
+    public String getNotReadyReason() {
+        return notReadyReason;
+    }
+
+    @Override
+    public void onMessage(DirectBuffer buffer, int offset, int length) {
+        switch (Messages.getTemplateId(buffer, offset)) {
+            case TakeOverPairDecoder.TEMPLATE_ID -> {
+                var request = Messages.wrapMessage(new TakeOverPairDecoder(), buffer, offset);
+                cluster.takeoverOrders.add(new ScriptedCluster.TakeoverOrder(request.pairId(), partitionId));
+                PairRole role = getRole(request.pairId());
+                if (role != PairRole.OWNER && role != PairRole.TAKING_OVER) {
+                    takeOverPair(request.pairId(), request.observedEpoch());
+                }
+            }
+            case FollowPairDecoder.TEMPLATE_ID -> {
+                int pairId = Messages.wrapMessage(new FollowPairDecoder(), buffer, offset)
+                        .pairId();
+                if (!copies.containsKey(pairId)) {
+                    setRole(pairId, PairRole.STANDBY, cluster.getLog(pairId).epoch);
+                }
+            }
+            case ReleasePairDecoder.TEMPLATE_ID -> {
+                var request = Messages.wrapMessage(new ReleasePairDecoder(), buffer, offset);
+                Copy copy = copies.get(request.pairId());
+                if (copy != null && (copy.role != PairRole.OWNER || copy.epoch < request.observedEpoch())) {
+                    copies.remove(request.pairId());
+                }
+            }
+            case MigratePairDecoder.TEMPLATE_ID ->
+                startMigration(Messages.wrapMessage(new MigratePairDecoder(), buffer, offset));
+            case AbortMigrationDecoder.TEMPLATE_ID -> {
+                long migrationId = Messages.wrapMessage(new AbortMigrationDecoder(), buffer, offset)
+                        .migrationId();
+                migrations.stream()
+                        .filter(known -> known.migrationId == migrationId && known.phase == MigrationPhase.SNAPSHOT)
+                        .forEach(known -> abortMigration(known, AbortReason.REQUESTED));
+            }
+            case SubmitEntryDecoder.TEMPLATE_ID -> applyEntry(buffer, offset);
+            default -> throw new AssertionError("unexpected templateId=" + Messages.getTemplateId(buffer, offset));
+        }
+    }
+
+    @Override
+    public void onHeartbeat() {
+        migrations.forEach(this::broadcastStatus);
+        long nowNanos = environment.getMonotonicNanos();
+        double intervalSeconds = (nowNanos - lastReportNanos) / 1e9;
+        lastReportNanos = nowNanos;
+        double demand = 0;
+        for (var entry : copies.entrySet()) {
+            ScriptedCluster.PairLog log = cluster.getLog(entry.getKey());
+            Copy copy = entry.getValue();
+            if (copy.role == PairRole.OWNER && copy.epoch == log.epoch && !commitsStall) {
+                copy.commandCount += log.commandsPerSecond * intervalSeconds;
+                log.sequence += log.commandsPerSecond * intervalSeconds;
+                demand += log.commandsPerSecond * NANOS_PER_COMMAND / 1e9;
+            }
+            copy.stallStartNanos = commitsStall && copy.stallStartNanos != 0 ? copy.stallStartNanos : nowNanos;
+        }
+        busyNanos += (long) (Math.min(1, demand) * intervalSeconds * 1e9);
+        PartitionLoadEncoder.PairsEncoder rows = message.beginMessage(new PartitionLoadEncoder())
+                .partitionId(partitionId)
+                .incarnation(incarnation)
+                .monotonicNanos(nowNanos)
+                .busyNanos(busyNanos)
+                .pairsCount(copies.size());
+        for (var entry : copies.entrySet()) {
+            ScriptedCluster.PairLog log = cluster.getLog(entry.getKey());
+            Copy copy = entry.getValue();
+            long sequence = copy.role == PairRole.TAKING_OVER ? 0 : (long) log.sequence;
+            rows.next()
+                    .pairId(entry.getKey())
+                    .role(copy.role)
+                    .tradingStatus(log.tradingStatus.value())
+                    .epoch(copy.epoch)
+                    .appliedSequence(sequence)
+                    .checkpointSequence(sequence)
+                    .commandCount((long) copy.commandCount)
+                    .busyNanos((long) (copy.commandCount * NANOS_PER_COMMAND))
+                    .queueDelayNanos(MILLISECONDS.toNanos(demand > 1 ? 20 : 0))
+                    .commitStallNanos(copy.role == PairRole.OWNER ? nowNanos - copy.stallStartNanos : 0)
+                    .restingOrderCount(0)
+                    .sizeBytes(log.sizeBytes)
+                    .migrationId(0);
+        }
+        client.broadcast(message.getBuffer(), message.getLength());
+    }
+
+    private Copy setRole(int pairId, PairRole role, long epoch) {
+        Copy copy = copies.computeIfAbsent(pairId, key -> new Copy());
+        copy.role = role;
+        copy.epoch = epoch;
+        return copy;
+    }
+
+    private void takeOverPair(int pairId, long observedEpoch) {
+        Copy copy = setRole(pairId, PairRole.TAKING_OVER, 0);
+        environment.schedule(MILLISECONDS.toNanos(5), () -> {
+            if (copies.get(pairId) == copy && !takeoversStall) {
+                ScriptedCluster.PairLog log = cluster.getLog(pairId);
+                log.epoch = Epochs.getNextTermEpoch(Math.max(log.epoch, observedEpoch));
+                setRole(pairId, PairRole.OWNER, log.epoch);
+                client.sendHeartbeat();
+            }
+        });
+    }
+
+    private void applyEntry(DirectBuffer buffer, int offset) {
+        int pairId =
+                Messages.wrapMessage(new SubmitEntryDecoder(), buffer, offset).pairId();
+        if (getRole(pairId) != PairRole.OWNER) {
+            return;
+        }
+        ScriptedCluster.PairLog log = cluster.getLog(pairId);
+        int entryOffset = Messages.getPayloadOffset(buffer, offset);
+        EntryDecoder entry = new EntryDecoder().wrap(buffer, entryOffset);
+        log.sequence++;
+        if (entry.entryType() == EntryType.CANCEL_ACCOUNT) {
+            log.cancelledAccountIds.add(entry.accountId());
+        } else {
+            log.tradingStatus =
+                    new StatusEntryDecoder().wrap(buffer, entryOffset).tradingStatus();
+        }
+    }
+
+    private void startMigration(MigratePairDecoder request) {
+        if (migrations.stream().anyMatch(known -> known.migrationId == request.migrationId())) {
+            return;
+        }
+        Migration migration = new Migration();
+        migration.migrationId = request.migrationId();
+        migration.pairId = request.pairId();
+        migration.targetId = request.targetPartitionId();
+        migration.epoch = request.epoch();
+        migration.prepareEpochNanos = environment.getEpochNanos();
+        migrations.add(migration);
+        ScriptedPartition target = cluster.getPartition(migration.targetId);
+        if (getRole(migration.pairId) != PairRole.OWNER || target.refusesMigrations) {
+            abortMigration(migration, AbortReason.TARGET_REFUSED);
+            return;
+        }
+        target.setRole(migration.pairId, PairRole.TARGET, migration.epoch);
+        environment.schedule(MILLISECONDS.toNanos(cluster.snapshotMillis), () -> sealEpoch(migration, target));
+    }
+
+    private void sealEpoch(Migration migration, ScriptedPartition target) {
+        if (migration.phase != MigrationPhase.SNAPSHOT) {
+            return;
+        }
+        migration.phase = MigrationPhase.CUTOVER;
+        setRole(migration.pairId, PairRole.SEALED, migration.epoch);
+        client.sendHeartbeat();
+        environment.schedule(MILLISECONDS.toNanos(cluster.cutoverMillis), () -> {
+            ScriptedCluster.PairLog log = cluster.getLog(migration.pairId);
+            if (!cluster.isPartitionAlive(migration.targetId) || log.epoch != migration.epoch) {
+                abortMigration(migration, AbortReason.HANDOFF_UNCONFIRMED);
+                if (getRole(migration.pairId) == PairRole.SEALED) {
+                    takeOverPair(migration.pairId, migration.epoch);
+                }
+                return;
+            }
+            log.epoch = Epochs.getNextHandoffEpoch(migration.epoch);
+            target.setRole(migration.pairId, PairRole.OWNER, log.epoch);
+            copies.remove(migration.pairId);
+            migration.phase = MigrationPhase.COMPLETED;
+            migration.endEpochNanos = environment.getEpochNanos();
+            // The target reports with its next heartbeat, so the coordinator sees the pair without an owner.
+            client.sendHeartbeat();
+        });
+    }
+
+    private void abortMigration(Migration migration, AbortReason reason) {
+        migration.phase = MigrationPhase.ABORTED;
+        migration.abortReason = reason;
+        migration.endEpochNanos = environment.getEpochNanos();
+        ScriptedPartition target = cluster.getPartition(migration.targetId);
+        if (target.getRole(migration.pairId) == PairRole.TARGET) {
+            target.setRole(migration.pairId, PairRole.STANDBY, migration.epoch);
+        }
+    }
+
+    private void broadcastStatus(Migration migration) {
+        if (migration.endEpochNanos != 0 && environment.getEpochNanos() - migration.endEpochNanos > 3_000_000_000L) {
+            return;
+        }
+        message.beginMessage(new MigrationStatusEncoder())
+                .migrationId(migration.migrationId)
+                .pairId(migration.pairId)
+                .sourcePartitionId(partitionId)
+                .targetPartitionId(migration.targetId)
+                .phase(migration.phase)
+                .abortReason(migration.abortReason)
+                .epoch(migration.epoch)
+                .prepareEpochNanos(migration.prepareEpochNanos)
+                .snapshotEpochNanos(migration.prepareEpochNanos)
+                .catchUpEpochNanos(0)
+                .cutoverEpochNanos(0)
+                .endEpochNanos(migration.endEpochNanos)
+                .restingOrderCount(0)
+                .intakePerSecond((long) cluster.getLog(migration.pairId).commandsPerSecond)
+                .snapshotBytes(0)
+                .snapshotMaxPauseNanos(0)
+                .lagEntryCount(0)
+                .replayPerSecond(0)
+                .throttlePerSecond(0)
+                .throttled(BooleanType.FALSE);
+        client.broadcast(message.getBuffer(), message.getLength());
+    }
+}
