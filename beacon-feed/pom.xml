@@ -18,6 +18,10 @@
       <artifactId>beacon-snapshot</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>at.yawk.lz4</groupId>
       <artifactId>lz4-java</artifactId>
     </dependency>

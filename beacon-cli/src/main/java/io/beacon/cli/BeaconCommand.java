@@ -13,6 +13,7 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             NodeCommand.class,
             VerifyCommand.class,
+            ReplayCommand.class,
         })
 final class BeaconCommand {
     @Option(

@@ -8,8 +8,10 @@ import io.beacon.matching.PairState;
 import io.beacon.matching.Snapshot;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Stores and loads checkpoints on the journal group of each pair. No callback runs after its operation's cancel. */
@@ -17,6 +19,9 @@ public final class CheckpointClient {
     private final Environment environment;
     private final Catalog catalog;
     private final PageAllocator allocator;
+    /** A server with a full or failing disk may always answer first, so it is left out until another store fails. */
+    private final Int2ObjectHashMap<Member> avoidedServersByGroup = new Int2ObjectHashMap<>();
+
     private @Nullable Worker encoder;
 
     public CheckpointClient(Environment environment, Catalog catalog, PageAllocator allocator) {
@@ -33,7 +38,16 @@ public final class CheckpointClient {
         if (encoder == null) {
             encoder = environment.createWorker("checkpoint-encoder");
         }
-        return new CheckpointUpload(environment, encoder, getServers(pair), snapshot, onDone);
+        List<Member> servers = new ArrayList<>(getServers(pair));
+        servers.remove(avoidedServersByGroup.get(pair.journalGroup()));
+        return new CheckpointUpload(environment, encoder, servers, snapshot, (stored, failedServer) -> {
+            if (failedServer != null) {
+                avoidedServersByGroup.put(pair.journalGroup(), failedServer);
+            } else if (!stored) {
+                avoidedServersByGroup.remove(pair.journalGroup());
+            }
+            onDone.accept(stored);
+        });
     }
 
     /**

@@ -13,7 +13,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,6 +20,11 @@ import org.slf4j.LoggerFactory;
 
 /** Encodes a snapshot once and stores it on the two servers that answer first. */
 final class CheckpointUpload implements Environment.Cancellable {
+    interface Listener {
+        /** stored is true if two copies are durable. failedServer answered the survey but did not store its copy. */
+        void onDone(boolean stored, @Nullable Member failedServer);
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointUpload.class);
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long MAX_BYTES_PER_SECOND = 48 << 20;
@@ -28,21 +32,18 @@ final class CheckpointUpload implements Environment.Cancellable {
     private final Environment environment;
     private final CheckpointId id;
     private final long sizeBytes;
-    private final Consumer<Boolean> onDone;
+    private final Listener listener;
     private final ChunkPrefetcher chunks;
     private final CheckpointSurvey survey;
     private final Environment.Cancellable poller;
     private final List<Copy> activeCopies = new ArrayList<>();
     private int storedCount;
+    private @Nullable Member failedServer;
 
     CheckpointUpload(
-            Environment environment,
-            Worker encoder,
-            List<Member> servers,
-            Snapshot snapshot,
-            Consumer<Boolean> onDone) {
+            Environment environment, Worker encoder, List<Member> servers, Snapshot snapshot, Listener listener) {
         this.environment = environment;
-        this.onDone = onDone;
+        this.listener = listener;
         id = new CheckpointId(snapshot.getPairId(), snapshot.getAppliedSequence(), snapshot.getOutcomeSequence());
         sizeBytes = snapshot.getSizeBytes();
         chunks = new ChunkPrefetcher(encoder, ChunkSource.wrapSnapshot(snapshot), failure -> {
@@ -83,7 +84,7 @@ final class CheckpointUpload implements Environment.Cancellable {
     private void finishIfIdle() {
         if (activeCopies.isEmpty()) {
             cancel();
-            onDone.accept(storedCount >= CheckpointSurvey.COPY_COUNT);
+            listener.onDone(storedCount >= CheckpointSurvey.COPY_COUNT, failedServer);
         }
     }
 
@@ -123,6 +124,7 @@ final class CheckpointUpload implements Environment.Cancellable {
         @Override
         public void onFailure(String cause) {
             LOG.warn("checkpoint copy failed: {}, server={}: {}", id, server.getName(), cause);
+            failedServer = server;
             finishCopy();
         }
 

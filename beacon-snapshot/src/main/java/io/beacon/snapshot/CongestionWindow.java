@@ -32,9 +32,9 @@ final class CongestionWindow {
         periodEndNanos = nowNanos + MIN_PERIOD_NANOS;
     }
 
-    /** Returns the largest fragment that may be sent now, or 0. Four fit a window, so that acks pace the sender. */
+    /** Returns the largest fragment to send now, or 0. The last one may exceed the window by its length. */
     int getMaxFragmentLength() {
-        return getUnacknowledgedBytes() < windowBytes ? (int) (windowBytes / 4) : 0;
+        return getUnacknowledgedBytes() < windowBytes ? (int) (windowBytes / 8) : 0;
     }
 
     long getUnacknowledgedBytes() {

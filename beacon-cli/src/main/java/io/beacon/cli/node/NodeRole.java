@@ -14,9 +14,9 @@ public interface NodeRole {
             case ZOOKEEPER -> new ZooKeeperRole();
             case COORDINATOR -> new CoordinatorRole(file);
             case GATEWAY -> new GatewayRole(file);
+            case FEED -> new FeedRole(file);
             case PARTITION -> new PartitionRole(file);
             case JOURNAL -> new JournalRole(file);
-            default -> throw new IllegalArgumentException("this build does not contain the role " + role.getLabel());
         };
     }
 

@@ -1,0 +1,103 @@
+package io.beacon.cli;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.coordinator.admin.AdminClient;
+import io.beacon.feed.ReplayCheck;
+import io.beacon.feed.ReplayResult;
+import io.beacon.runtime.NettyEnvironment;
+import java.io.PrintWriter;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Runs a {@link ReplayCheck} against a running cluster. */
+@Command(
+        name = "replay",
+        description = "Rebuild a pair from the first entry of its journal, and compare every outcome with the"
+                + " published one. Exits with 1 if one differs or is unavailable.")
+final class ReplayCommand implements Callable<Integer> {
+    /** The command signs its own privileged key with the cluster secret, so it needs no coordinator. */
+    private static final ApiKeys.Identity REPLAY_IDENTITY = new ApiKeys.Identity(999_999_999, 999_999_999, true);
+
+    @Parameters(paramLabel = "PAIR", description = "The pair's symbol or identifier.")
+    String pairName = "";
+
+    @Mixin
+    ClusterFileOption cluster = new ClusterFileOption();
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "SECONDS",
+            description = "Fail after this long without progress. Default: ${DEFAULT-VALUE}.")
+    int timeoutSeconds = 30;
+
+    @Spec
+    CommandSpec spec = CommandSpec.create();
+
+    @Override
+    public Integer call() {
+        if (timeoutSeconds < 1) {
+            throw new IllegalArgumentException("--timeout must be at least 1: timeoutSeconds=" + timeoutSeconds);
+        }
+        ClusterFile file = cluster.readFile();
+        PairDefinition pair = findPair(file);
+        String apiKey = new ApiKeys(file.readSecret()).createKey(REPLAY_IDENTITY);
+        ReplayResult result = runCheck(file.getCatalog(), pair, apiKey);
+        printResult(spec.commandLine().getOut(), pair, result);
+        return result.failure() == null ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    /** A pair that was added to the running cluster is not in the file; the coordinator knows its journal group. */
+    private PairDefinition findPair(ClusterFile file) {
+        for (PairDefinition pair : file.getCatalog().pairs()) {
+            if (isNamed(pair.pairId(), pair.symbol())) {
+                return pair;
+            }
+        }
+        return new AdminClient(file.getCatalog(), file.readSecret())
+                .getStatus().pairs().stream()
+                        .filter(pair -> isNamed(pair.pairId(), pair.symbol()))
+                        .map(pair -> PairDefinition.createDefault(pair.pairId(), pair.symbol(), pair.journalGroup(), 0))
+                        .findAny()
+                        .orElseThrow(() -> new IllegalArgumentException("the cluster has no pair " + pairName));
+    }
+
+    private boolean isNamed(int pairId, String symbol) {
+        return pairName.equals(symbol) || pairName.equals(Integer.toString(pairId));
+    }
+
+    private ReplayResult runCheck(Catalog catalog, PairDefinition pair, String apiKey) {
+        CompletableFuture<ReplayResult> result = new CompletableFuture<>();
+        try (NettyEnvironment environment = NettyEnvironment.start("replay")) {
+            environment.execute(() ->
+                    new ReplayCheck(environment, catalog, pair, apiKey, timeoutSeconds, result::complete).start());
+            // The environment terminates first only with an exception, which join throws.
+            CompletableFuture.anyOf(result, environment.getTermination()).join();
+            return result.join();
+        }
+    }
+
+    private static void printResult(PrintWriter out, PairDefinition pair, ReplayResult result) {
+        double seconds = result.elapsedNanos() / 1e9;
+        out.printf(Locale.ROOT, "pair            %s (pairId %d)%n", pair.symbol(), pair.pairId());
+        out.printf(Locale.ROOT, "entries         %,d%n", result.entryCount());
+        out.printf(Locale.ROOT, "equal outcomes  %,d%n", result.outcomeCount());
+        out.printf(Locale.ROOT, "trades          %,d%n", result.tradeCount());
+        out.printf(Locale.ROOT, "epochs          %,d%n", result.epochCount());
+        out.printf(Locale.ROOT, "resting orders  %,d%n", result.restingOrderCount());
+        out.printf(Locale.ROOT, "state hash      %016x%n", result.stateHash());
+        out.printf(Locale.ROOT, "time            %.2f s, %,.0f entries/s%n", seconds, result.entryCount() / seconds);
+        out.println(result.failure() == null ? "PASSED: every outcome is identical" : "FAILED: " + result.failure());
+        out.flush();
+    }
+}

@@ -1,0 +1,38 @@
+package io.beacon.feed;
+
+import static io.beacon.protocol.Records.OUTCOME_LENGTH;
+
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Consecutive outcomes of one pair that one partition emitted in one epoch. A worker reads a block only after its last
+ * append, and fills one only before the environment's thread can find it.
+ */
+final class Block {
+    /** A block of this size still fits a frame of a client connection. */
+    static final int MAX_OUTCOME_COUNT = 2048;
+
+    final UnsafeBuffer outcomes;
+    int pairId;
+    int partitionId;
+    long epoch;
+    long firstSequence;
+    int outcomeCount;
+
+    Block(int capacity) {
+        outcomes = new UnsafeBuffer(new byte[capacity * OUTCOME_LENGTH]);
+    }
+
+    /** Returns the sequence after the last outcome. */
+    long getEndSequence() {
+        return firstSequence + outcomeCount;
+    }
+
+    int getOffset(long sequence) {
+        return (int) (sequence - firstSequence) * OUTCOME_LENGTH;
+    }
+
+    boolean hasEmitter(int otherPartitionId, long otherEpoch) {
+        return partitionId == otherPartitionId && epoch == otherEpoch;
+    }
+}

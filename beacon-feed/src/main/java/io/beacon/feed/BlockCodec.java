@@ -1,0 +1,128 @@
+package io.beacon.feed;
+
+import static io.beacon.protocol.Records.OUTCOME_LENGTH;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import io.beacon.runtime.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Factory;
+import org.agrona.ExpandableArrayBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The stored form of a block (docs/formats/feed.md). Each instance belongs to one worker. */
+final class BlockCodec {
+    private static final int HEADER_LENGTH = 44;
+    /** The ASCII bytes "BFBK". */
+    private static final int MAGIC = 0x4B424642;
+
+    private static final short VERSION = 1;
+    private static final short COLUMNS = 1;
+    private static final short COLUMNS_LZ4 = 2;
+    private static final int CHECKSUM_OFFSET = 4;
+    private static final int VERSION_OFFSET = 8;
+    private static final int ENCODING_OFFSET = 10;
+    private static final int LENGTH_OFFSET = 12;
+    private static final int PAIR_ID_OFFSET = 16;
+    private static final int PARTITION_ID_OFFSET = 20;
+    private static final int EPOCH_OFFSET = 24;
+    private static final int FIRST_SEQUENCE_OFFSET = 32;
+    private static final int OUTCOME_COUNT_OFFSET = 40;
+    private static final int MAX_LENGTH = HEADER_LENGTH + ColumnCodec.getMaxEncodedLength(Block.MAX_OUTCOME_COUNT);
+
+    private final ColumnCodec columnCodec = new ColumnCodec();
+    private final ExpandableArrayBuffer columns = new ExpandableArrayBuffer();
+    private final ExpandableArrayBuffer stored = new ExpandableArrayBuffer();
+    private final CRC32C checksum = new CRC32C();
+
+    /** Writes block at offset in destination, and returns the stored length. */
+    int encodeBlock(Block block, ExpandableArrayBuffer destination, int offset) {
+        columns.checkLimit(ColumnCodec.getMaxEncodedLength(block.outcomeCount));
+        int columnsLength = columnCodec.encodeColumns(block.outcomes, block.outcomeCount, columns);
+        LZ4Compressor compressor = LZ4Factory.fastestInstance().fastCompressor();
+        int payloadOffset = offset + HEADER_LENGTH;
+        int maxLength = compressor.maxCompressedLength(columnsLength);
+        destination.checkLimit(payloadOffset + maxLength);
+        int compressedLength = compressor.compress(
+                columns.byteArray(), 0, columnsLength, destination.byteArray(), payloadOffset, maxLength);
+        boolean compressed = compressedLength < columnsLength;
+        if (!compressed) {
+            destination.putBytes(payloadOffset, columns, 0, columnsLength);
+        }
+        int length = HEADER_LENGTH + (compressed ? compressedLength : columnsLength);
+        destination.putInt(offset, MAGIC, LITTLE_ENDIAN);
+        destination.putShort(offset + VERSION_OFFSET, VERSION, LITTLE_ENDIAN);
+        destination.putShort(offset + ENCODING_OFFSET, compressed ? COLUMNS_LZ4 : COLUMNS, LITTLE_ENDIAN);
+        destination.putInt(offset + LENGTH_OFFSET, length, LITTLE_ENDIAN);
+        destination.putInt(offset + PAIR_ID_OFFSET, block.pairId, LITTLE_ENDIAN);
+        destination.putInt(offset + PARTITION_ID_OFFSET, block.partitionId, LITTLE_ENDIAN);
+        destination.putLong(offset + EPOCH_OFFSET, block.epoch, LITTLE_ENDIAN);
+        destination.putLong(offset + FIRST_SEQUENCE_OFFSET, block.firstSequence, LITTLE_ENDIAN);
+        destination.putInt(offset + OUTCOME_COUNT_OFFSET, block.outcomeCount, LITTLE_ENDIAN);
+        destination.putInt(offset + CHECKSUM_OFFSET, computeChecksum(destination, offset, length), LITTLE_ENDIAN);
+        return length;
+    }
+
+    /** Reads and checks the stored block at position. Returns null if no intact block of this version is there. */
+    @Nullable
+    BlockLocation readLocation(DiskFile file, long segmentNumber, int position) throws IOException {
+        if (!readBytes(file, position, 0, HEADER_LENGTH)
+                || stored.getInt(0, LITTLE_ENDIAN) != MAGIC
+                || stored.getShort(VERSION_OFFSET, LITTLE_ENDIAN) != VERSION) {
+            return null;
+        }
+        int length = stored.getInt(LENGTH_OFFSET, LITTLE_ENDIAN);
+        if (length <= HEADER_LENGTH
+                || length > MAX_LENGTH
+                || !readBytes(file, position, HEADER_LENGTH, length)
+                || stored.getInt(CHECKSUM_OFFSET, LITTLE_ENDIAN) != computeChecksum(stored, 0, length)) {
+            return null;
+        }
+        return new BlockLocation(
+                stored.getInt(PAIR_ID_OFFSET, LITTLE_ENDIAN),
+                stored.getLong(FIRST_SEQUENCE_OFFSET, LITTLE_ENDIAN),
+                stored.getInt(OUTCOME_COUNT_OFFSET, LITTLE_ENDIAN),
+                segmentNumber,
+                position,
+                length);
+    }
+
+    /** Fills block from the file, or throws if the file does not hold an intact block as described by location. */
+    void readBlock(DiskFile file, BlockLocation location, Block block) throws IOException {
+        if (!location.equals(readLocation(file, location.segmentNumber(), location.position()))) {
+            throw new IOException("block is missing or damaged: " + location);
+        }
+        block.pairId = location.pairId();
+        block.partitionId = stored.getInt(PARTITION_ID_OFFSET, LITTLE_ENDIAN);
+        block.epoch = stored.getLong(EPOCH_OFFSET, LITTLE_ENDIAN);
+        block.firstSequence = location.firstSequence();
+        block.outcomeCount = location.outcomeCount();
+        if (block.outcomes.capacity() < block.outcomeCount * OUTCOME_LENGTH) {
+            block.outcomes.wrap(new byte[block.outcomeCount * OUTCOME_LENGTH]);
+        }
+        int payloadLength = location.length() - HEADER_LENGTH;
+        columns.checkLimit(ColumnCodec.getMaxEncodedLength(block.outcomeCount));
+        if (stored.getShort(ENCODING_OFFSET, LITTLE_ENDIAN) == COLUMNS_LZ4) {
+            LZ4Factory.fastestInstance()
+                    .safeDecompressor()
+                    .decompress(stored.byteArray(), HEADER_LENGTH, payloadLength, columns.byteArray(), 0);
+        } else {
+            columns.putBytes(0, stored, HEADER_LENGTH, payloadLength);
+        }
+        columnCodec.decodeColumns(columns, block.outcomeCount, block.outcomes);
+    }
+
+    private boolean readBytes(DiskFile file, int blockPosition, int startOffset, int endOffset) throws IOException {
+        stored.checkLimit(endOffset);
+        ByteBuffer destination = ByteBuffer.wrap(stored.byteArray(), startOffset, endOffset - startOffset);
+        return file.read(destination, (long) blockPosition + startOffset) == endOffset - startOffset;
+    }
+
+    private int computeChecksum(ExpandableArrayBuffer buffer, int offset, int length) {
+        checksum.reset();
+        checksum.update(buffer.byteArray(), offset + VERSION_OFFSET, length - VERSION_OFFSET);
+        return (int) checksum.getValue();
+    }
+}

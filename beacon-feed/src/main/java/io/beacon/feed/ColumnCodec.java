@@ -1,0 +1,110 @@
+package io.beacon.feed;
+
+import static io.beacon.protocol.Records.OUTCOME_LENGTH;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.util.Arrays;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * Rearranges outcomes by field, which shrinks them and helps LZ4 (journal/feed-storage.md). A column is a width byte,
+ * the first value, and then, for each of the width low bytes, that byte of every later value's zigzag-encoded difference
+ * from its predecessor. It is lossless for any bytes. Not thread safe.
+ */
+final class ColumnCodec {
+    /** The lengths of the columns of an outcome: its eight 1-byte fields together, three ints and twelve longs. */
+    private static final int[] COLUMN_LENGTHS = {8, 4, 4, 4, 8, 8, 8, 8, 8, 8, 8, 8, 8, 8, 8, 8};
+
+    private long[] differences = new long[0];
+
+    static int getMaxEncodedLength(int outcomeCount) {
+        return COLUMN_LENGTHS.length * (1 + Long.BYTES) + (outcomeCount - 1) * OUTCOME_LENGTH;
+    }
+
+    /** Returns the number of bytes written to destination. */
+    int encodeColumns(DirectBuffer outcomes, int outcomeCount, MutableDirectBuffer destination) {
+        int count = prepareDifferences(outcomeCount);
+        int position = 0;
+        int fieldOffset = 0;
+        for (int columnLength : COLUMN_LENGTHS) {
+            int width = computeDifferences(outcomes, fieldOffset, columnLength, count);
+            destination.putByte(position, (byte) width);
+            destination.putLong(position + 1, readField(outcomes, fieldOffset, columnLength), LITTLE_ENDIAN);
+            position += 1 + Long.BYTES;
+            for (int plane = 0; plane < width; plane++, position += count) {
+                writePlane(destination.byteArray(), position, plane * Byte.SIZE, count);
+            }
+            fieldOffset += columnLength;
+        }
+        return position;
+    }
+
+    void decodeColumns(DirectBuffer source, int outcomeCount, MutableDirectBuffer outcomes) {
+        int count = prepareDifferences(outcomeCount);
+        int position = 0;
+        int fieldOffset = 0;
+        for (int columnLength : COLUMN_LENGTHS) {
+            int width = source.getByte(position);
+            long value = source.getLong(position + 1, LITTLE_ENDIAN);
+            position += 1 + Long.BYTES;
+            Arrays.fill(differences, 0, count, 0);
+            for (int plane = 0; plane < width; plane++, position += count) {
+                readPlane(source.byteArray(), position, plane * Byte.SIZE, count);
+            }
+            writeField(outcomes, fieldOffset, columnLength, value);
+            for (int i = 0; i < count; i++) {
+                value += (differences[i] >>> 1) ^ -(differences[i] & 1);
+                writeField(outcomes, fieldOffset + (i + 1) * OUTCOME_LENGTH, columnLength, value);
+            }
+            fieldOffset += columnLength;
+        }
+    }
+
+    private int prepareDifferences(int outcomeCount) {
+        if (differences.length < outcomeCount) {
+            differences = new long[outcomeCount];
+        }
+        return outcomeCount - 1;
+    }
+
+    /** Returns the number of bytes that the largest difference needs. */
+    private int computeDifferences(DirectBuffer outcomes, int fieldOffset, int columnLength, int count) {
+        long previous = readField(outcomes, fieldOffset, columnLength);
+        long usedBits = 0;
+        for (int i = 0; i < count; i++) {
+            long value = readField(outcomes, fieldOffset + (i + 1) * OUTCOME_LENGTH, columnLength);
+            long difference = columnLength == Integer.BYTES ? (int) (value - previous) : value - previous;
+            differences[i] = (difference << 1) ^ (difference >> 63);
+            usedBits |= differences[i];
+            previous = value;
+        }
+        return (Long.SIZE - Long.numberOfLeadingZeros(usedBits) + Byte.SIZE - 1) / Byte.SIZE;
+    }
+
+    private void writePlane(byte[] destination, int position, int shift, int count) {
+        for (int i = 0; i < count; i++) {
+            destination[position + i] = (byte) (differences[i] >>> shift);
+        }
+    }
+
+    private void readPlane(byte[] source, int position, int shift, int count) {
+        for (int i = 0; i < count; i++) {
+            differences[i] |= (source[position + i] & 0xFFL) << shift;
+        }
+    }
+
+    private static long readField(DirectBuffer outcomes, int offset, int length) {
+        return length == Integer.BYTES
+                ? outcomes.getInt(offset, LITTLE_ENDIAN)
+                : outcomes.getLong(offset, LITTLE_ENDIAN);
+    }
+
+    private static void writeField(MutableDirectBuffer outcomes, int offset, int length, long value) {
+        if (length == Integer.BYTES) {
+            outcomes.putInt(offset, (int) value, LITTLE_ENDIAN);
+        } else {
+            outcomes.putLong(offset, value, LITTLE_ENDIAN);
+        }
+    }
+}

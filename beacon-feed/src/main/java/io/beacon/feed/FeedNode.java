@@ -1,0 +1,101 @@
+package io.beacon.feed;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.Member;
+import io.beacon.runtime.ConnectionKind;
+import io.beacon.runtime.Environment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the outcome streams of its pairs, and serves them to subscribers and to recovering gateways. It is off the ack
+ * path, and everything that it stores can be regenerated from checkpoints and the journal.
+ */
+public final class FeedNode {
+    private final Environment environment;
+    private final Catalog initialCatalog;
+    private final Member member;
+    private final ApiKeys apiKeys;
+    private final FeedSettings settings;
+    private @Nullable Services services;
+
+    public FeedNode(Environment environment, Catalog catalog, Member member, ApiKeys apiKeys, FeedSettings settings) {
+        this.environment = environment;
+        this.initialCatalog = catalog;
+        this.member = member;
+        this.apiKeys = apiKeys;
+        this.settings = settings;
+    }
+
+    /** Reads the index of the stored outcomes, then subscribes and accepts connections. */
+    public void start() {
+        long incarnation = environment.getRandom().nextLong(1, Long.MAX_VALUE);
+        CoordinatorClient coordinators =
+                new CoordinatorClient(environment, initialCatalog, member, incarnation, new CoordinatorEvents());
+        OutcomeStore store = new OutcomeStore(environment, settings);
+        store.getLog().openSegments(() -> {
+            services = new Services(store, coordinators.getCatalog());
+            coordinators.sendHeartbeat();
+        });
+    }
+
+    /** Returns the highest outcome sequence that this feed can serve for a pair, or 0. */
+    public long getLastSequence(int pairId) {
+        PairStream stream = services == null ? null : services.streams.findStream(pairId);
+        return stream == null ? 0 : stream.getLastSequence();
+    }
+
+    private final class Services {
+        private final OutcomeStore store;
+        private final Regenerator regenerator;
+        private final PairStreams streams;
+        private final SubscriberServer subscribers;
+        private final List<RecoveryConnection> gateways = new ArrayList<>();
+
+        private Services(OutcomeStore store, Catalog catalog) {
+            this.store = store;
+            regenerator = new Regenerator(environment, catalog, settings, store);
+            streams = new PairStreams(environment, catalog, member, store, regenerator);
+            subscribers = new SubscriberServer(environment, streams, apiKeys, settings.maxSubscriberCount());
+            environment.addPoller(this::poll);
+            environment.scheduleRepeating(
+                    TimeUnit.MILLISECONDS.toNanos(settings.flushIntervalMillis()), streams::flushBlocks);
+            environment.listen(
+                    member.getInternalAddress(),
+                    ConnectionKind.INTERNAL,
+                    () -> new RecoveryConnection(streams, gateways));
+            environment.listen(member.getClientAddress(), ConnectionKind.CLIENT, subscribers::createHandler);
+        }
+
+        /** Readers run between the producers and the eviction, so that they see each new block at least once. */
+        private boolean poll() {
+            boolean hasMore = regenerator.poll();
+            for (int i = 0; i < gateways.size(); i++) {
+                hasMore |= gateways.get(i).poll();
+            }
+            hasMore |= subscribers.poll();
+            store.getLog().submitBatches();
+            store.trimCache();
+            return hasMore || regenerator.hasNewRequest();
+        }
+    }
+
+    private final class CoordinatorEvents implements CoordinatorClient.Listener {
+        @Override
+        public void onCatalog(Catalog catalog) {
+            if (services != null) {
+                services.streams.updateCatalog(catalog);
+                services.subscribers.disconnectRevokedKeys();
+            }
+        }
+
+        @Override
+        public @Nullable String getNotReadyReason() {
+            return services == null ? "reading the index of the stored outcomes" : null;
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.beacon.feed;
+
+import static io.beacon.protocol.Records.OUTCOME_LENGTH;
+
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
+import io.beacon.runtime.Connection;
+import org.agrona.ExpandableArrayBuffer;
+
+/**
+ * Answers ReadGatewayOutcomes with one batch. The batch covers many blocks, so that a gateway gains on a busy pair
+ * although it makes one request per round trip.
+ */
+final class GatewayScan extends RecoveryRead {
+    private static final int MAX_SCANNED_COUNT = 1 << 18;
+    private static final int MAX_BATCH_LENGTH = 1 << 20;
+
+    private final int gatewayId;
+    private final OutcomeDecoder outcome = new OutcomeDecoder();
+    private final ExpandableArrayBuffer selected = new ExpandableArrayBuffer();
+    private int selectedLength;
+    private long nextSequence;
+    private int partitionId;
+    private long epoch;
+
+    GatewayScan(Connection connection, MessageBuffer message, ReadGatewayOutcomesDecoder request) {
+        super(connection, message, request.pairId(), request.requestId(), request.cursor());
+        gatewayId = request.gatewayId();
+        nextSequence = cursor + 1;
+    }
+
+    @Override
+    long getRequiredSequence() {
+        return nextSequence;
+    }
+
+    @Override
+    Progress runStep(PairStream stream) {
+        Block block = stream.requestBlock(nextSequence, ReadPattern.GATEWAY_SCAN);
+        if (block == null) {
+            return Progress.WAITING;
+        }
+        // A batch names one emitter.
+        if (selectedLength == 0 || block.hasEmitter(partitionId, epoch)) {
+            selectOutcomes(block);
+            if (nextSequence <= stream.getLastSequence()
+                    && nextSequence - cursor < MAX_SCANNED_COUNT
+                    && selectedLength < MAX_BATCH_LENGTH) {
+                return Progress.RUNNING;
+            }
+        }
+        sendBatch(partitionId, epoch, nextSequence - 1, selected, 0, selectedLength);
+        return Progress.FINISHED;
+    }
+
+    @Override
+    boolean isRepeatedBy(RecoveryRead other) {
+        return other instanceof GatewayScan scan
+                && scan.pairId == pairId
+                && scan.cursor == cursor
+                && scan.gatewayId == gatewayId;
+    }
+
+    private void selectOutcomes(Block block) {
+        partitionId = block.partitionId;
+        epoch = block.epoch;
+        for (; nextSequence < block.getEndSequence(); nextSequence++) {
+            int offset = block.getOffset(nextSequence);
+            if (gatewayId == Records.NO_GATEWAY_ID
+                    || outcome.wrap(block.outcomes, offset).gatewayId() == gatewayId) {
+                selected.putBytes(selectedLength, block.outcomes, offset, OUTCOME_LENGTH);
+                selectedLength += OUTCOME_LENGTH;
+            }
+        }
+    }
+}

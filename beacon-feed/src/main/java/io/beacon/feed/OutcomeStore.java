@@ -1,0 +1,135 @@
+package io.beacon.feed;
+
+import io.beacon.runtime.Environment;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The outcomes of all pairs, as blocks in memory and in a {@link SegmentLog}. A block is readable from its first append.
+ * Once written it is cached, and only {@link #trimCache} evicts, so a reader that waits for a block sees it in the round
+ * of pollers after its arrival. Used on the environment's thread.
+ */
+final class OutcomeStore {
+    private static final Logger LOG = LoggerFactory.getLogger(OutcomeStore.class);
+    private static final int MAX_PENDING_READ_COUNT = 64;
+
+    private final FeedSettings settings;
+    private final SegmentLog log;
+    private final Int2ObjectHashMap<StreamIndex> indexesByPairId = new Int2ObjectHashMap<>();
+    /** The evictable blocks, least recently used first. */
+    private final LinkedHashSet<Block> cachedBlocks = new LinkedHashSet<>();
+
+    private final ArrayDeque<Block> freeBlocks = new ArrayDeque<>();
+    private final Set<BlockLocation> pendingReads = new HashSet<>();
+
+    OutcomeStore(Environment environment, FeedSettings settings) {
+        this.settings = settings;
+        log = new SegmentLog(environment, settings, new LogEvents());
+    }
+
+    SegmentLog getLog() {
+        return log;
+    }
+
+    StreamIndex getIndex(int pairId) {
+        return indexesByPairId.computeIfAbsent(pairId, unused -> new StreamIndex());
+    }
+
+    int getBlockCapacity() {
+        return settings.blockOutcomeCount();
+    }
+
+    /** Returns an empty block that readers can find. The caller appends to it, then passes it to the log. */
+    Block openBlock(int pairId, int partitionId, long epoch, long firstSequence) {
+        Block block = acquireBlock();
+        block.pairId = pairId;
+        block.partitionId = partitionId;
+        block.epoch = epoch;
+        block.firstSequence = firstSequence;
+        block.outcomeCount = 0;
+        getIndex(pairId).addBlock(block);
+        return block;
+    }
+
+    /** Returns the block in memory that holds sequence, or null. It is valid until the next trimCache. */
+    @Nullable
+    Block findBlock(StreamIndex index, long sequence) {
+        Block block = index.findBlock(sequence);
+        if (block != null && cachedBlocks.remove(block)) {
+            cachedBlocks.add(block);
+        }
+        return block;
+    }
+
+    /** Starts to read up to blockCount blocks from sequence on. Returns false if sequence is not on disk. */
+    boolean loadBlocks(StreamIndex index, long sequence, int blockCount) {
+        BlockLocation first = index.findLocation(sequence);
+        BlockLocation location = first;
+        for (int i = 0; i < blockCount && location != null && pendingReads.size() < MAX_PENDING_READ_COUNT; i++) {
+            if (index.findBlock(location.firstSequence()) == null && pendingReads.add(location)) {
+                Block block = acquireBlock();
+                BlockLocation requested = location;
+                log.readBlock(requested, block, failure -> onBlockRead(index, requested, block, failure));
+            }
+            location = index.findLocation(location.getEndSequence());
+        }
+        return first != null;
+    }
+
+    void trimCache() {
+        while (cachedBlocks.size() > settings.cacheBlockCount()) {
+            Iterator<Block> oldest = cachedBlocks.iterator();
+            Block block = oldest.next();
+            oldest.remove();
+            getIndex(block.pairId).removeBlock(block);
+            freeBlocks.push(block);
+        }
+    }
+
+    private Block acquireBlock() {
+        return freeBlocks.isEmpty() ? new Block(settings.blockOutcomeCount()) : freeBlocks.pop();
+    }
+
+    private void onBlockRead(StreamIndex index, BlockLocation location, Block block, @Nullable IOException failure) {
+        pendingReads.remove(location);
+        // If the run was removed meanwhile, regenerated blocks may overlap this one.
+        boolean indexed = location.equals(index.findLocation(location.firstSequence()));
+        if (indexed && failure == null) {
+            index.addBlock(block);
+            cachedBlocks.add(block);
+            return;
+        }
+        freeBlocks.push(block);
+        if (indexed && failure != null) {
+            LOG.warn("discarding stored outcomes: pairId={}: {}", location.pairId(), failure.getMessage());
+            index.removeRun(location.firstSequence());
+        }
+    }
+
+    private final class LogEvents implements SegmentLog.Listener {
+        @Override
+        public void onLocation(BlockLocation location) {
+            getIndex(location.pairId()).addLocation(location);
+        }
+
+        @Override
+        public void onBlockReleased(Block block) {
+            cachedBlocks.add(block);
+        }
+
+        @Override
+        public void onSegmentDeleted(long segmentNumber) {
+            for (StreamIndex index : indexesByPairId.values()) {
+                index.removeSegment(segmentNumber);
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.beacon.feed;
+
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.PairSubscription;
+import io.beacon.cluster.PartitionLinks;
+import io.beacon.protocol.Records;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One pair's outcome stream. It appends what the owner publishes, and gives readers any outcome up to the last one, from
+ * memory, from disk or by regeneration. It never waits for a gap: it continues with the outcomes that the owner has.
+ */
+final class PairStream implements PairSubscription.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(PairStream.class);
+    private static final int READ_AHEAD_BLOCK_COUNT = 8;
+
+    private final PairDefinition pair;
+    private final OutcomeStore store;
+    private final Regenerator regenerator;
+    private final PartitionLinks links;
+    private final StreamIndex index;
+    private final BlockAppender appender;
+    private PairSubscription subscription;
+    private boolean cursorRejected;
+
+    PairStream(PairDefinition pair, OutcomeStore store, Regenerator regenerator, PartitionLinks links) {
+        this.pair = pair;
+        this.store = store;
+        this.regenerator = regenerator;
+        this.links = links;
+        index = store.getIndex(pair.pairId());
+        appender = new BlockAppender(store, pair.pairId());
+        subscription = links.subscribe(pair.pairId(), index.getLastSequence(), this);
+    }
+
+    long getLastSequence() {
+        return index.getLastSequence();
+    }
+
+    /**
+     * Returns the block that holds sequence, which must be from 1 to getLastSequence(). The block is valid during this
+     * poll. If it is not in memory, starts to obtain it and returns null; the caller asks again in every poll.
+     */
+    @Nullable
+    Block requestBlock(long sequence, ReadPattern pattern) {
+        Block block = store.findBlock(index, sequence);
+        if (block == null && !store.loadBlocks(index, sequence, pattern.isForward() ? READ_AHEAD_BLOCK_COUNT : 1)) {
+            regenerator.requestOutcome(pair, sequence, pattern);
+        }
+        return block;
+    }
+
+    void flushBlock() {
+        appender.flushBlock();
+    }
+
+    @Override
+    public void onOutcomes(int partitionId, long epoch, DirectBuffer buffer, int offset, int outcomeCount) {
+        cursorRejected = false;
+        long firstSequence = subscription.getCursor() - outcomeCount + 1;
+        if (firstSequence - 1 > index.getLastSequence()) {
+            LOG.info(
+                    "owner does not retain outcomes: pairId={}, firstSequence={}, lastSequence={}",
+                    pair.pairId(),
+                    index.getLastSequence() + 1,
+                    firstSequence - 1);
+            index.advanceLastSequence(firstSequence - 1);
+            regenerator.scheduleBackfill(pair, firstSequence - 1);
+        }
+        appender.appendOutcomes(partitionId, epoch, firstSequence, buffer, offset, outcomeCount);
+    }
+
+    @Override
+    public void onCursorNotRetained(long firstRetainedSequence) {
+        if (cursorRejected) {
+            // The oldest retained outcome of a busy pair changes within one round trip.
+            subscription.close();
+            subscription = links.subscribe(pair.pairId(), Records.NEWEST_CURSOR, this);
+        } else {
+            cursorRejected = true;
+            subscription.advanceCursor(firstRetainedSequence - 1);
+        }
+    }
+}

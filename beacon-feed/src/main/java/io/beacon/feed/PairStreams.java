@@ -1,0 +1,53 @@
+package io.beacon.feed;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.PartitionLinks;
+import io.beacon.protocol.Records;
+import io.beacon.runtime.Environment;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The streams of the pairs that the catalog assigns to this feed. */
+final class PairStreams {
+    private final Member member;
+    private final OutcomeStore store;
+    private final Regenerator regenerator;
+    private final PartitionLinks links;
+    private final Int2ObjectHashMap<PairStream> streamsByPairId = new Int2ObjectHashMap<>();
+    private Catalog catalog;
+
+    PairStreams(Environment environment, Catalog catalog, Member member, OutcomeStore store, Regenerator regenerator) {
+        this.catalog = catalog;
+        this.member = member;
+        this.store = store;
+        this.regenerator = regenerator;
+        links = new PartitionLinks(environment, catalog, Records.NO_GATEWAY_ID);
+        updateCatalog(catalog);
+    }
+
+    Catalog getCatalog() {
+        return catalog;
+    }
+
+    void updateCatalog(Catalog newCatalog) {
+        catalog = newCatalog;
+        links.updateCatalog(catalog);
+        for (PairDefinition pair : catalog.pairs()) {
+            if (!streamsByPairId.containsKey(pair.pairId())
+                    && catalog.getFeeds(pair.pairId()).stream().anyMatch(feed -> feed.index() == member.index())) {
+                streamsByPairId.put(pair.pairId(), new PairStream(pair, store, regenerator, links));
+            }
+        }
+    }
+
+    @Nullable
+    PairStream findStream(int pairId) {
+        return streamsByPairId.get(pairId);
+    }
+
+    void flushBlocks() {
+        streamsByPairId.values().forEach(PairStream::flushBlock);
+    }
+}

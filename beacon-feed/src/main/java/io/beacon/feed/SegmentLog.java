@@ -1,0 +1,162 @@
+package io.beacon.feed;
+
+import io.beacon.runtime.Disk;
+import io.beacon.runtime.Environment;
+import io.beacon.runtime.Worker;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The disk side of the feed: encodes, writes and reads blocks on three workers, and deletes the oldest segments. A slow,
+ * full or failing disk never blocks the caller; the blocks are then not stored. Used on the environment's thread.
+ */
+final class SegmentLog {
+    interface Listener {
+        /** A block is on disk, written by this process or an earlier one. */
+        void onLocation(BlockLocation location);
+
+        /** The log no longer uses a block that was passed to writeBlock, whether or not it was stored. */
+        void onBlockReleased(Block block);
+
+        void onSegmentDeleted(long segmentNumber);
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
+    private static final int BATCH_COUNT = 4;
+    private static final int MAX_BATCH_BLOCK_COUNT = 16;
+    /** After a failure nothing is written for this long; it also separates two warnings about a slow disk. */
+    private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Environment environment;
+    private final FeedSettings settings;
+    private final Listener listener;
+    private final Worker encodeWorker;
+    private final Worker writeWorker;
+    private final Worker readWorker;
+    private final BlockCodec encoder = new BlockCodec();
+    private final SegmentReader reader;
+    private final ArrayDeque<Block> queuedBlocks = new ArrayDeque<>();
+    private final ArrayDeque<WriteBatch> freeBatches = new ArrayDeque<>();
+    private final ArrayDeque<Long> segmentNumbers = new ArrayDeque<>();
+    private @Nullable SegmentWriter writer;
+    private boolean suspended;
+
+    SegmentLog(Environment environment, FeedSettings settings, Listener listener) {
+        this.environment = environment;
+        this.settings = settings;
+        this.listener = listener;
+        encodeWorker = environment.createWorker("feed-encoder");
+        writeWorker = environment.createWorker("feed-writer");
+        readWorker = environment.createWorker("feed-reader");
+        reader = new SegmentReader(environment.getDisk());
+        for (int i = 0; i < BATCH_COUNT; i++) {
+            freeBatches.add(new WriteBatch());
+        }
+    }
+
+    /** Reports the blocks of earlier processes to the listener, then runs onOpened. */
+    void openSegments(Runnable onOpened) {
+        Disk disk = environment.getDisk();
+        List<Long> found = new ArrayList<>();
+        writeWorker.submit(() -> found.addAll(SegmentFiles.listSegments(disk)), failure -> {
+            logFailure("cannot list segments", failure);
+            segmentNumbers.addAll(found);
+            found.forEach(this::loadLocations);
+            // Tasks complete in submission order, so this completion follows those of all segments.
+            writeWorker.submit(() -> {}, unused -> {
+                writer = new SegmentWriter(disk, settings, found.isEmpty() ? 1 : segmentNumbers.getLast() + 1);
+                onOpened.run();
+            });
+        });
+    }
+
+    /** Returns whether optional writes should wait, so that there is space for live outcomes. */
+    boolean isBacklogged() {
+        return queuedBlocks.size() >= settings.maxPendingBlockCount() / 2;
+    }
+
+    void writeBlock(Block block) {
+        if (!suspended && queuedBlocks.size() >= settings.maxPendingBlockCount()) {
+            LOG.warn("disk is behind, skipping writes: pendingBlockCount={}", queuedBlocks.size());
+            suspendWrites();
+        }
+        if (suspended) {
+            listener.onBlockReleased(block);
+        } else {
+            queuedBlocks.add(block);
+        }
+    }
+
+    /** Hands the queued blocks to the workers. */
+    void submitBatches() {
+        SegmentWriter segmentWriter = writer;
+        while (segmentWriter != null && !queuedBlocks.isEmpty() && !freeBatches.isEmpty()) {
+            WriteBatch batch = freeBatches.pop();
+            while (!queuedBlocks.isEmpty() && batch.blocks.size() < MAX_BATCH_BLOCK_COUNT) {
+                batch.blocks.add(queuedBlocks.removeFirst());
+            }
+            encodeWorker.submit(
+                    () -> batch.encodeBlocks(encoder),
+                    unused -> writeWorker.submit(
+                            () -> segmentWriter.writeBatch(batch), failure -> onBatchWritten(batch, failure)));
+        }
+    }
+
+    void readBlock(BlockLocation location, Block block, Worker.Completion completion) {
+        readWorker.submit(() -> reader.readBlock(location, block), completion);
+    }
+
+    private void loadLocations(long segmentNumber) {
+        Disk disk = environment.getDisk();
+        List<BlockLocation> locations = new ArrayList<>();
+        writeWorker.submit(() -> locations.addAll(SegmentFiles.readLocations(disk, segmentNumber)), failure -> {
+            logFailure("cannot read segmentNumber=" + segmentNumber, failure);
+            locations.forEach(listener::onLocation);
+        });
+    }
+
+    private void onBatchWritten(WriteBatch batch, @Nullable IOException failure) {
+        if (batch.segmentNumber >= 0 && (segmentNumbers.isEmpty() || segmentNumbers.getLast() < batch.segmentNumber)) {
+            segmentNumbers.add(batch.segmentNumber);
+        }
+        if (failure == null) {
+            batch.locations.forEach(listener::onLocation);
+        } else if (!suspended) {
+            logFailure("cannot store outcomes, skipping writes", failure);
+            suspendWrites();
+            // The usual cause is lack of space. The newest segment stays, because the writer may be using it.
+            deleteSegments(Math.max(1, segmentNumbers.size() - 1));
+        }
+        deleteSegments(settings.maxSegmentCount());
+        batch.blocks.forEach(listener::onBlockReleased);
+        batch.blocks.clear();
+        freeBatches.push(batch);
+    }
+
+    private void suspendWrites() {
+        suspended = true;
+        environment.schedule(RETRY_NANOS, () -> suspended = false);
+    }
+
+    private void deleteSegments(int retainedCount) {
+        while (segmentNumbers.size() > retainedCount) {
+            long segmentNumber = segmentNumbers.removeFirst();
+            listener.onSegmentDeleted(segmentNumber);
+            readWorker.submit(
+                    () -> reader.deleteSegment(segmentNumber),
+                    failure -> logFailure("cannot delete segmentNumber=" + segmentNumber, failure));
+        }
+    }
+
+    private static void logFailure(String operation, @Nullable IOException failure) {
+        if (failure != null) {
+            LOG.warn("{}: {}", operation, failure.getMessage());
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.beacon.feed;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which outcomes of one pair are in memory and on disk. No two blocks overlap, and no two runs; a block that overlaps a
+ * run is one of that run's blocks.
+ */
+final class StreamIndex {
+    private final TreeMap<Long, Block> blocks = new TreeMap<>();
+    private final TreeMap<Long, BlockRun> runs = new TreeMap<>();
+    private long lastSequence;
+
+    /** Returns the highest sequence known to be published. Any earlier outcome may be missing. */
+    long getLastSequence() {
+        return lastSequence;
+    }
+
+    void advanceLastSequence(long sequence) {
+        lastSequence = Math.max(lastSequence, sequence);
+    }
+
+    @Nullable
+    Block findBlock(long sequence) {
+        Map.Entry<Long, Block> entry = blocks.floorEntry(sequence);
+        return entry != null && sequence < entry.getValue().getEndSequence() ? entry.getValue() : null;
+    }
+
+    @Nullable
+    BlockLocation findLocation(long sequence) {
+        BlockRun run = findRun(sequence);
+        return run == null ? null : run.getLocation(sequence);
+    }
+
+    /** Returns the end of the block or run that holds sequence, or sequence itself if it is missing. */
+    long getPresentEnd(long sequence) {
+        BlockRun run = findRun(sequence);
+        if (run != null) {
+            return run.getEndSequence();
+        }
+        Block block = findBlock(sequence);
+        return block == null ? sequence : block.getEndSequence();
+    }
+
+    /** Returns the first present sequence after a missing one, or Long.MAX_VALUE. */
+    long getMissingEnd(long sequence) {
+        Long blockStart = blocks.higherKey(sequence);
+        Long runStart = runs.higherKey(sequence);
+        return Math.min(blockStart == null ? Long.MAX_VALUE : blockStart, runStart == null ? Long.MAX_VALUE : runStart);
+    }
+
+    void addBlock(Block block) {
+        blocks.put(block.firstSequence, block);
+    }
+
+    void removeBlock(Block block) {
+        blocks.remove(block.firstSequence);
+    }
+
+    /** Replaces each run that overlaps location; after a restart, those are runs that were regenerated. */
+    void addLocation(BlockLocation location) {
+        advanceLastSequence(location.getEndSequence() - 1);
+        Map.Entry<Long, BlockRun> previous = runs.lowerEntry(location.getEndSequence());
+        while (previous != null && previous.getValue().getEndSequence() > location.firstSequence()) {
+            runs.remove(previous.getKey());
+            previous = runs.lowerEntry(location.getEndSequence());
+        }
+        if (previous != null && previous.getValue().isContinuedBy(location)) {
+            previous.getValue().addBlock(location);
+        } else {
+            runs.put(location.firstSequence(), new BlockRun(location));
+        }
+    }
+
+    /** Removes the run that holds sequence, which must be on disk. */
+    void removeRun(long sequence) {
+        runs.remove(runs.floorKey(sequence));
+    }
+
+    void removeSegment(long segmentNumber) {
+        runs.values().removeIf(run -> run.getSegmentNumber() == segmentNumber);
+    }
+
+    private @Nullable BlockRun findRun(long sequence) {
+        Map.Entry<Long, BlockRun> entry = runs.floorEntry(sequence);
+        return entry != null && sequence < entry.getValue().getEndSequence() ? entry.getValue() : null;
+    }
+}

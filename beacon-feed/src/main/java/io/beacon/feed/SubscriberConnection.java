@@ -1,0 +1,246 @@
+package io.beacon.feed;
+
+import static io.beacon.protocol.Records.OUTCOME_LENGTH;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.DisconnectEncoder;
+import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.FeedLoginDecoder;
+import io.beacon.protocol.codec.HeartbeatDecoder;
+import io.beacon.protocol.codec.HeartbeatEncoder;
+import io.beacon.protocol.codec.MessageHeaderDecoder;
+import io.beacon.protocol.codec.StreamOutcomesEncoder;
+import io.beacon.protocol.codec.SubscribeOutcomesDecoder;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.ConnectionHandler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One subscriber, whose input is untrusted. It holds only a position per pair, and sends while the connection accepts
+ * data, so a slow subscriber falls behind in the store and costs no memory.
+ */
+final class SubscriberConnection implements ConnectionHandler {
+    private static final int SEND_LIMIT_BYTES = 256 << 10;
+    /** Only answers to heartbeats can take the queue this far past SEND_LIMIT_BYTES. */
+    private static final int MAX_QUEUED_BYTES = 1 << 20;
+
+    private static final int MAX_SUBSCRIPTION_COUNT = 4096;
+    private static final int MAX_API_KEY_LENGTH = 256;
+    private static final int LOGIN_TIMEOUT_SECONDS = 5;
+    private static final int SILENCE_TIMEOUT_SECONDS = 30;
+    /** A pair that this feed does not know may be in a catalog that has not arrived yet. */
+    private static final int UNKNOWN_PAIR_TIMEOUT_SECONDS = 2;
+
+    private static final class Subscription {
+        private final int pairId;
+        private long nextSequence;
+        private @Nullable PairStream stream;
+        private int unknownSeconds;
+
+        private Subscription(int pairId) {
+            this.pairId = pairId;
+        }
+    }
+
+    private final SubscriberServer server;
+    private final MessageBuffer message;
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final StreamOutcomesEncoder outcomesEncoder = new StreamOutcomesEncoder();
+    private final List<Subscription> subscriptions = new ArrayList<>();
+    private @Nullable Connection openConnection;
+    private ApiKeys.@Nullable Identity identity;
+    private int nextSubscriptionIndex;
+    private int ageSeconds;
+    private int silentSeconds;
+    private boolean hasMoreOutcomes;
+
+    SubscriberConnection(SubscriberServer server) {
+        this.server = server;
+        message = server.message;
+    }
+
+    @Override
+    public void onOpen(Connection connection) {
+        openConnection = connection;
+        if (!server.tryAddConnection(this)) {
+            disconnect(DisconnectReason.UNAVAILABLE, true, "the feed has maxSubscriberCount connections");
+        }
+    }
+
+    @Override
+    public void onClose(Connection connection) {
+        server.removeConnection(this);
+    }
+
+    @Override
+    public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+        silentSeconds = 0;
+        if (length < Messages.HEADER_LENGTH
+                || header.wrap(buffer, offset).schemaId() != HeartbeatDecoder.SCHEMA_ID
+                || header.blockLength() > length - Messages.HEADER_LENGTH) {
+            disconnect(DisconnectReason.PROTOCOL_ERROR, false, "invalid message header: frameLength=" + length);
+        } else if (header.templateId() == HeartbeatDecoder.TEMPLATE_ID) {
+            answerHeartbeat(connection);
+        } else if (header.templateId() == FeedLoginDecoder.TEMPLATE_ID && identity == null) {
+            authenticateKey(buffer, Messages.getPayloadOffset(buffer, offset), offset + length);
+        } else if (header.templateId() == SubscribeOutcomesDecoder.TEMPLATE_ID
+                && header.blockLength() >= SubscribeOutcomesDecoder.BLOCK_LENGTH
+                && identity != null) {
+            addSubscription(Messages.wrapMessage(new SubscribeOutcomesDecoder(), buffer, offset));
+        } else {
+            disconnect(
+                    DisconnectReason.PROTOCOL_ERROR,
+                    false,
+                    "unexpected message: templateId=" + header.templateId() + ", blockLength=" + header.blockLength()
+                            + ", loggedIn=" + (identity != null));
+        }
+    }
+
+    /** Sends at most one block per subscription, and returns the number of bytes. */
+    int sendOutcomes() {
+        hasMoreOutcomes = false;
+        int sentBytes = 0;
+        for (int i = 0; i < subscriptions.size(); i++) {
+            Subscription subscription = subscriptions.get(nextSubscriptionIndex);
+            PairStream stream = subscription.stream;
+            if (stream != null && subscription.nextSequence <= stream.getLastSequence()) {
+                if (getConnection().getQueuedBytes() >= SEND_LIMIT_BYTES || sentBytes >= SEND_LIMIT_BYTES) {
+                    // The next poll starts with this subscription, so that a busy pair cannot starve it.
+                    hasMoreOutcomes = sentBytes > 0;
+                    break;
+                }
+                sentBytes += sendBlock(subscription, stream);
+            }
+            nextSubscriptionIndex = (nextSubscriptionIndex + 1) % subscriptions.size();
+        }
+        return sentBytes;
+    }
+
+    /** Returns whether the last sendOutcomes made progress and left outcomes unsent. */
+    boolean hasMoreOutcomes() {
+        return hasMoreOutcomes;
+    }
+
+    void onSecond() {
+        if (identity == null && ++ageSeconds > LOGIN_TIMEOUT_SECONDS) {
+            disconnect(DisconnectReason.LOGIN_TIMEOUT, true, "no login within timeoutSeconds=" + LOGIN_TIMEOUT_SECONDS);
+        } else if (++silentSeconds > SILENCE_TIMEOUT_SECONDS) {
+            disconnect(
+                    DisconnectReason.SLOW_CONSUMER,
+                    true,
+                    "neither read nor sent a message within timeoutSeconds=" + SILENCE_TIMEOUT_SECONDS);
+        }
+        for (int i = 0; i < subscriptions.size(); i++) {
+            if (subscriptions.get(i).stream == null) {
+                resolveStream(subscriptions.get(i));
+            }
+        }
+    }
+
+    void disconnectIfRevoked() {
+        if (identity != null && server.streams.getCatalog().revokedSessionIds().contains(identity.sessionId())) {
+            disconnect(DisconnectReason.KEY_REVOKED, false, "the key is revoked: sessionId=" + identity.sessionId());
+        }
+    }
+
+    private void answerHeartbeat(Connection connection) {
+        if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+            disconnect(DisconnectReason.SLOW_CONSUMER, true, "unread output exceeds maxBytes=" + MAX_QUEUED_BYTES);
+        } else {
+            message.beginMessage(new HeartbeatEncoder());
+            connection.send(message.getBuffer(), message.getLength());
+        }
+    }
+
+    private void authenticateKey(DirectBuffer buffer, int fieldOffset, int endOffset) {
+        int keyOffset = fieldOffset + Integer.BYTES;
+        int keyLength = keyOffset <= endOffset ? buffer.getInt(fieldOffset, LITTLE_ENDIAN) : -1;
+        if (keyLength < 0 || keyLength > Math.min(endOffset - keyOffset, MAX_API_KEY_LENGTH)) {
+            disconnect(DisconnectReason.PROTOCOL_ERROR, false, "invalid FeedLogin: apiKeyLength=" + keyLength);
+            return;
+        }
+        ApiKeys.Identity claimed =
+                server.apiKeys.authenticateKey(buffer.getStringWithoutLengthUtf8(keyOffset, keyLength));
+        if (claimed == null || !claimed.privileged()) {
+            disconnect(DisconnectReason.AUTHENTICATION_FAILED, false, "apiKey is not a privileged key of this cluster");
+            return;
+        }
+        identity = claimed;
+        disconnectIfRevoked();
+    }
+
+    /** A second subscription to a pair replaces the first. */
+    private void addSubscription(SubscribeOutcomesDecoder request) {
+        if (request.firstSequence() < 1 || subscriptions.size() >= MAX_SUBSCRIPTION_COUNT) {
+            disconnect(
+                    DisconnectReason.PROTOCOL_ERROR,
+                    false,
+                    "a subscription needs firstSequence >= 1 and subscriptionCount < " + MAX_SUBSCRIPTION_COUNT
+                            + ": firstSequence=" + request.firstSequence() + ", subscriptionCount="
+                            + subscriptions.size());
+            return;
+        }
+        Subscription subscription = new Subscription(request.pairId());
+        subscription.nextSequence = request.firstSequence();
+        subscriptions.removeIf(previous -> previous.pairId == subscription.pairId);
+        subscriptions.add(subscription);
+        resolveStream(subscription);
+    }
+
+    private void resolveStream(Subscription subscription) {
+        int pairId = subscription.pairId;
+        subscription.stream = server.streams.findStream(pairId);
+        if (subscription.stream != null) {
+            return;
+        }
+        if (server.streams.getCatalog().findPair(pairId) != null) {
+            disconnect(DisconnectReason.UNKNOWN_PAIR, true, "another feed stores pairId=" + pairId);
+        } else if (++subscription.unknownSeconds > UNKNOWN_PAIR_TIMEOUT_SECONDS) {
+            disconnect(DisconnectReason.UNKNOWN_PAIR, false, "the cluster has no pairId=" + pairId);
+        }
+    }
+
+    private int sendBlock(Subscription subscription, PairStream stream) {
+        Block block = stream.requestBlock(subscription.nextSequence, ReadPattern.SUBSCRIPTION);
+        if (block == null) {
+            return 0;
+        }
+        int outcomeCount = (int) (block.getEndSequence() - subscription.nextSequence);
+        int length = outcomeCount * OUTCOME_LENGTH;
+        // The elements of the group are the outcome records themselves, so they follow as the payload.
+        message.beginMessage(outcomesEncoder)
+                .pairId(block.pairId)
+                .partitionId(block.partitionId)
+                .epoch(block.epoch)
+                .outcomesCount(outcomeCount);
+        int offset = block.getOffset(subscription.nextSequence);
+        getConnection().send(message.getBuffer(), message.getLength(), block.outcomes, offset, length);
+        subscription.nextSequence = block.getEndSequence();
+        hasMoreOutcomes |= subscription.nextSequence <= stream.getLastSequence();
+        silentSeconds = 0;
+        return length;
+    }
+
+    private void disconnect(DisconnectReason reason, boolean retryable, String text) {
+        subscriptions.clear();
+        nextSubscriptionIndex = 0;
+        message.beginMessage(new DisconnectEncoder())
+                .reason(reason)
+                .retryable(retryable ? BooleanType.TRUE : BooleanType.FALSE)
+                .text(text);
+        getConnection().send(message.getBuffer(), message.getLength());
+        getConnection().close();
+    }
+
+    private Connection getConnection() {
+        return Objects.requireNonNull(openConnection);
+    }
+}

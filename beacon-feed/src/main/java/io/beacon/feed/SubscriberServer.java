@@ -1,0 +1,63 @@
+package io.beacon.feed;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.runtime.ConnectionHandler;
+import io.beacon.runtime.Environment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** The subscriber connections of a feed. Each poll sends a bounded number of bytes, round robin. */
+final class SubscriberServer {
+    private static final int MAX_BYTES_PER_POLL = 1 << 20;
+
+    final PairStreams streams;
+    final ApiKeys apiKeys;
+    final MessageBuffer message = new MessageBuffer();
+
+    private final int maxConnectionCount;
+    private final List<SubscriberConnection> connections = new ArrayList<>();
+    private int nextIndex;
+
+    SubscriberServer(Environment environment, PairStreams streams, ApiKeys apiKeys, int maxConnectionCount) {
+        this.streams = streams;
+        this.apiKeys = apiKeys;
+        this.maxConnectionCount = maxConnectionCount;
+        environment.scheduleRepeating(
+                TimeUnit.SECONDS.toNanos(1), () -> connections.forEach(SubscriberConnection::onSecond));
+    }
+
+    ConnectionHandler createHandler() {
+        return new SubscriberConnection(this);
+    }
+
+    /** Returns false if the feed has its maximum number of connections. */
+    boolean tryAddConnection(SubscriberConnection connection) {
+        return connections.size() < maxConnectionCount && connections.add(connection);
+    }
+
+    void removeConnection(SubscriberConnection connection) {
+        connections.remove(connection);
+    }
+
+    void disconnectRevokedKeys() {
+        connections.forEach(SubscriberConnection::disconnectIfRevoked);
+    }
+
+    /** Returns true if a subscriber may be able to receive more. */
+    boolean poll() {
+        int sentBytes = 0;
+        boolean hasMore = false;
+        for (int i = 0; i < connections.size(); i++) {
+            if (sentBytes >= MAX_BYTES_PER_POLL) {
+                return true;
+            }
+            nextIndex = nextIndex + 1 < connections.size() ? nextIndex + 1 : 0;
+            SubscriberConnection connection = connections.get(nextIndex);
+            sentBytes += connection.sendOutcomes();
+            hasMore |= connection.hasMoreOutcomes();
+        }
+        return hasMore;
+    }
+}
