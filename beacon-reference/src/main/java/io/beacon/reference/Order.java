@@ -19,7 +19,10 @@ final class Order {
     /** Increases each time that an order enters the book. */
     long insertionNumber;
 
-    // The neighbors in its price level while it rests.
+    // Its price level and its neighbors there, while it rests.
+    @Nullable
+    PriceLevel level;
+
     @Nullable
     Order olderOrder;
 

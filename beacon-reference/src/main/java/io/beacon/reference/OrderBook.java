@@ -35,7 +35,7 @@ final class OrderBook {
     }
 
     void removeOrder(Order order) {
-        PriceLevel level = Objects.requireNonNull(getLevels(order.side).get(order.price));
+        PriceLevel level = Objects.requireNonNull(order.level);
         level.removeOrder(order);
         if (level.getOldestOrder() == null) {
             getLevels(order.side).remove(order.price);

@@ -7,11 +7,13 @@ import io.beacon.protocol.codec.OutcomeEncoder;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Placement;
+import java.util.Arrays;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Encodes and numbers the outcomes of the current entry. A begin method starts one, and a publish method ends it. */
 final class OutcomePublisher {
-    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[Records.OUTCOME_LENGTH]);
+    private final byte[] bytes = new byte[Records.OUTCOME_LENGTH];
+    private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
     private final OutcomeEncoder outcome = new OutcomeEncoder().wrap(buffer, 0);
     private final EntryDecoder entry;
     private OutcomeListener listener = (outcomeBuffer, offset) -> {};
@@ -74,7 +76,7 @@ final class OutcomePublisher {
     }
 
     private void beginOutcome() {
-        buffer.setMemory(0, Records.OUTCOME_LENGTH, (byte) 0);
+        Arrays.fill(bytes, (byte) 0);
         buffer.putByte(OutcomeEncoder.entryTypeEncodingOffset(), (byte) entry.entryTypeRaw());
         outcome.entrySequence(entrySequence).timestampNanos(entry.timestampNanos());
     }

@@ -14,6 +14,7 @@ final class PriceLevel {
     }
 
     void addOrder(Order order) {
+        order.level = this;
         order.olderOrder = newestOrder;
         if (newestOrder == null) {
             oldestOrder = order;
@@ -34,6 +35,7 @@ final class PriceLevel {
         } else {
             order.newerOrder.olderOrder = order.olderOrder;
         }
+        order.level = null;
         order.olderOrder = null;
         order.newerOrder = null;
     }

@@ -10,13 +10,12 @@ import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.StatusEntryDecoder;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * A direct transcription of docs/matching-rules.md for one pair, on standard collections. It is the oracle for the
+ * A direct transcription of docs/matching-rules.md for one pair, on library collections. It is the oracle for the
  * production matcher and must share no code with it. Not thread safe.
  */
 public final class ReferenceMatcher {
@@ -25,8 +24,9 @@ public final class ReferenceMatcher {
     private final OutcomePublisher publisher = new OutcomePublisher(entry);
     private final OrderExecutor executor = new OrderExecutor(book, publisher);
     private final CommandProcessor commands = new CommandProcessor(entry, book, executor, publisher);
-    /** Iterates in the order in which the pair first saw the sessions. */
-    private final Map<Integer, Session> sessions = new LinkedHashMap<>();
+    private final Int2ObjectHashMap<Session> sessionsById = new Int2ObjectHashMap<>();
+    /** In the order in which the pair first saw them. */
+    private final List<Session> sessions = new ArrayList<>();
 
     /** Applies the entry at offset and returns its outcomes; a duplicate has none. */
     public List<byte[]> applyEntry(long entrySequence, DirectBuffer buffer, int offset) {
@@ -75,10 +75,11 @@ public final class ReferenceMatcher {
     }
 
     private Session getOrCreateSession() {
-        Session session = sessions.get(entry.sessionId());
+        Session session = sessionsById.get(entry.sessionId());
         if (session == null) {
             session = new Session(entry.sessionId(), entry.accountId());
-            sessions.put(session.sessionId, session);
+            sessionsById.put(session.sessionId, session);
+            sessions.add(session);
         }
         return session;
     }
@@ -141,7 +142,7 @@ public final class ReferenceMatcher {
 
     private void applyGatewayLost() {
         publishControl(OutcomeReason.NONE);
-        for (Session session : sessions.values()) {
+        for (Session session : sessions) {
             if (session.gatewayId == entry.gatewayId()) {
                 disconnectSession(session);
             }
