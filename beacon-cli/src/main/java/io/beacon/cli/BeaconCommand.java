@@ -10,6 +10,8 @@ import picocli.CommandLine.ScopeType;
         description = "A partitioned order matching engine that moves a hot pair mid-surge.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
+            DemoCommand.class,
+            BenchCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
             VerifyCommand.class,

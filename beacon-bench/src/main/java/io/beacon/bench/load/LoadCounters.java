@@ -1,0 +1,44 @@
+package io.beacon.bench.load;
+
+import org.jspecify.annotations.Nullable;
+
+/** Totals since the first login, preload included. A load thread updates its own; the generator sums copies. */
+public final class LoadCounters {
+    public long loggedInCount;
+    public long connectionLossCount;
+
+    /** Commands that were created and have no result yet. */
+    public long pendingCount;
+
+    /** Preload orders that have not been created yet. */
+    public long remainingPreloadCount;
+
+    public long ackCount;
+    public long rejectedCount;
+    public long refusalCount;
+
+    /** Acks and order reports. */
+    public long reportCount;
+
+    public long busyNanos;
+
+    /** The cause of a recent connection loss, or null. */
+    public @Nullable String lastConnectionLoss;
+
+    /** Why a gateway ended a session permanently, or null. */
+    public @Nullable String termination;
+
+    void addCounters(LoadCounters other) {
+        loggedInCount += other.loggedInCount;
+        connectionLossCount += other.connectionLossCount;
+        pendingCount += other.pendingCount;
+        remainingPreloadCount += other.remainingPreloadCount;
+        ackCount += other.ackCount;
+        rejectedCount += other.rejectedCount;
+        refusalCount += other.refusalCount;
+        reportCount += other.reportCount;
+        busyNanos += other.busyNanos;
+        lastConnectionLoss = lastConnectionLoss == null ? other.lastConnectionLoss : lastConnectionLoss;
+        termination = termination == null ? other.termination : termination;
+    }
+}

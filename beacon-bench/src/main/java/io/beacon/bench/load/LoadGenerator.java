@@ -1,0 +1,169 @@
+package io.beacon.bench.load;
+
+import io.beacon.bench.report.EpochChange;
+import io.beacon.bench.report.SampleFile;
+import io.beacon.bench.scenario.LoadPlan;
+import io.beacon.history.HistoryFile;
+import io.beacon.history.HistoryWriter;
+import io.beacon.runtime.NettyEnvironment;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The load threads and stream recorders of one process. A run may consist of several processes: each takes every
+ * processCount-th shard and pair, and writes its own history and sample files. One thread calls the methods.
+ */
+public final class LoadGenerator implements AutoCloseable {
+    /** With one write and one read per command, a thread is about half busy at this rate. */
+    private static final double COMMANDS_PER_SECOND_PER_THREAD = 30_000;
+
+    private static final double COMMANDS_PER_SECOND_PER_RECORDER = 700_000;
+
+    /** This process's part of a run, in which each process has threadCount load threads. */
+    public record Placement(int processIndex, int processCount, int threadCount) {}
+
+    private record Hosted<T>(NettyEnvironment environment, T value) {}
+
+    private final HistoryFile history;
+    private final List<NettyEnvironment> environments = new ArrayList<>();
+    private final List<SampleFile> sampleFiles = new ArrayList<>();
+    private final List<Hosted<LoadShard>> shards = new ArrayList<>();
+    private final List<Hosted<StreamRecorder>> recorders = new ArrayList<>();
+    private final Placement placement;
+    private final Path sampleDirectory;
+
+    public LoadGenerator(Placement placement, Path historyDirectory, Path sampleDirectory) throws IOException {
+        this.placement = placement;
+        this.sampleDirectory = sampleDirectory;
+        history = HistoryFile.create(historyDirectory, placement.processIndex(), placement.processCount());
+    }
+
+    /** Returns the scenario's thread count, or one that suits its rate and leaves most cores to a local cluster. */
+    public static int chooseThreadCount(LoadPlan plan, int coreCount) {
+        int threadCount = plan.getScenario().generator.threadCount;
+        if (threadCount == 0) {
+            threadCount = (int)
+                    Math.min(coreCount / 4.0, Math.ceil(plan.getPeakPerSecond() / COMMANDS_PER_SECOND_PER_THREAD));
+        }
+        return Math.max(1, Math.min(threadCount, plan.getSessions().size()));
+    }
+
+    /** Starts the threads, which subscribe to the streams and log in. */
+    public void startClients(LoadPlan plan, LoadTarget target) throws IOException {
+        int processCount = placement.processCount();
+        int recorderCount = 1 + (int) (plan.getPeakPerSecond() / processCount / COMMANDS_PER_SECOND_PER_RECORDER);
+        for (int index = 0; index < recorderCount; index++) {
+            List<Integer> pairIds = new ArrayList<>();
+            int firstPairIndex = index * processCount + placement.processIndex();
+            for (int pairIndex = firstPairIndex;
+                    pairIndex < plan.getPairs().size();
+                    pairIndex += recorderCount * processCount) {
+                pairIds.add(plan.getPairs().get(pairIndex).getPairId());
+            }
+            HistoryWriter writer = history.createWriter();
+            recorders.add(startThread(
+                    "stream-" + index,
+                    environment -> new StreamRecorder(
+                            environment, target, plan.getSessions().size(), pairIds, writer)));
+        }
+        int shardCount = placement.threadCount() * processCount;
+        for (int index = 0; index < placement.threadCount(); index++) {
+            int shardIndex = index * processCount + placement.processIndex();
+            HistoryWriter writer = history.createWriter();
+            SampleFile samples = new SampleFile(sampleDirectory, shardIndex);
+            sampleFiles.add(samples);
+            shards.add(startThread(
+                    "load-" + shardIndex,
+                    environment -> new LoadShard(
+                            environment, plan, target, shardIndex, shardCount, writer, samples::appendSample)));
+        }
+    }
+
+    public void startPreload() {
+        runOnEach(shards, LoadShard::startPreload);
+    }
+
+    /** Starts the schedule. originEpochNanos is the end of the warm-up, which must not have begun yet. */
+    public void startLoad(long originEpochNanos) {
+        runOnEach(shards, shard -> shard.startLoad(originEpochNanos));
+    }
+
+    public boolean isLoadFinished() {
+        return !callOnEach(shards, LoadShard::isLoadFinished).contains(false);
+    }
+
+    public LoadCounters sumCounters() {
+        LoadCounters sum = new LoadCounters();
+        callOnEach(shards, LoadShard::copyCounters).forEach(sum::addCounters);
+        return sum;
+    }
+
+    /** Returns how many reports for the run's sessions the streams hold. At rest, the sessions have received as many. */
+    public long countStreamReports() {
+        return callOnEach(recorders, StreamRecorder::getReportCount).stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
+    /** Tells the subscribers how far their streams reach, so that they leave a feed that is stalled. */
+    public void requireReportedSequences() {
+        Map<Integer, Long> sequences = new HashMap<>();
+        for (Map<Integer, Long> shardSequences : callOnEach(shards, LoadShard::findHighestSequences)) {
+            shardSequences.forEach((pairId, sequence) -> sequences.merge(pairId, sequence, Math::max));
+        }
+        runOnEach(recorders, recorder -> recorder.requireSequences(pairId -> sequences.getOrDefault(pairId, 0L)));
+    }
+
+    /** Returns the changes that the streams have shown so far; those of one pair are in stream order. */
+    public List<EpochChange> listEpochChanges() {
+        return callOnEach(recorders, StreamRecorder::copyEpochChanges).stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Ends the recording. The streams end first, so they lack the cancellations that closing the sessions causes. */
+    public void stopClients() {
+        runOnEach(recorders, StreamRecorder::stop);
+        runOnEach(shards, LoadShard::stop);
+    }
+
+    /** Stops the threads and completes the files. */
+    @Override
+    public void close() throws IOException {
+        environments.forEach(NettyEnvironment::close);
+        try (history) {
+            for (SampleFile samples : sampleFiles) {
+                samples.close();
+            }
+        }
+    }
+
+    private <T> Hosted<T> startThread(String threadName, Function<NettyEnvironment, T> factory) {
+        NettyEnvironment environment = NettyEnvironment.start(threadName);
+        environments.add(environment);
+        Supplier<T> supplier = () -> factory.apply(environment);
+        return new Hosted<>(environment, environment.call(supplier).join());
+    }
+
+    private static <T> void runOnEach(List<Hosted<T>> hosts, Consumer<T> task) {
+        callOnEach(hosts, value -> {
+            task.accept(value);
+            return true;
+        });
+    }
+
+    private static <T, R> List<R> callOnEach(List<Hosted<T>> hosts, Function<T, R> task) {
+        List<CompletableFuture<R>> results = hosts.stream()
+                .map(host -> host.environment().call(() -> task.apply(host.value())))
+                .toList();
+        return results.stream().map(CompletableFuture::join).toList();
+    }
+}

@@ -1,0 +1,152 @@
+package io.beacon.bench.load;
+
+import io.beacon.bench.report.Sample;
+import io.beacon.bench.scenario.LoadPlan;
+import io.beacon.bench.scenario.SessionPlan;
+import io.beacon.history.HistoryWriter;
+import io.beacon.runtime.Environment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * One thread of the load: every shardCount-th session, with its share of each pair's rate. Shards share only the plan and
+ * the origin of time, so they can run in different processes. Used only on the environment's thread.
+ */
+final class LoadShard {
+    /** Over all shards. The first stays below a listen backlog, and the second below the gateways' queue limits. */
+    private static final int MAX_PENDING_LOGIN_COUNT = 512;
+
+    private static final int MAX_PENDING_PRELOAD_COUNT = 8192;
+
+    /** Retries wait for the next poll, so this is their resolution while the load is idle. */
+    private static final long MAX_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final ShardContext context;
+    private final CommandTracker tracker;
+    private final Preloader preloader;
+    private final CommandScheduler scheduler;
+    private final int shardCount;
+    private final long pacingNanos;
+    private final List<LoadSession> pendingLogins = new ArrayList<>();
+    private final Runnable timerTask = this::onTimer;
+    private final Environment.Cancellable poller;
+    private int startedSessionCount;
+    private boolean timerScheduled;
+
+    /** Starts the logins. */
+    LoadShard(
+            Environment environment,
+            LoadPlan plan,
+            LoadTarget target,
+            int shardIndex,
+            int shardCount,
+            HistoryWriter history,
+            Consumer<Sample> sampleSink) {
+        this.shardCount = shardCount;
+        pacingNanos = TimeUnit.MICROSECONDS.toNanos(plan.getScenario().generator.pacingMicros);
+        context = new ShardContext(environment, plan, history, sampleSink);
+        tracker = new CommandTracker(context);
+        for (int index = shardIndex; index < plan.getSessions().size(); index += shardCount) {
+            addSession(target, plan.getSessions().get(index));
+        }
+        SplittableRandom random =
+                new SplittableRandom(new SplittableRandom(plan.getSeed()).nextLong() + shardIndex).split();
+        preloader = new Preloader(context.traders, tracker, random.split());
+        scheduler = new CommandScheduler(context, tracker, random.split());
+        poller = environment.addPoller(this::pollShard);
+    }
+
+    void startPreload() {
+        preloader.start(Math.max(1, MAX_PENDING_PRELOAD_COUNT / shardCount));
+    }
+
+    /** @param originEpochNanos the end of the warm-up */
+    void startLoad(long originEpochNanos) {
+        context.originNanos = originEpochNanos - context.epochOffsetNanos;
+        new ClientEvents(context, tracker).scheduleEvents();
+    }
+
+    /** Returns whether the last scheduled command has been created. */
+    boolean isLoadFinished() {
+        return scheduler.getNextNanos() == Long.MAX_VALUE;
+    }
+
+    LoadCounters copyCounters() {
+        LoadCounters copy = new LoadCounters();
+        copy.addCounters(context.counters);
+        copy.loggedInCount = context.sessions.stream()
+                .filter(session -> session.client.isLoggedIn())
+                .count();
+        copy.pendingCount = tracker.getPool().getUsedCount();
+        copy.remainingPreloadCount = preloader.getRemainingCount();
+        copy.busyNanos = context.environment.getBusyNanos();
+        return copy;
+    }
+
+    /** Returns the highest outcome sequence that a session has received, by pairId. */
+    Map<Integer, Long> findHighestSequences() {
+        Map<Integer, Long> sequences = new HashMap<>();
+        for (Trader trader : context.traders) {
+            int pairId = trader.pair.getPairId();
+            sequences.merge(
+                    pairId, context.sessions.get(trader.sessionSlot).client.getCursor(pairId), Math::max);
+        }
+        return sequences;
+    }
+
+    /** Closes the sessions and records the commands without a result as never accepted. */
+    void stop() {
+        poller.cancel();
+        context.sessions.forEach(session -> session.client.close());
+        tracker.abandonCommands();
+    }
+
+    private void addSession(LoadTarget target, SessionPlan sessionPlan) {
+        LoadSession session = new LoadSession(context, tracker, target, sessionPlan);
+        for (int pairIndex : sessionPlan.pairIndexes()) {
+            Trader trader =
+                    new Trader(context.traders.size(), context.sessions.size(), context.plan, sessionPlan, pairIndex);
+            context.traders.add(trader);
+            session.addTrader(trader);
+        }
+        context.sessions.add(session);
+    }
+
+    private boolean pollShard() {
+        if (startedSessionCount < context.sessions.size()) {
+            startLogins();
+        }
+        long nowNanos = context.environment.getMonotonicNanos();
+        tracker.submitDueRetries(nowNanos);
+        preloader.sendOrders(nowNanos);
+        if (scheduler.sendDueCommands(nowNanos) || pacingNanos == 0) {
+            return true;
+        }
+        if (!timerScheduled) {
+            timerScheduled = true;
+            long nextNanos = Math.min(scheduler.getNextNanos(), nowNanos + MAX_SLEEP_NANOS);
+            context.environment.schedule(Math.max(pacingNanos, nextNanos - nowNanos), timerTask);
+        }
+        return false;
+    }
+
+    /** The pollers run after every timer. */
+    private void onTimer() {
+        timerScheduled = false;
+    }
+
+    private void startLogins() {
+        pendingLogins.removeIf(session -> session.client.getGeneration() != 0);
+        while (startedSessionCount < context.sessions.size()
+                && pendingLogins.size() <= MAX_PENDING_LOGIN_COUNT / shardCount) {
+            LoadSession session = context.sessions.get(startedSessionCount++);
+            pendingLogins.add(session);
+            session.client.start();
+        }
+    }
+}

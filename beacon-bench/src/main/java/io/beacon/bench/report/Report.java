@@ -1,0 +1,144 @@
+package io.beacon.bench.report;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import io.beacon.history.VerificationResult;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of report.json, which docs/scenarios.md specifies. A latency is null without samples and infinite for
+ * commands that were never accepted. Seconds count from the end of the warm-up.
+ */
+public record Report(
+        String scenario,
+        long seed,
+        boolean migrationEnabled,
+        double durationSeconds,
+        long violationCount,
+        long unresolvedCommandCount,
+        long acceptedCommandCount,
+        long rejectedCommandCount,
+        long neverAcceptedCommandCount,
+        double acceptedPerSecond,
+        long connectionCount,
+        long connectionLossCount,
+        Topology topology,
+        Map<String, Latencies> populations,
+        Latencies overall,
+        List<Migration> migrations,
+        List<FaultResult> faults,
+        List<EventResult> events,
+        Generator generator,
+        Machine machine,
+        VerificationResult verification,
+        List<Second> timeSeries) {
+
+    /** partitionCount excludes the spares. */
+    public record Topology(
+            int pairCount, int partitionCount, int spareCount, int gatewayCount, int journalCount, int feedCount) {}
+
+    public record Latencies(
+            long commandCount,
+            @Nullable Double baselineP50Ms,
+            @Nullable Double baselineP99Ms,
+            @Nullable Double worstWindowP99Ms,
+            @Nullable Double worstWindowStartSeconds,
+            @Nullable Double settledP50Ms,
+            @Nullable Double settledP99Ms,
+            @Nullable Double maxMs,
+            double refusedFraction) {}
+
+    /** @param phaseStartMs the start of each phase that was reached, and "end", from the start of the migration */
+    public record Migration(
+            String pair,
+            boolean automatic,
+            boolean completed,
+            boolean throttled,
+            long restingOrderCount,
+            long intakePerSecond,
+            @Nullable Double detectionMs,
+            @Nullable Double durationMs,
+            double snapshotMaxPauseMs,
+            @Nullable Double cutoverP99Ms,
+            @Nullable Double cutoverMaxMs,
+            @Nullable Double sealToEpochStartMs,
+            double startSeconds,
+            Map<String, Double> phaseStartMs,
+            int sourcePartition,
+            int targetPartition,
+            boolean targetWasStandby,
+            long snapshotBytes,
+            String abortReason,
+            String explanation) {}
+
+    /** @param phase the migration's last reported phase when the fault was injected */
+    public record FaultResult(
+            String role, String action, String phase, String node, double atSeconds, double recoveryMs) {}
+
+    /** An operator event, or a fault that could not be injected. error is null after success. */
+    public record EventResult(
+            double atSeconds,
+            String action,
+            String subject,
+            @Nullable String error) {}
+
+    /** The load generator's own behavior after the warm-up. */
+    public record Generator(
+            int threadCount,
+            double utilization,
+            @Nullable Double sendLagP50Ms,
+            @Nullable Double sendLagP99Ms,
+            @Nullable Double sendLagWorstWindowP99Ms,
+            @Nullable Double sendLagMaxMs,
+            long garbageCollectionCount,
+            long garbageCollectionMs) {}
+
+    public record Machine(int coreCount, String operatingSystem, String javaVersion) {}
+
+    public record Second(
+            int second,
+            long intendedCount,
+            long acceptedCount,
+            @Nullable Double sendLagP99Ms,
+            Map<String, Percentiles> populations) {}
+
+    public record Percentiles(
+            long commandCount,
+            @Nullable Double p50Ms,
+            @Nullable Double p99Ms,
+            @Nullable Double maxMs) {}
+
+    /** JSON has no infinity. Parsers read 1e999 as one, so it fails every comparison with a limit. */
+    private static final class NumberSerializer extends JsonSerializer<Double> {
+        private static final MathContext PRECISION = new MathContext(7);
+
+        @Override
+        public void serialize(Double value, JsonGenerator json, SerializerProvider provider) throws IOException {
+            json.writeNumber(
+                    value.isInfinite()
+                            ? "1e999"
+                            : BigDecimal.valueOf(value).round(PRECISION).toPlainString());
+        }
+    }
+
+    public void writeFile(Path file) throws IOException {
+        JsonMapper.builder()
+                .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                .addModule(new SimpleModule()
+                        .addSerializer(Double.class, new NumberSerializer())
+                        .addSerializer(double.class, new NumberSerializer()))
+                .build()
+                .writerWithDefaultPrettyPrinter()
+                .writeValue(file.toFile(), this);
+    }
+}

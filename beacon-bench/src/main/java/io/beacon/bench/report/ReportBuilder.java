@@ -1,0 +1,183 @@
+package io.beacon.bench.report;
+
+import io.beacon.bench.report.RunRecord.InjectedFault;
+import io.beacon.bench.scenario.LoadPlan;
+import io.beacon.bench.scenario.PairPlan;
+import io.beacon.bench.scenario.Population;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.history.VerificationResult;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Computes a run's report. Pass it every sample, then call {@link #buildReport}. */
+public final class ReportBuilder {
+    private final LoadPlan plan;
+    private final RunRecord run;
+    private final double durationSeconds;
+    private final List<Integer> pairIds;
+    private final SampleStatistics statistics;
+    private final List<MigrationMeasurement> migrations = new ArrayList<>();
+    private final RunPeriods periods;
+
+    public ReportBuilder(LoadPlan plan, RunRecord run) {
+        this.plan = plan;
+        this.run = run;
+        durationSeconds = plan.getScenario().durationSeconds;
+        pairIds = plan.getPairs().stream().map(PairPlan::getPairId).toList();
+        statistics = new SampleStatistics(durationSeconds, pairIds.size());
+        for (RunRecord.ObservedMigration migration : run.migrations()) {
+            migrations.add(new MigrationMeasurement(
+                    migration, run, pairIds.indexOf(migration.record().pairId()), statistics));
+        }
+        run.faults().forEach(this::trackAffectedPairs);
+        periods = new RunPeriods(
+                plan.getScenario(),
+                migrations.stream().map(MigrationMeasurement::getSpan).toList());
+    }
+
+    public void recordSample(Sample sample) {
+        statistics.recordSample(sample);
+    }
+
+    public Report buildReport(
+            String scenarioName, boolean migrationEnabled, Catalog catalog, VerificationResult verification) {
+        LatencyDistribution total = statistics.all.latencies.mergeBuckets(seconds -> true);
+        return new Report(
+                scenarioName,
+                plan.getSeed(),
+                migrationEnabled,
+                durationSeconds,
+                verification.violationCount(),
+                verification.counts().unresolvedCommandCount(),
+                total.getCount() - total.getInfiniteCount(),
+                statistics.rejectedCount,
+                total.getInfiniteCount(),
+                statistics.resultCountInRun / durationSeconds,
+                run.connectionCount(),
+                run.connectionLossCount(),
+                describeTopology(catalog),
+                mapPopulations(this::summarizeGroup),
+                summarizeGroup(statistics.all),
+                migrations.stream().map(MigrationMeasurement::createResult).toList(),
+                run.faults().stream().map(this::measureFault).toList(),
+                run.events(),
+                describeGenerator(),
+                new Report.Machine(
+                        Runtime.getRuntime().availableProcessors(),
+                        System.getProperty("os.name") + " " + System.getProperty("os.arch"),
+                        Runtime.version().toString()),
+                verification,
+                createTimeSeries());
+    }
+
+    private static Report.Topology describeTopology(Catalog catalog) {
+        List<Member> partitions = catalog.getMembers(Role.PARTITION);
+        int spareCount = (int) partitions.stream().filter(Member::spare).count();
+        return new Report.Topology(
+                catalog.getTradingPairs().size(),
+                partitions.size() - spareCount,
+                spareCount,
+                catalog.getMembers(Role.GATEWAY).size(),
+                catalog.getMembers(Role.JOURNAL).size(),
+                catalog.getMembers(Role.FEED).size());
+    }
+
+    private <T> Map<String, T> mapPopulations(Function<SampleStatistics.Group, T> mapper) {
+        Map<String, T> values = new LinkedHashMap<>();
+        for (Population population : Population.values()) {
+            values.put(population.getLabel(), mapper.apply(statistics.getGroup(population)));
+        }
+        return values;
+    }
+
+    private Report.Latencies summarizeGroup(SampleStatistics.Group group) {
+        LatencyDistribution total = group.latencies.mergeBuckets(seconds -> true);
+        LatencyDistribution baseline = group.latencies.mergeBuckets(periods::isBaseline);
+        LatencyDistribution settled = group.latencies.mergeBuckets(periods::isSettled);
+        LatencySeries.Window worst = group.latencies.findWorstWindow(periods.getSurgeStartSeconds());
+        return new Report.Latencies(
+                total.getCount(),
+                baseline.getPercentileMillis(50),
+                baseline.getPercentileMillis(99),
+                worst == null ? null : worst.p99Millis(),
+                worst == null ? null : worst.startSeconds(),
+                settled.getPercentileMillis(50),
+                settled.getPercentileMillis(99),
+                total.getPercentileMillis(100),
+                (double) group.refusedCount / Math.max(1, total.getCount()));
+    }
+
+    private List<ResultGaps> trackAffectedPairs(InjectedFault fault) {
+        return fault.affectedPairIds().stream()
+                .map(pairIds::indexOf)
+                .filter(index -> index >= 0)
+                .map(statistics::trackGaps)
+                .toList();
+    }
+
+    /** A fault answers for the gaps that begin before the next one. Faults within a second of it count as simultaneous. */
+    private Report.FaultResult measureFault(InjectedFault fault) {
+        double endSeconds = run.faults().stream()
+                .mapToDouble(InjectedFault::atSeconds)
+                .filter(seconds -> seconds > fault.atSeconds() + 1)
+                .min()
+                .orElse(durationSeconds);
+        // The last result before the next fault begins that fault's gap, so the search ends shortly before it.
+        int startMillis = (int) (fault.atSeconds() * 1000);
+        int endMillis = Math.max(startMillis + 1, (int) (endSeconds * 1000) - 100);
+        double recoveryMillis = trackAffectedPairs(fault).stream()
+                .mapToDouble(gaps -> gaps.findLongestGapMillis(startMillis, endMillis))
+                .max()
+                .orElse(0);
+        return new Report.FaultResult(
+                fault.fault().role.getLabel(),
+                fault.fault().action.getLabel(),
+                fault.phase(),
+                fault.node(),
+                fault.atSeconds(),
+                recoveryMillis);
+    }
+
+    private Report.Generator describeGenerator() {
+        RunRecord.GeneratorUsage usage = run.generatorUsage();
+        LatencyDistribution lags = statistics.sendLags.mergeBuckets(seconds -> true);
+        LatencySeries.Window worst = statistics.sendLags.findWorstWindow(0);
+        return new Report.Generator(
+                usage.threadCount(),
+                usage.utilization(),
+                lags.getPercentileMillis(50),
+                lags.getPercentileMillis(99),
+                worst == null ? null : worst.p99Millis(),
+                lags.getPercentileMillis(100),
+                usage.collectionCount(),
+                usage.collectionMillis());
+    }
+
+    private List<Report.Second> createTimeSeries() {
+        List<Report.Second> series = new ArrayList<>();
+        for (int index = 0; index < statistics.resultCountBySecond.length; index++) {
+            int second = index;
+            LatencyDistribution lags = statistics.sendLags.mergeSecond(second);
+            series.add(new Report.Second(
+                    second,
+                    lags.getCount(),
+                    statistics.resultCountBySecond[second],
+                    lags.getPercentileMillis(99),
+                    mapPopulations(group -> listPercentiles(group.latencies.mergeSecond(second)))));
+        }
+        return series;
+    }
+
+    private static Report.Percentiles listPercentiles(LatencyDistribution latencies) {
+        return new Report.Percentiles(
+                latencies.getCount(),
+                latencies.getPercentileMillis(50),
+                latencies.getPercentileMillis(99),
+                latencies.getPercentileMillis(100));
+    }
+}

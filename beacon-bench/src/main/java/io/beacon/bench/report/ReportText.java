@@ -1,0 +1,110 @@
+package io.beacon.bench.report;
+
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Formats a report for a terminal. */
+public final class ReportText {
+    private final StringBuilder text = new StringBuilder();
+
+    private ReportText() {}
+
+    public static String formatReport(Report report) {
+        ReportText formatter = new ReportText();
+        report.migrations().forEach(formatter::appendMigration);
+        formatter.appendFaults(report);
+        formatter.appendLatencies(report);
+        return formatter.text.append(report.verification().formatText()).toString();
+    }
+
+    private void appendMigration(Report.Migration migration) {
+        appendLine(
+                "%s migration of %s from partition %d to %d at %.2f s: %s",
+                migration.automatic() ? "Automatic" : "Requested",
+                migration.pair(),
+                migration.sourcePartition(),
+                migration.targetPartition(),
+                migration.startSeconds(),
+                migration.completed() ? "completed" : "NOT COMPLETED (" + migration.abortReason() + ")");
+        appendLine(
+                "  %,d resting orders at %,d commands/s%s%s",
+                migration.restingOrderCount(),
+                migration.intakePerSecond(),
+                migration.throttled() ? ", throttled" : "",
+                migration.targetWasStandby() ? ", to a standby" : "");
+        Double detectionMillis = migration.detectionMs();
+        if (detectionMillis != null) {
+            appendLine("  %+9.1f ms  load passes the policy's threshold", -detectionMillis);
+        }
+        for (Map.Entry<String, Double> phase : migration.phaseStartMs().entrySet()) {
+            appendLine("  %+9.1f ms  %s", phase.getValue(), phase.getKey());
+        }
+        appendLine(
+                "  longest matcher pause for the snapshot %s ms; cutover p99 %s ms, max %s ms%n",
+                formatMillis(migration.snapshotMaxPauseMs()),
+                formatMillis(migration.cutoverP99Ms()),
+                formatMillis(migration.cutoverMaxMs()));
+    }
+
+    private void appendFaults(Report report) {
+        for (Report.FaultResult fault : report.faults()) {
+            appendLine(
+                    "Fault at %.2f s: %s %s (%s), phase %s; recovery %s ms",
+                    fault.atSeconds(),
+                    fault.action(),
+                    fault.node(),
+                    fault.role(),
+                    fault.phase(),
+                    formatMillis(fault.recoveryMs()));
+        }
+        for (Report.EventResult event : report.events()) {
+            if (event.error() != null) {
+                appendLine(
+                        "WARNING: %s %s at %.2f s failed: %s",
+                        event.action(), event.subject(), event.atSeconds(), event.error());
+            }
+        }
+    }
+
+    private void appendLatencies(Report report) {
+        appendLine(
+                "%-15s %12s %13s %17s %12s %9s",
+                "Latency in ms", "commands", "baseline p99", "worst second p99", "settled p99", "refused");
+        report.populations()
+                .forEach((name, latencies) -> appendLine(
+                        "%-15s %,12d %13s %17s %12s %8.3f%%",
+                        name,
+                        latencies.commandCount(),
+                        formatMillis(latencies.baselineP99Ms()),
+                        formatMillis(latencies.worstWindowP99Ms()),
+                        formatMillis(latencies.settledP99Ms()),
+                        100 * latencies.refusedFraction()));
+        appendLine(
+                "%,.0f commands/s accepted on average over %,d connections; %,d never accepted; %,d connection losses",
+                report.acceptedPerSecond(),
+                report.connectionCount(),
+                report.neverAcceptedCommandCount(),
+                report.connectionLossCount());
+        Report.Generator generator = report.generator();
+        appendLine(
+                "Load generator: %d threads, %.0f%% busy; send lag p99 %s ms, %s ms in the worst second; %d garbage collections%n",
+                generator.threadCount(),
+                100 * generator.utilization(),
+                formatMillis(generator.sendLagP99Ms()),
+                formatMillis(generator.sendLagWorstWindowP99Ms()),
+                generator.garbageCollectionCount());
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod") // The annotation is not a dependency.
+    private void appendLine(String format, Object... arguments) {
+        text.append(String.format(Locale.ROOT, format, arguments)).append(System.lineSeparator());
+    }
+
+    private static String formatMillis(@Nullable Double millis) {
+        if (millis == null) {
+            return "-";
+        }
+        return millis.isInfinite() ? "infinite" : String.format(Locale.ROOT, "%.2f", millis);
+    }
+}

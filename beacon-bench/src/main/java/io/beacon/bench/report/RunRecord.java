@@ -1,0 +1,33 @@
+package io.beacon.bench.report;
+
+import io.beacon.bench.scenario.Fault;
+import io.beacon.coordinator.admin.MigrationRecord;
+import java.util.List;
+
+/**
+ * What was observed during a run, besides the samples and the history.
+ *
+ * @param originEpochNanos the end of the warm-up
+ * @param connectionCount the sessions that were logged in at that time
+ */
+public record RunRecord(
+        long originEpochNanos,
+        long connectionCount,
+        long connectionLossCount,
+        GeneratorUsage generatorUsage,
+        List<ObservedMigration> migrations,
+        List<EpochChange> epochChanges,
+        List<InjectedFault> faults,
+        List<Report.EventResult> events) {
+
+    public record GeneratorUsage(int threadCount, double utilization, long collectionCount, long collectionMillis) {}
+
+    public record ObservedMigration(MigrationRecord record, boolean targetWasStandby) {}
+
+    public record InjectedFault(
+            Fault fault, String node, String phase, double atSeconds, List<Integer> affectedPairIds) {}
+
+    double convertToSeconds(long epochNanos) {
+        return (epochNanos - originEpochNanos) / 1e9;
+    }
+}

@@ -1,0 +1,96 @@
+package io.beacon.bench.report;
+
+import io.beacon.bench.scenario.Population;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** Accumulates a run's samples in one pass. Samples from before the end of the warm-up are ignored. */
+final class SampleStatistics {
+    /** One population, or all commands. */
+    static final class Group {
+        final LatencySeries latencies;
+        long refusedCount;
+
+        Group(double durationSeconds) {
+            latencies = new LatencySeries(durationSeconds);
+        }
+
+        void recordSample(Sample sample) {
+            latencies.recordMicros(sample.intendedMicros, sample.latencyMicros);
+            refusedCount += sample.refused ? 1 : 0;
+        }
+    }
+
+    private record PairWindow(long startMicros, long endMicros, LatencyDistribution latencies) {}
+
+    final Group all;
+    final Map<Population, Group> groups = new EnumMap<>(Population.class);
+    final LatencySeries sendLags;
+
+    /** By the time of the result, unlike the latencies. */
+    final long[] resultCountBySecond;
+
+    long resultCountInRun;
+    long rejectedCount;
+
+    private final long durationMicros;
+    private final List<List<PairWindow>> windowsByPair;
+    private final Int2ObjectHashMap<ResultGaps> gapsByPair = new Int2ObjectHashMap<>();
+
+    SampleStatistics(double durationSeconds, int pairCount) {
+        durationMicros = (long) (durationSeconds * 1e6);
+        all = new Group(durationSeconds);
+        for (Population population : Population.values()) {
+            groups.put(population, new Group(durationSeconds));
+        }
+        sendLags = new LatencySeries(durationSeconds);
+        resultCountBySecond = new long[(int) Math.ceil(durationSeconds)];
+        windowsByPair = IntStream.range(0, pairCount)
+                .<List<PairWindow>>mapToObj(index -> new ArrayList<>())
+                .toList();
+    }
+
+    /** Returns a distribution that will collect the pair's commands intended from startMicros to endMicros. */
+    LatencyDistribution addPairWindow(int pairIndex, long startMicros, long endMicros) {
+        PairWindow window = new PairWindow(startMicros, endMicros, new LatencyDistribution());
+        windowsByPair.get(pairIndex).add(window);
+        return window.latencies();
+    }
+
+    /** Returns the object that will collect the pair's result times. */
+    ResultGaps trackGaps(int pairIndex) {
+        return gapsByPair.computeIfAbsent(pairIndex, ignored -> new ResultGaps());
+    }
+
+    Group getGroup(Population population) {
+        return Objects.requireNonNull(groups.get(population));
+    }
+
+    void recordSample(Sample sample) {
+        if (sample.intendedMicros < 0) {
+            return;
+        }
+        all.recordSample(sample);
+        getGroup(sample.population).recordSample(sample);
+        sendLags.recordMicros(sample.intendedMicros, sample.sendLagMicros);
+        rejectedCount += sample.rejected ? 1 : 0;
+        if (sample.isAccepted() && sample.getResultMicros() < durationMicros) {
+            resultCountBySecond[(int) (sample.getResultMicros() / 1_000_000)]++;
+            resultCountInRun++;
+        }
+        for (PairWindow window : windowsByPair.get(sample.pairIndex)) {
+            if (sample.intendedMicros >= window.startMicros() && sample.intendedMicros <= window.endMicros()) {
+                window.latencies().recordMicros(sample.latencyMicros);
+            }
+        }
+        ResultGaps gaps = gapsByPair.get(sample.pairIndex);
+        if (gaps != null) {
+            gaps.recordSample(sample);
+        }
+    }
+}

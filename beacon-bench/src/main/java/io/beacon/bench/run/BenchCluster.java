@@ -1,0 +1,129 @@
+package io.beacon.bench.run;
+
+import io.beacon.bench.load.LoadTarget;
+import io.beacon.bench.scenario.Scenario;
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.ConfigurationException;
+import io.beacon.coordinator.admin.AdminClient;
+import io.beacon.coordinator.admin.AdminException;
+import io.beacon.coordinator.admin.ClusterStatus;
+import io.beacon.launcher.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster of a run: the scenario's own, which it starts and removes, or a running one, which it leaves running. */
+final class BenchCluster implements AutoCloseable {
+    private static final Duration READY_TIMEOUT = Duration.ofSeconds(180);
+    private static final Duration ATTACH_TIMEOUT = Duration.ofSeconds(10);
+
+    /** Far above the identifiers that the coordinator assigns. */
+    private static final int FIRST_SESSION_ID = 500_000_001;
+
+    private static final int SESSION_ID_BLOCK_COUNT = 499;
+
+    private final BenchOptions options;
+    private final ClusterFile file;
+    private final LocalCluster processes;
+    private final Thread shutdownHook = new Thread(this::releaseCluster, "bench-shutdown");
+    private @Nullable AdminClient admin;
+    private boolean policyEnabledBefore;
+    private boolean released;
+
+    /** Reads or creates the cluster file. Starts nothing. */
+    BenchCluster(Scenario scenario, BenchOptions options, OutputDirectory output) {
+        this.options = options;
+        Path attachedFile = options.attachedClusterFile();
+        file = attachedFile != null
+                ? ClusterFile.readFile(attachedFile)
+                : ClusterFile.createTemporary(
+                        scenario.cluster, options.scenarioName() + ": cluster", output.getClusterDirectory());
+        if (attachedFile == null && Files.exists(file.getDataDirectory())) {
+            throw new ConfigurationException(
+                    options.scenarioName(),
+                    "cluster.data_directory",
+                    file.getDataDirectory() + " must not exist before a run");
+        }
+        processes = new LocalCluster(file);
+    }
+
+    ClusterFile getFile() {
+        return file;
+    }
+
+    Catalog getCatalog() {
+        return file.getCatalog();
+    }
+
+    LocalCluster getProcesses() {
+        return processes;
+    }
+
+    boolean isAttached() {
+        return options.attachedClusterFile() != null;
+    }
+
+    /** Starts the cluster unless it is attached, waits until it is ready, and turns the migration policy off. */
+    AdminClient start() {
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+        if (!isAttached()) {
+            processes.start();
+        }
+        AdminClient client = new AdminClient(getCatalog(), file.readSecret());
+        processes.awaitReady(() -> getNotReadyReason(client), isAttached() ? ATTACH_TIMEOUT : READY_TIMEOUT);
+        synchronized (this) {
+            policyEnabledBefore = client.getStatus().policyEnabled();
+            admin = client;
+        }
+        client.setPolicyEnabled(false);
+        return client;
+    }
+
+    /** On an attached cluster the sessions get a random block of identifiers, so that they have no earlier orders. */
+    LoadTarget createLoadTarget() {
+        int block = isAttached() ? ThreadLocalRandom.current().nextInt(1, SESSION_ID_BLOCK_COUNT) : 0;
+        return new LoadTarget(
+                getCatalog(), new ApiKeys(file.readSecret()), FIRST_SESSION_ID + block * Scenario.MAX_SESSION_COUNT);
+    }
+
+    @Override
+    public void close() {
+        releaseCluster();
+        try {
+            Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        } catch (IllegalStateException shuttingDown) {
+            // The hook is running, and finds the cluster released.
+        }
+    }
+
+    private synchronized void releaseCluster() {
+        if (released) {
+            return;
+        }
+        released = true;
+        if (isAttached()) {
+            processes.detach(); // The members that a fault restarted.
+            if (admin != null) {
+                admin.setPolicyEnabled(policyEnabledBefore);
+            }
+            return;
+        }
+        processes.close();
+        if (!options.keepClusterData()) {
+            getCatalog().members().forEach(member -> OutputDirectory.deleteRecursively(file.getDataDirectory(member)));
+        }
+    }
+
+    private static @Nullable String getNotReadyReason(AdminClient client) {
+        try {
+            ClusterStatus status = client.getStatus();
+            return status.ready() ? null : String.join("; ", status.problems());
+        } catch (AdminException e) {
+            return e.getMessage();
+        }
+    }
+}

@@ -1,0 +1,218 @@
+package io.beacon.bench.run;
+
+import io.beacon.bench.load.LoadCounters;
+import io.beacon.bench.load.LoadGenerator;
+import io.beacon.bench.report.RunRecord;
+import io.beacon.bench.scenario.LoadPlan;
+import io.beacon.bench.scenario.Scenario;
+import io.beacon.coordinator.admin.AdminClient;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+
+/** Takes a generator whose clients have started through login, preload, warm-up, load and drain. */
+final class LoadDriver {
+    private static final long POLL_MILLIS = 50;
+    private static final long STALL_TIMEOUT_SECONDS = 60;
+    private static final double MONITOR_INTERVAL_SECONDS = 0.5;
+
+    /** Time for the load threads to learn the origin. */
+    private static final double START_DELAY_SECONDS = 0.1;
+
+    /** The policy comes on this long before the baseline, when the preload has left its rate estimates. */
+    private static final double POLICY_LEAD_SECONDS = 0.5;
+
+    /** Polls in a row without a change, after which no report is assumed to be in transit. */
+    private static final int QUIET_POLL_COUNT = 6;
+
+    private final LoadPlan plan;
+    private final Scenario scenario;
+    private final BenchCluster cluster;
+    private final AdminClient admin;
+    private final LoadGenerator generator;
+    private final Consumer<String> progress;
+
+    LoadDriver(
+            LoadPlan plan,
+            BenchCluster cluster,
+            AdminClient admin,
+            LoadGenerator generator,
+            Consumer<String> progress) {
+        this.plan = plan;
+        this.scenario = plan.getScenario();
+        this.cluster = cluster;
+        this.admin = admin;
+        this.generator = generator;
+        this.progress = progress;
+    }
+
+    RunRecord driveLoad(int threadCount, boolean migrationEnabled) throws InterruptedException {
+        int sessionCount = plan.getSessions().size();
+        double loginSeconds = waitUntilZero("logins", counters -> sessionCount - counters.loggedInCount);
+        reportProgress("Logged in %,d sessions in %.1f s", sessionCount, loginSeconds);
+        preloadBooks();
+        MigrationMonitor monitor = new MigrationMonitor(admin, progress);
+        System.gc(); // Leaves the young generation empty, so that the load rarely needs a collection.
+        RunClock clock = new RunClock(START_DELAY_SECONDS + scenario.warmupSeconds);
+        generator.startLoad(clock.getOriginEpochNanos());
+        reportProgress("Warming up for %.0f s", scenario.warmupSeconds);
+        FaultInjector faults = new FaultInjector(plan, cluster.getProcesses(), admin, clock, progress);
+        Timeline timeline = new Timeline(clock, progress);
+        LoadCounters first;
+        RunRecord.GeneratorUsage usage;
+        try (timeline) {
+            new OperatorEvents(plan, admin, timeline, migrationEnabled).scheduleEvents();
+            faults.scheduleFaults(timeline);
+            clock.sleepUntil(-POLICY_LEAD_SECONDS);
+            admin.setPolicyEnabled(migrationEnabled);
+            monitor.pollMigrations();
+            timeline.startBackgroundTask(() -> monitorMigrations(monitor, clock));
+            clock.sleepUntil(0);
+            first = generator.sumCounters();
+            usage = runLoad(clock, first, threadCount);
+        }
+        drainLoad(monitor);
+        try {
+            cluster.getProcesses().requireAllRunning();
+        } catch (IllegalStateException e) {
+            timeline.recordResult(clock.getSeconds(), "check", "processes", e.getMessage());
+        }
+        LoadCounters last = generator.sumCounters();
+        generator.stopClients();
+        return new RunRecord(
+                clock.getOriginEpochNanos(),
+                first.loggedInCount,
+                last.connectionLossCount - first.connectionLossCount,
+                usage,
+                monitor.listMigrations(),
+                generator.listEpochChanges(),
+                faults.listFaults(),
+                timeline.listResults());
+    }
+
+    private void preloadBooks() throws InterruptedException {
+        if (plan.getPreloadOrderCount() == 0) {
+            return;
+        }
+        reportProgress("Preloading %,d orders", plan.getPreloadOrderCount());
+        generator.startPreload();
+        double seconds =
+                waitUntilZero("preload orders", counters -> counters.remainingPreloadCount + counters.pendingCount);
+        LoadCounters counters = generator.sumCounters();
+        long restingCount = counters.ackCount - counters.rejectedCount;
+        if (restingCount < plan.getPreloadOrderCount()) {
+            throw new IllegalStateException("the preload failed: expectedOrderCount=" + plan.getPreloadOrderCount()
+                    + ", acceptedCount=" + restingCount + ", rejectedCount=" + counters.rejectedCount
+                    + ", refusalCount="
+                    + counters.refusalCount + "; check the pairs' limits against the flow's prices and quantities");
+        }
+        reportProgress("Preloaded in %.1f s, at %,.0f orders/s", seconds, restingCount / seconds);
+    }
+
+    /** Returns the seconds that it took. Fails if a node exits, a session is terminated or the count stops falling. */
+    private double waitUntilZero(String subject, ToLongFunction<LoadCounters> getRemainingCount)
+            throws InterruptedException {
+        long startNanos = System.nanoTime();
+        long progressNanos = startNanos;
+        long lowestCount = Long.MAX_VALUE;
+        while (true) {
+            LoadCounters counters = generator.sumCounters();
+            long remainingCount = getRemainingCount.applyAsLong(counters);
+            if (remainingCount == 0) {
+                return (System.nanoTime() - startNanos) / 1e9;
+            }
+            cluster.getProcesses().requireAllRunning();
+            if (counters.termination != null) {
+                throw new IllegalStateException("a gateway ended a session: " + counters.termination);
+            }
+            if (remainingCount < lowestCount) {
+                lowestCount = remainingCount;
+                progressNanos = System.nanoTime();
+            } else if (System.nanoTime() - progressNanos > TimeUnit.SECONDS.toNanos(STALL_TIMEOUT_SECONDS)) {
+                throw new IllegalStateException(remainingCount + " " + subject + " made no progress for "
+                        + STALL_TIMEOUT_SECONDS + " s: lastConnectionLoss=" + counters.lastConnectionLoss + ", logs="
+                        + cluster.getProcesses().getLogDirectory());
+            }
+            TimeUnit.MILLISECONDS.sleep(POLL_MILLIS);
+        }
+    }
+
+    private static void monitorMigrations(MigrationMonitor monitor, RunClock clock) throws InterruptedException {
+        while (!Thread.currentThread().isInterrupted()) {
+            clock.sleepUntil(clock.getSeconds() + MONITOR_INTERVAL_SECONDS);
+            monitor.pollMigrations();
+        }
+    }
+
+    private RunRecord.GeneratorUsage runLoad(RunClock clock, LoadCounters first, int threadCount)
+            throws InterruptedException {
+        long firstCollectionCount = sumCollectors(GarbageCollectorMXBean::getCollectionCount);
+        long firstCollectionMillis = sumCollectors(GarbageCollectorMXBean::getCollectionTime);
+        double stepSeconds = Math.ceil(scenario.durationSeconds / 20);
+        LoadCounters previous = first;
+        for (double seconds = stepSeconds; seconds <= scenario.durationSeconds; seconds += stepSeconds) {
+            clock.sleepUntil(seconds);
+            LoadCounters counters = generator.sumCounters();
+            reportProgress(
+                    "%4.0f s of %.0f: %,9.0f results/s, %,d pending, %,d refusals%s",
+                    seconds,
+                    scenario.durationSeconds,
+                    (counters.ackCount - previous.ackCount) / stepSeconds,
+                    counters.pendingCount,
+                    counters.refusalCount - previous.refusalCount,
+                    counters.connectionLossCount == previous.connectionLossCount
+                            ? ""
+                            : ", " + (counters.connectionLossCount - previous.connectionLossCount)
+                                    + " connections lost (" + counters.lastConnectionLoss + ")");
+            previous = counters;
+        }
+        clock.sleepUntil(scenario.durationSeconds);
+        long busyNanos = generator.sumCounters().busyNanos - first.busyNanos;
+        return new RunRecord.GeneratorUsage(
+                threadCount,
+                busyNanos / 1e9 / clock.getSeconds() / threadCount,
+                sumCollectors(GarbageCollectorMXBean::getCollectionCount) - firstCollectionCount,
+                sumCollectors(GarbageCollectorMXBean::getCollectionTime) - firstCollectionMillis);
+    }
+
+    /** Waits until every command has its result, and the sessions and the streams have received the same reports. */
+    private void drainLoad(MigrationMonitor monitor) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + (long) (scenario.drainTimeoutSeconds * 1e9);
+        long previousReportCount = -1;
+        int quietCount = 0;
+        while (quietCount < QUIET_POLL_COUNT) {
+            generator.requireReportedSequences();
+            boolean finished = generator.isLoadFinished();
+            LoadCounters counters = generator.sumCounters();
+            long streamReportCount = generator.countStreamReports();
+            boolean quiet = finished
+                    && counters.pendingCount == 0
+                    && counters.reportCount == streamReportCount
+                    && counters.reportCount == previousReportCount;
+            monitor.pollMigrations();
+            quietCount = quiet && !monitor.hasActiveMigration() ? quietCount + 1 : 0;
+            previousReportCount = counters.reportCount;
+            if (System.nanoTime() - deadlineNanos > 0) {
+                reportProgress(
+                        "WARNING: not drained after %.0f s: %,d commands pending, %,d reports received, %,d in the streams",
+                        scenario.drainTimeoutSeconds, counters.pendingCount, counters.reportCount, streamReportCount);
+                return;
+            }
+            TimeUnit.MILLISECONDS.sleep(POLL_MILLIS);
+        }
+    }
+
+    private static long sumCollectors(ToLongFunction<GarbageCollectorMXBean> getValue) {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(getValue)
+                .sum();
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod") // The annotation is not a dependency.
+    private void reportProgress(String format, Object... arguments) {
+        progress.accept(String.format(Locale.ROOT, format, arguments));
+    }
+}

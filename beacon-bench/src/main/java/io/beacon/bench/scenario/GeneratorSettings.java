@@ -1,0 +1,25 @@
+package io.beacon.bench.scenario;
+
+import static io.beacon.bench.scenario.Checks.requireRange;
+
+/** How the load generator runs. */
+public final class GeneratorSettings {
+    /** 0 derives the count from the peak rate and the machine's cores. */
+    public int threadCount;
+
+    /** The shortest sleep between sends. 0 spins, which uses one core per thread. */
+    public int pacingMicros = 100;
+
+    /** How often a command is sent, counting the first time, before it counts as never accepted. */
+    public int maxAttemptCount = 8;
+
+    /** The delay before the first retry of a refused command. It doubles with each retry. */
+    public int retryDelayMillis = 5;
+
+    void validateValues(String key) {
+        requireRange(key + "thread_count", threadCount, 0, 1024);
+        requireRange(key + "pacing_micros", pacingMicros, 0, 100_000);
+        requireRange(key + "max_attempt_count", maxAttemptCount, 1, 16);
+        requireRange(key + "retry_delay_millis", retryDelayMillis, 1, 10_000);
+    }
+}

@@ -1,0 +1,174 @@
+package io.beacon.bench.scenario;
+
+import io.beacon.cluster.PairDefinition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/**
+ * A scenario resolved against a cluster's pairs: the rate of each pair, and the pairs and weight of each session. It is
+ * a pure function of its arguments, so separate generator processes derive the same plan. Immutable.
+ */
+public final class LoadPlan {
+    private final Scenario scenario;
+    private final long seed;
+    private final List<PairDefinition> definitions;
+    private final List<PairPlan> pairs = new ArrayList<>();
+    private final List<SessionPlan> sessions = new ArrayList<>();
+    private final Set<Integer> hotPartitionIds = new HashSet<>();
+    private final double[] totalWeightByPair;
+
+    public LoadPlan(Scenario scenario, List<PairDefinition> tradingPairs, long seed) {
+        this.scenario = scenario;
+        this.seed = seed;
+        this.definitions = List.copyOf(tradingPairs);
+        this.totalWeightByPair = new double[tradingPairs.size()];
+        SplittableRandom random = new SplittableRandom(seed);
+        scenario.sessions.forEach(group -> planSessions(group, random));
+        planPairs(random);
+        scenario.events.forEach(event -> selectPairs(event.pairs));
+        scenario.faults.forEach(fault -> selectPairs(fault.pairs));
+    }
+
+    public Scenario getScenario() {
+        return scenario;
+    }
+
+    public long getSeed() {
+        return seed;
+    }
+
+    public List<PairPlan> getPairs() {
+        return pairs;
+    }
+
+    public List<SessionPlan> getSessions() {
+        return sessions;
+    }
+
+    public List<PairPlan> selectPairs(PairSelector selector) {
+        return selector.selectIndexes(definitions).stream().map(pairs::get).toList();
+    }
+
+    /** Returns the fraction of a pair's commands that one of its sessions sends. */
+    public double getShare(SessionPlan session, int pairIndex) {
+        return session.weight() / totalWeightByPair[pairIndex];
+    }
+
+    public Population getPopulation(SessionPlan session, int pairIndex) {
+        PairPlan pair = pairs.get(pairIndex);
+        if (pair.isHot()) {
+            return Population.HOT;
+        }
+        if (hotPartitionIds.contains(pair.definition().homePartitionId())) {
+            return Population.COLOCATED;
+        }
+        boolean tradesHotPair = session.pairIndexes().stream()
+                .anyMatch(index -> pairs.get(index).isHot());
+        return tradesHotPair ? Population.SHARED_SESSION : Population.OTHER;
+    }
+
+    /** Returns the highest total rate, without microbursts. */
+    public double getPeakPerSecond() {
+        int stepCount = 1000;
+        double peak = 0;
+        for (int step = 0; step <= stepCount; step++) {
+            double seconds = scenario.durationSeconds * step / stepCount;
+            peak = Math.max(
+                    peak,
+                    pairs.stream()
+                            .mapToDouble(pair -> pair.getMeanPerSecondAt(seconds))
+                            .sum());
+        }
+        return peak;
+    }
+
+    public long getPreloadOrderCount() {
+        return pairs.stream().mapToLong(PairPlan::preloadOrderCount).sum();
+    }
+
+    /** Returns count Zipf weights whose mean is 1. */
+    private static double[] createZipfWeights(int count, double exponent) {
+        double[] weights = new double[count];
+        Arrays.setAll(weights, rank -> Math.pow(rank + 1, -exponent));
+        double mean = Arrays.stream(weights).sum() / count;
+        Arrays.setAll(weights, rank -> weights[rank] / mean);
+        return weights;
+    }
+
+    private void planSessions(SessionGroup group, SplittableRandom random) {
+        List<Integer> candidates = group.pairs.selectIndexes(definitions);
+        int pairCount = Math.min(group.pairsPerSession, candidates.size());
+        double[] weights = createZipfWeights(group.count, group.skew);
+        int firstIndex = sessions.size();
+        for (int rank = 0; rank < group.count; rank++) {
+            // The round-robin part gives every pair a session; the random part makes the sessions' sets overlap.
+            Set<Integer> chosen = new LinkedHashSet<>();
+            chosen.add(candidates.get(rank % candidates.size()));
+            for (int next = rank + group.count;
+                    next < candidates.size() && chosen.size() < pairCount;
+                    next += group.count) {
+                chosen.add(candidates.get(next));
+            }
+            while (chosen.size() < pairCount) {
+                chosen.add(candidates.get(random.nextInt(candidates.size())));
+            }
+            double weight = group.weight * weights[rank];
+            chosen.forEach(pairIndex -> totalWeightByPair[pairIndex] += weight);
+            int accountIndex = firstIndex + rank - rank % group.sessionsPerAccount;
+            sessions.add(new SessionPlan(firstIndex + rank, group, rank, accountIndex, weight, List.copyOf(chosen)));
+        }
+    }
+
+    private void planPairs(SplittableRandom random) {
+        int pairCount = definitions.size();
+        Flow[] flows = new Flow[pairCount];
+        Arrays.fill(flows, new Flow());
+        double[] rateFactors = new double[pairCount];
+        for (Flow flow : scenario.flows) {
+            List<Integer> indexes = flow.pairs.selectIndexes(definitions);
+            double[] weights = createZipfWeights(indexes.size(), flow.pairSkew);
+            for (int rank = 0; rank < indexes.size(); rank++) {
+                flows[indexes.get(rank)] = flow;
+                rateFactors[indexes.get(rank)] = weights[rank];
+            }
+        }
+        Preload[] preloads = new Preload[pairCount];
+        Arrays.fill(preloads, new Preload());
+        for (Preload preload : scenario.preloads) {
+            preload.pairs.selectIndexes(definitions).forEach(index -> preloads[index] = preload);
+        }
+        List<List<Surge>> surges = new ArrayList<>();
+        definitions.forEach(definition -> surges.add(new ArrayList<>()));
+        for (Surge surge : scenario.surges) {
+            surge.pairs.selectIndexes(definitions).forEach(index -> surges.get(index)
+                    .add(surge));
+        }
+        long correlatedBurstSeed = random.nextLong();
+        for (int index = 0; index < pairCount; index++) {
+            Flow flow = flows[index];
+            Distribution offset = preloads[index].offset;
+            PairPlan pair = new PairPlan(
+                    definitions.get(index),
+                    flow,
+                    rateFactors[index],
+                    surges.get(index),
+                    preloads[index].orderCount,
+                    offset == null ? flow.prices.passiveOffset : offset,
+                    flow.microbursts.correlated ? correlatedBurstSeed : random.nextLong());
+            boolean loaded = pair.rateFactor() > 0 || pair.isHot() || pair.preloadOrderCount() > 0;
+            Checks.requireCondition(
+                    !loaded || totalWeightByPair[index] > 0,
+                    "no session trades the pair " + pair.definition().symbol()
+                            + ": raise count or pairs_per_session, or add the pair to a session group");
+            if (pair.isHot()) {
+                hotPartitionIds.add(pair.definition().homePartitionId());
+            }
+            pairs.add(pair);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package io.beacon.bench.scenario;
+
+import static io.beacon.bench.scenario.Checks.requireCondition;
+import static io.beacon.bench.scenario.Checks.requireRange;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.beacon.cluster.ConfigurationException;
+import io.beacon.cluster.YamlFiles;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * A scenario file, as docs/scenarios.md specifies it. In this class and in those of its sections, a field is a key and
+ * its initializer is the default. Times count from the end of the warm-up. Nothing modifies a scenario during a run.
+ */
+public final class Scenario {
+    public static final int MAX_SESSION_COUNT = 1_000_000;
+    static final double MAX_SECONDS = 86_400;
+    static final double MAX_PER_SECOND = 1e8;
+
+    public String description = "";
+
+    /** The content of a cluster file. */
+    public JsonNode cluster = JsonNodeFactory.instance.objectNode();
+
+    public double durationSeconds = 30;
+    public double warmupSeconds = 5;
+    public double drainTimeoutSeconds = 30;
+    public List<SessionGroup> sessions = List.of(new SessionGroup());
+    public List<Flow> flows = List.of(new Flow());
+    public List<Preload> preloads = List.of();
+    public List<Surge> surges = List.of();
+    public List<Event> events = List.of();
+    public List<Fault> faults = List.of();
+    public GeneratorSettings generator = new GeneratorSettings();
+
+    /** Reads and validates a scenario file. */
+    public static Scenario readFile(Path file) {
+        return parseTree(YamlFiles.readTree(file), file.toString());
+    }
+
+    /** Converts and validates the content of a scenario file. sourceName appears in errors. */
+    public static Scenario parseTree(JsonNode content, String sourceName) {
+        Scenario scenario = YamlFiles.convertNode(content, Scenario.class, sourceName);
+        try {
+            scenario.validateValues();
+        } catch (IllegalArgumentException e) {
+            throw new ConfigurationException(sourceName, "", String.valueOf(e.getMessage()));
+        }
+        return scenario;
+    }
+
+    private void validateValues() {
+        requireCondition(cluster.isObject(), "cluster must be a mapping");
+        requireRange("duration_seconds", durationSeconds, 1, MAX_SECONDS);
+        requireRange("warmup_seconds", warmupSeconds, 0, MAX_SECONDS);
+        requireRange("drain_timeout_seconds", drainTimeoutSeconds, 1, MAX_SECONDS);
+        requireCondition(!sessions.isEmpty(), "sessions must have at least one group");
+        validateList("sessions", sessions, SessionGroup::validateValues);
+        requireRange(
+                "the sum of sessions.count",
+                (double) sessions.stream().mapToLong(group -> group.count).sum(),
+                1,
+                MAX_SESSION_COUNT);
+        validateList("flows", flows, Flow::validateValues);
+        validateList("preloads", preloads, Preload::validateValues);
+        validateList("surges", surges, (surge, key) -> surge.validateValues(key, durationSeconds));
+        validateList("events", events, (event, key) -> event.validateValues(key, this));
+        validateList("faults", faults, (fault, key) -> fault.validateValues(key, durationSeconds));
+        generator.validateValues("generator.");
+    }
+
+    private static <T> void validateList(String key, List<T> items, BiConsumer<T, String> validator) {
+        for (int index = 0; index < items.size(); index++) {
+            validator.accept(items.get(index), key + "[" + index + "].");
+        }
+    }
+}

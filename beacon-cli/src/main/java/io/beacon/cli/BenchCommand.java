@@ -1,0 +1,88 @@
+package io.beacon.cli;
+
+import io.beacon.bench.report.Report;
+import io.beacon.bench.report.ReportText;
+import io.beacon.bench.run.BenchOptions;
+import io.beacon.bench.run.BenchRun;
+import io.beacon.bench.run.OutputDirectory;
+import io.beacon.bench.scenario.Scenario;
+import io.beacon.cli.node.NodeRole;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Runs a scenario file. */
+@Command(
+        name = "bench",
+        description = "Run a scenario, verify its history and write report.json."
+                + " Exits with 1 on a violation or an unresolved command.")
+@SuppressWarnings("NullAway.Init") // Injected by picocli.
+final class BenchCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec spec;
+
+    @Parameters(paramLabel = "SCENARIO", description = "The scenario file; see docs/scenarios.md.")
+    Path scenarioFile;
+
+    @Option(
+            names = "--output",
+            paramLabel = "DIR",
+            required = true,
+            description = "Receives report.json, the history and the nodes' logs. Replaces an earlier run there.")
+    Path outputDirectory;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Determines the load. Default: a new seed.")
+    long seed = createSeed();
+
+    @Option(names = "--no-migration", description = "Keep the policy off, and skip migrate and drain events.")
+    boolean migrationDisabled;
+
+    @Option(
+            names = "--attach",
+            paramLabel = "CLUSTER_FILE",
+            description =
+                    "Use this running cluster instead of starting the scenario's. The run's orders stay in its books.")
+    @Nullable
+    Path attachedClusterFile;
+
+    @Option(names = "--keep-data", description = "Keep the started cluster's data, for example for beacon replay.")
+    boolean keepClusterData;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        BenchOptions options = new BenchOptions(
+                scenarioFile.toString(),
+                outputDirectory,
+                seed,
+                !migrationDisabled,
+                attachedClusterFile,
+                keepClusterData);
+        Report report = runScenario(
+                Scenario.readFile(scenarioFile), options, spec.commandLine().getOut());
+        return report.verification().isPassed() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    static long createSeed() {
+        return ThreadLocalRandom.current().nextInt(1_000_000_000);
+    }
+
+    /** Prints the progress and the report. */
+    static Report runScenario(Scenario scenario, BenchOptions options, PrintWriter output)
+            throws IOException, InterruptedException {
+        output.printf("%s, seed %d. %s%n", options.scenarioName(), options.seed(), scenario.description);
+        Report report = new BenchRun(scenario, options, output::println).runScenario(NodeRole::validateSettings);
+        output.printf(
+                "%n%sReport: %s%n",
+                ReportText.formatReport(report), new OutputDirectory(options.outputDirectory()).getReportFile());
+        return report;
+    }
+}
