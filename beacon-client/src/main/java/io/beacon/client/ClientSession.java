@@ -47,7 +47,7 @@ public final class ClientSession {
     /** Logins that were sent and not answered. A slow gateway can still complete one, which supersedes a later one. */
     private int abandonedLoginCount;
 
-    /** @param gateways client addresses, tried in order and cyclically */
+    /** gateways has client addresses, tried in order and cyclically */
     public ClientSession(
             ClientContext context,
             List<Address> gateways,

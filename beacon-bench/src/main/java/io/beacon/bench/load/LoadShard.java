@@ -65,7 +65,7 @@ final class LoadShard {
         preloader.start(Math.max(1, MAX_PENDING_PRELOAD_COUNT / shardCount));
     }
 
-    /** @param originEpochNanos the end of the warm-up */
+    /** originEpochNanos is the end of the warm-up. */
     void startLoad(long originEpochNanos) {
         context.originNanos = originEpochNanos - context.epochOffsetNanos;
         new ClientEvents(context, tracker).scheduleEvents();

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Latencies by intended send time, in buckets of a tenth of a second; of a whole second for a long run. */
 final class LatencySeries {
-    /** @param p99Millis may be infinite */
+    /** p99Millis may be infinite. */
     record Window(double startSeconds, double p99Millis) {}
 
     private static final double MAX_SECONDS_WITH_SHORT_BUCKETS = 600;

@@ -58,7 +58,7 @@ public record Report(
             @Nullable Double maxMs,
             double refusedFraction) {}
 
-    /** @param phaseStartMs the start of each phase that was reached, and "end", from the start of the migration */
+    /** phaseStartMs has the start of each phase that was reached, and "end", from the start of the migration */
     public record Migration(
             String pair,
             boolean automatic,
@@ -81,7 +81,7 @@ public record Report(
             String abortReason,
             String explanation) {}
 
-    /** @param phase the migration's last reported phase when the fault was injected */
+    /** phase is the migration's last reported phase when the fault was injected */
     public record FaultResult(
             String role, String action, String phase, String node, double atSeconds, double recoveryMs) {}
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster of a run: the scenario's own, which it starts and removes, or a running one, which it leaves running. */
 final class BenchCluster implements AutoCloseable {
-    private static final Duration READY_TIMEOUT = Duration.ofSeconds(180);
+    private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration ATTACH_TIMEOUT = Duration.ofSeconds(10);
 
     /** Far above the identifiers that the coordinator assigns. */

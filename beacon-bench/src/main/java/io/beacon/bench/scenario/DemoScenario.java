@@ -15,6 +15,7 @@ public record DemoScenario(Scenario scenario, boolean reduced) {
     /** Above the default policy's lowest threshold, so that the pair still moves by itself. */
     private static final int MIN_SURGE_PER_SECOND = 8000;
 
+    @SuppressWarnings("InlineFormatString") // Too long for an argument.
     private static final String TEMPLATE = """
             description: >-
               %1$d pairs at %2$,d commands/s each and %3$,d sessions. One pair, with %4$,d resting orders, surges to

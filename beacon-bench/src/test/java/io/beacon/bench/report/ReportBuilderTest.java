@@ -1,0 +1,183 @@
+package io.beacon.bench.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.beacon.bench.TestPlans;
+import io.beacon.bench.scenario.Fault;
+import io.beacon.bench.scenario.LoadPlan;
+import io.beacon.bench.scenario.Population;
+import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.history.HistoryVerifier;
+import io.beacon.history.MemoryHistory;
+import io.beacon.protocol.Epochs;
+import io.beacon.protocol.codec.MigrationPhase;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test has one command per millisecond on the hot pair, for 10 s after a warm-up. The surge starts at 2 s. */
+class ReportBuilderTest {
+    private static final long ORIGIN_EPOCH_NANOS = 1_800_000_000_000_000_000L;
+    private static final long SOURCE_EPOCH = Epochs.createEpoch(1, 0);
+
+    private final LoadPlan plan = TestPlans.createPlan(
+            "{duration_seconds: 10, surges: [{pairs: 1, at_seconds: 2, ramp_seconds: 1, per_second: 1000}]}");
+    private final List<RunRecord.ObservedMigration> migrations = new ArrayList<>();
+    private final List<EpochChange> epochChanges = new ArrayList<>();
+    private final List<RunRecord.InjectedFault> faults = new ArrayList<>();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void findsAWorstWindowThatSpansTwoSeconds() throws IOException {
+        // Six slow commands on each side of 5 s are under 1% of either whole second.
+        Report report = buildReport(
+                millis -> millis < 0 ? 900_000 : millis >= 4994 && millis < 5006 ? 40_000 : millis < 2000 ? 100 : 200);
+        Report.Latencies hot = report.populations().get("hot");
+        assertThat(hot.baselineP99Ms()).isEqualTo(0.1);
+        assertThat(hot.worstWindowP99Ms()).isCloseTo(40, withinPercentage(1));
+        assertThat(hot.settledP99Ms()).isEqualTo(0.2);
+        assertThat(report.timeSeries())
+                .hasSize(10)
+                .allMatch(second -> second.populations().get("hot").p99Ms() <= 0.2);
+        assertThat(report.populations().get("other").worstWindowP99Ms()).isNull();
+        assertThat(report.acceptedCommandCount()).isEqualTo(10_000);
+        assertThat(report.acceptedPerSecond()).isEqualTo(1000);
+    }
+
+    @Test
+    void hasAFiniteP99WhileAtMostOnePercentAreNeverAccepted() throws IOException {
+        Report report = buildReport(millis -> millis >= 5000 && millis < 5010 ? Sample.INFINITE_MICROS : 100);
+        assertThat(report.populations().get("hot").worstWindowP99Ms()).isEqualTo(0.1);
+        assertThat(report.populations().get("hot").maxMs()).isInfinite();
+    }
+
+    @Test
+    void writesAnInfiniteP99AsANumberAboveEveryLimit() throws IOException {
+        Path file = directory.resolve("report.json");
+        buildReport(millis -> millis >= 5000 && millis < 5011 ? Sample.INFINITE_MICROS : 100)
+                .writeFile(file);
+        JsonNode json = new ObjectMapper().readTree(file.toFile());
+        assertThat(json.at("/populations/hot/worst_window_p99_ms").doubleValue())
+                .isInfinite();
+        assertThat(json.at("/populations/hot/refused_fraction").doubleValue()).isEqualTo(0.0011);
+        assertThat(json.at("/never_accepted_command_count").intValue()).isEqualTo(11);
+        assertThat(json.at("/topology/pair_count").intValue()).isEqualTo(4);
+    }
+
+    @Test
+    void measuresTheCutoverFromBeforeTheSealToAfterTheEpochStart() throws IOException {
+        addMigration(3500, 4000, 4020);
+        Report report = buildReport(millis -> switch (millis) {
+            case 3989, 4121 -> 90_000;
+            case 3990 -> 30_000;
+            case 4120 -> 20_000;
+            default -> millis < 5000 ? 1000 : 200;
+        });
+        Report.Migration migration = report.migrations().get(0);
+        assertThat(migration.cutoverMaxMs()).isCloseTo(30, withinPercentage(1));
+        assertThat(migration.cutoverP99Ms()).isCloseTo(20, withinPercentage(1));
+        assertThat(migration.durationMs()).isEqualTo(520);
+        assertThat(migration.detectionMs()).isEqualTo(200);
+        assertThat(report.populations().get("hot").settledP99Ms()).isEqualTo(0.2);
+    }
+
+    @Test
+    void attributesEachGapToItsOwnFault() throws IOException {
+        addFault(3.0, 1);
+        addFault(6.0, 1);
+        addFault(6.0, 2);
+        addFault(9.0, 1);
+        Report report = buildReport(millis -> {
+            int resultMillis = millis >= 3050 && millis < 3300 ? 3300 : millis >= 6000 && millis < 6700 ? 6700 : millis;
+            return millis >= 9500 ? Sample.INFINITE_MICROS : (resultMillis - millis) * 1000 + 100;
+        });
+        assertThat(report.faults())
+                .extracting(Report.FaultResult::recoveryMs)
+                .containsExactly(251.0, 700.0, 0.0, Double.POSITIVE_INFINITY);
+    }
+
+    private void addFault(double atSeconds, int pairId) {
+        faults.add(new RunRecord.InjectedFault(new Fault(), "partition-0", "none", atSeconds, List.of(pairId)));
+    }
+
+    private void addMigration(long prepareMillis, long sealMillis, long epochStartMillis) {
+        long prepareNanos = convertToEpochNanos(prepareMillis);
+        long sealNanos = convertToEpochNanos(sealMillis);
+        long endNanos = convertToEpochNanos(epochStartMillis);
+        MigrationRecord.Progress progress = new MigrationRecord.Progress(
+                MigrationPhase.COMPLETED,
+                "NONE",
+                prepareNanos,
+                prepareNanos,
+                prepareNanos,
+                sealNanos,
+                endNanos,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                false);
+        MigrationRecord record = new MigrationRecord(
+                1,
+                1,
+                "PAIR-1",
+                0,
+                1,
+                SOURCE_EPOCH,
+                true,
+                MigrationRecord.Trigger.SURGE,
+                "",
+                convertToEpochNanos(prepareMillis - 200),
+                prepareNanos,
+                progress);
+        migrations.add(new RunRecord.ObservedMigration(record, false));
+        long targetEpoch = Epochs.getNextHandoffEpoch(SOURCE_EPOCH);
+        epochChanges.add(new EpochChange(1, false, SOURCE_EPOCH, 0, 0));
+        epochChanges.add(new EpochChange(1, true, targetEpoch, 1, sealNanos));
+        epochChanges.add(new EpochChange(2, false, targetEpoch, 1, sealNanos));
+        epochChanges.add(new EpochChange(1, false, targetEpoch, 1, endNanos));
+    }
+
+    private static long convertToEpochNanos(long millis) {
+        return ORIGIN_EPOCH_NANOS + millis * 1_000_000;
+    }
+
+    /** The samples pass through two sample files. */
+    private Report buildReport(IntUnaryOperator latencyMicrosByMillis) throws IOException {
+        try (SampleFile first = new SampleFile(directory, 0);
+                SampleFile second = new SampleFile(directory, 1)) {
+            Sample sample = new Sample();
+            sample.population = Population.HOT;
+            for (int millis = -10_000; millis < 10_000; millis++) {
+                sample.intendedMicros = millis * 1000L;
+                sample.latencyMicros = latencyMicrosByMillis.applyAsInt(millis);
+                sample.refused = sample.latencyMicros == Sample.INFINITE_MICROS;
+                (millis % 2 == 0 ? first : second).appendSample(sample);
+            }
+        }
+        RunRecord run = new RunRecord(
+                ORIGIN_EPOCH_NANOS,
+                1,
+                0,
+                new RunRecord.GeneratorUsage(1, 0, 0, 0),
+                migrations,
+                epochChanges,
+                faults,
+                List.of());
+        ReportBuilder builder = new ReportBuilder(plan, run);
+        SampleFile.readSamples(directory, builder::recordSample);
+        return builder.buildReport("test", true, TestPlans.CATALOG, HistoryVerifier.verifyHistory(new MemoryHistory()));
+    }
+}

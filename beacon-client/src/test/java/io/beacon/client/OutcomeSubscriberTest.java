@@ -1,0 +1,78 @@
+package io.beacon.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.protocol.codec.FeedLoginDecoder;
+import io.beacon.protocol.codec.StreamOutcomesEncoder;
+import io.beacon.protocol.codec.SubscribeOutcomesDecoder;
+import io.beacon.simulatedruntime.SimulatedWorld;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class OutcomeSubscriberTest {
+    private static final int PAIR_ID = 3;
+
+    private final SimulatedWorld world = new SimulatedWorld(1);
+    private final ScriptedServer first = new ScriptedServer(world, "feed-0");
+    private final ScriptedServer second = new ScriptedServer(world, "feed-1");
+    private final List<String> outcomes = new ArrayList<>();
+    private OutcomeSubscriber subscriber;
+
+    @BeforeEach
+    void subscribeFromSequenceFive() {
+        world.startProcess("client", environment -> {
+            subscriber = new OutcomeSubscriber(
+                    new ClientContext(environment, ClientSettings.createDefault()),
+                    List.of(first.address, second.address),
+                    "key",
+                    PAIR_ID,
+                    5,
+                    (pairId, partitionId, epoch, outcome) ->
+                            outcomes.add(outcome.sequence() + "@" + partitionId + "/" + epoch));
+            subscriber.start();
+        });
+        assertThat(awaitSubscription(first)).isEqualTo(5);
+    }
+
+    @Test
+    void continuesOnTheNextFeedAfterAFailure() {
+        sendOutcomes(first, 1, 10, 5, 6);
+        first.process.kill();
+        assertThat(awaitSubscription(second)).isEqualTo(7);
+        sendOutcomes(second, 2, 11, 7);
+        assertThat(outcomes).containsExactly("5@1/10", "6@1/10", "7@2/11");
+    }
+
+    @Test
+    void deliversNothingAfterAGap() {
+        sendOutcomes(first, 1, 10, 5, 7, 8);
+        assertThat(outcomes).containsExactly("5@1/10");
+        assertThat(awaitSubscription(second)).isEqualTo(6);
+    }
+
+    @Test
+    void leavesASilentFeedOnlyIfAnOutcomeIsKnownToExist() {
+        world.runFor(TimeUnit.SECONDS.toNanos(30));
+        assertThat(second.frames).isEmpty();
+        subscriber.requireSequence(5);
+        assertThat(awaitSubscription(second)).isEqualTo(5);
+    }
+
+    private static long awaitSubscription(ScriptedServer feed) {
+        assertThat(feed.awaitMessage(new FeedLoginDecoder(), 11_000).apiKey()).isEqualTo("key");
+        return feed.awaitMessage(new SubscribeOutcomesDecoder(), 100).firstSequence();
+    }
+
+    private static void sendOutcomes(ScriptedServer feed, int partitionId, long epoch, long... sequences) {
+        feed.sendMessage(new StreamOutcomesEncoder(), batch -> {
+            StreamOutcomesEncoder.OutcomesEncoder group =
+                    batch.pairId(PAIR_ID).partitionId(partitionId).epoch(epoch).outcomesCount(sequences.length);
+            for (long sequence : sequences) {
+                group.next().outcome().sequence(sequence).filledQuantity(0);
+            }
+        });
+    }
+}
