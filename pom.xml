@@ -26,6 +26,7 @@
     <module>beacon-bench</module>
     <module>beacon-simulation</module>
     <module>beacon-cli</module>
+    <module>beacon-microbenchmarks</module>
   </modules>
 
   <properties>

@@ -60,19 +60,26 @@ final class HashIndex {
         longKeySeed = Hashes.appendValue(intKeySeed, seed);
     }
 
-    long hashKey(int intKey, long longKey) {
-        return Hashes.mixBits(Hashes.multiplyAndFold(intKey ^ intKeySeed, longKey ^ longKeySeed));
+    /**
+     * Returns the locator of a key: its page number, the offset of its first bucket, and its tag. A locator is valid
+     * while getPageCount() is unchanged. Computing it is the slow part of an operation on a cached index.
+     */
+    long locateKey(int intKey, long longKey) {
+        return locateHash(hashKey(intKey, longKey));
+    }
+
+    int getPageCount() {
+        return pages.getPageCount();
     }
 
     /** Returns the index of the record with the key, or NO_RECORD. */
-    int findRecord(int intKey, long longKey) {
-        if (isUnallocated()) {
+    int findRecord(long locator, int intKey, long longKey) {
+        if (getPageCount() == 0) {
             return NO_RECORD;
         }
-        long hash = hashKey(intKey, longKey);
-        long bucket = getHomeBucket(hash);
+        long bucket = getHomeBucket(locator);
         for (int probeCount = 0; probeCount < BUCKET_COUNT; probeCount++) {
-            for (long slots = findSlots(bucket, getTag(hash)); slots != 0; slots &= slots - 1) {
+            for (long slots = findSlots(bucket, getTag(locator)); slots != 0; slots &= slots - 1) {
                 int index = getRecordIndex(bucket, getFirstSlot(slots));
                 long record = records.getAddress(index);
                 if (getInt(record + intKeyOffset) == intKey && getLongKey(record) == longKey) {
@@ -87,29 +94,23 @@ final class HashIndex {
         return NO_RECORD;
     }
 
-    /** Adds a record whose key is absent. */
-    void addRecord(int intKey, long longKey, int index) {
-        if (isUnallocated()) {
+    /** Adds a record whose key is absent. This can invalidate all locators. */
+    void addRecord(long locator, int index) {
+        if (getPageCount() == 0) {
             store.addPage(pages);
         }
-        long hash = hashKey(intKey, longKey);
-        int pageNumber = getPageNumber(hash);
-        while (keyCounts[pageNumber] >= MAX_PAGE_KEY_COUNT) {
-            splitPage(pageNumber);
-            pageNumber = getPageNumber(hash);
+        insertIntoPage(locator, index);
+        if (keyCounts[getPageNumber(locator)] >= MAX_PAGE_KEY_COUNT) {
+            splitPage(getPageNumber(locator));
         }
-        insertIntoPage(pageNumber, hash, index);
     }
 
-    /** Removes a record that was added with this key. */
-    void removeRecord(int intKey, long longKey, int index) {
-        long hash = hashKey(intKey, longKey);
-        int pageNumber = getPageNumber(hash);
-        keyCounts[pageNumber]--;
-        long bucket = getBucket(pageNumber, hash);
+    void removeRecord(long locator, int index) {
+        keyCounts[getPageNumber(locator)]--;
+        long bucket = getHomeBucket(locator);
         for (int probeCount = 0; probeCount < BUCKET_COUNT; probeCount++) {
             store.prepareWrite(bucket);
-            for (long slots = findSlots(bucket, getTag(hash)); slots != 0; slots &= slots - 1) {
+            for (long slots = findSlots(bucket, getTag(locator)); slots != 0; slots &= slots - 1) {
                 int slot = getFirstSlot(slots);
                 if (getRecordIndex(bucket, slot) == index) {
                     putByte(bucket + slot, 0);
@@ -119,24 +120,20 @@ final class HashIndex {
             putInt(bucket + BUCKET_OVERFLOW_COUNT, getInt(bucket + BUCKET_OVERFLOW_COUNT) - 1);
             bucket = getNextBucket(bucket);
         }
-        throw new IllegalStateException("record is not in the index: intKey=" + intKey + ", longKey=" + longKey);
+        throw new IllegalStateException("record is not in the index: locator=" + locator + ", index=" + index);
     }
 
-    boolean isUnallocated() {
-        return pages.getPageCount() == 0;
+    /** Returns the address of the first bucket that a search reads. The index must have a page. */
+    long getHomeBucket(long locator) {
+        return pages.getAddress(getPageNumber(locator)) + ((int) locator >>> Byte.SIZE);
     }
 
-    /** Returns the address of the first bucket that a search reads. The index must not be unallocated. */
-    long getHomeBucket(long hash) {
-        return getBucket(getPageNumber(hash), hash);
-    }
-
-    /** Returns the first record in bucket with the tag of hash, or NO_RECORD. It reads no record, so it can be wrong. */
-    static int findCandidate(long bucket, long hash) {
-        long slots = findSlots(bucket, getTag(hash));
-        // Without a match this reads slot 8 and masks the result, which avoids an unpredictable branch.
-        return getRecordIndex(bucket, getFirstSlot(slots | (1L << 3 & ~((slots | -slots) >> 63))))
-                & (int) ((slots | -slots) >> 63);
+    /** Returns the first record in the home bucket with the tag, or NO_RECORD. It compares no key, so it can be wrong. */
+    int findCandidate(long locator) {
+        long bucket = getHomeBucket(locator);
+        long slots = findSlots(bucket, getTag(locator));
+        // Without a match this reads slot 7 and masks the result, which avoids an unpredictable branch.
+        return getRecordIndex(bucket, getFirstSlot(slots | Long.MIN_VALUE)) & (int) ((slots | -slots) >> 63);
     }
 
     void writeFields(ByteBuffer fields) {
@@ -152,18 +149,24 @@ final class HashIndex {
         return longKeyOffset == NO_LONG_KEY ? 0 : getLong(record + longKeyOffset);
     }
 
-    /**
-     * The position is skewed so that its density falls by half over its range. With a uniform position all pages would
-     * fill and split at the same time, and the load factor would alternate between its maximum and half of it.
-     */
-    private int getPageNumber(long hash) {
-        long uniform = hash >>> (Long.SIZE - POSITION_BITS);
-        long position = uniform - ((((uniform * ((1L << POSITION_BITS) - uniform)) >>> POSITION_BITS) * 11) >>> 5);
-        return directory[(int) (position >>> (POSITION_BITS - directoryDepth))];
+    private long hashKey(int intKey, long longKey) {
+        return Hashes.mixBits(Hashes.multiplyAndFold(intKey ^ intKeySeed, longKey ^ longKeySeed));
     }
 
-    private long getBucket(int pageNumber, long hash) {
-        return pages.getAddress(pageNumber) + PAGE_BUCKETS + (((hash & 0xFFFF00) * BUCKET_COUNT) >>> 24) * LINE_LENGTH;
+    /**
+     * The directory position is skewed so that its density falls by half over its range. With a uniform position all
+     * pages would split at the same time, and the load factor would alternate between its maximum and half of it.
+     */
+    private long locateHash(long hash) {
+        long uniform = hash >>> (Long.SIZE - POSITION_BITS);
+        long position = uniform - ((((uniform * ((1L << POSITION_BITS) - uniform)) >>> POSITION_BITS) * 11) >>> 5);
+        long pageNumber = directory[(int) (position >>> (POSITION_BITS - directoryDepth))];
+        long bucketOffset = PAGE_BUCKETS + (((hash & 0xFFFF00) * BUCKET_COUNT) >>> 24) * LINE_LENGTH;
+        return pageNumber << Integer.SIZE | bucketOffset << Byte.SIZE | Math.max(1, (int) hash & 0xFF);
+    }
+
+    private static int getPageNumber(long locator) {
+        return (int) (locator >>> Integer.SIZE);
     }
 
     private static long getNextBucket(long bucket) {
@@ -171,8 +174,8 @@ final class HashIndex {
         return (next & (PAGE_LENGTH - 1)) == 0 ? next - PAGE_LENGTH + PAGE_BUCKETS : next;
     }
 
-    private static int getTag(long hash) {
-        return Math.max(1, (int) hash & 0xFF);
+    private static int getTag(long locator) {
+        return (int) locator & 0xFF;
     }
 
     /** Returns one bit for each slot with the tag: bit 7 of byte n for slot n, and bit 3 of byte n for slot 8 + n. */
@@ -196,16 +199,16 @@ final class HashIndex {
         return getInt(bucket + BUCKET_RECORDS + (long) slot * Integer.BYTES);
     }
 
-    private void insertIntoPage(int pageNumber, long hash, int index) {
-        keyCounts[pageNumber]++;
-        long bucket = getBucket(pageNumber, hash);
+    private void insertIntoPage(long locator, int index) {
+        keyCounts[getPageNumber(locator)]++;
+        long bucket = getHomeBucket(locator);
         long freeSlots;
         while ((freeSlots = findSlots(store.prepareWrite(bucket), 0)) == 0) {
             putInt(bucket + BUCKET_OVERFLOW_COUNT, getInt(bucket + BUCKET_OVERFLOW_COUNT) + 1);
             bucket = getNextBucket(bucket);
         }
         int slot = getFirstSlot(freeSlots);
-        putByte(bucket + slot, getTag(hash));
+        putByte(bucket + slot, getTag(locator));
         putInt(bucket + BUCKET_RECORDS + (long) slot * Integer.BYTES, index);
     }
 
@@ -219,15 +222,15 @@ final class HashIndex {
         initializePage(pageNumber, depth, prefix);
         initializePage(store.addPage(pages), depth, prefix | 1);
         for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
-            insertIntoPage(getPageNumber(splitHashes[keyIndex]), splitHashes[keyIndex], splitRecords[keyIndex]);
+            insertIntoPage(locateHash(splitHashes[keyIndex]), splitRecords[keyIndex]);
         }
     }
 
     /** Fills splitRecords and splitHashes from page, and returns their length. */
     private int collectKeys(long page) {
         if (splitRecords.length == 0) {
-            splitRecords = new int[MAX_PAGE_KEY_COUNT];
-            splitHashes = new long[MAX_PAGE_KEY_COUNT];
+            splitRecords = new int[BUCKET_COUNT * SLOT_COUNT];
+            splitHashes = new long[BUCKET_COUNT * SLOT_COUNT];
         }
         int keyCount = 0;
         for (long bucket = page + PAGE_BUCKETS; bucket < page + PAGE_LENGTH; bucket += LINE_LENGTH) {

@@ -28,14 +28,21 @@ final class OrderBook {
     private final SessionTable sessions;
     private final RecordPool orders;
     private final RecordPool treeNodes;
+    private final RecordPool retentionTables;
     private final HashIndex ordersByClientId;
     /** Bids, then asks. An array lookup avoids an unpredictable branch on the side. */
-    private final PriceTree[] trees;
+    private final BookSide[] bookSides;
 
     private long orderCount;
     private long orderHashSum;
     /** Priority follows orderId except for replaced orders, so the state hash also covers each loss of priority. */
     private long priorityHash;
+
+    private int candidateAccountId;
+    private long candidateClientOrderId;
+    private long candidateLocator;
+    private int candidatePageCount = -1;
+    private int candidateIndex;
 
     OrderBook(PageStore store, SessionTable sessions, long hashSeed) {
         this.store = store;
@@ -43,7 +50,11 @@ final class OrderBook {
         orders = new RecordPool(store, OrderRecord.LENGTH, pageNumber -> {});
         treeNodes = new RecordPool(store, PriceTree.NODE_LENGTH, pageNumber -> {});
         ordersByClientId = new HashIndex(store, orders, OrderRecord.ACCOUNT_ID, OrderRecord.CLIENT_ORDER_ID, hashSeed);
-        trees = new PriceTree[] {new PriceTree(store, treeNodes), new PriceTree(store, treeNodes)};
+        retentionTables = new RecordPool(store, BookSide.RETENTION_TABLE_LENGTH, pageNumber -> {});
+        bookSides = new BookSide[] {
+            new BookSide(store, new PriceTree(store, treeNodes, EntryRecord.BUY), retentionTables),
+            new BookSide(store, new PriceTree(store, treeNodes, EntryRecord.SELL), retentionTables)
+        };
     }
 
     long getOrderCount() {
@@ -62,9 +73,31 @@ final class OrderBook {
         return orders.getAddress(index);
     }
 
+    /**
+     * Supplies a lookup that was made in advance, and is used if it is still correct.
+     *
+     * @param locator the key's locator when the index had indexPageCount pages
+     * @param index any order record, or NO_RECORD
+     */
+    void setCandidate(int accountId, long clientOrderId, long locator, int indexPageCount, int index) {
+        candidateAccountId = accountId;
+        candidateClientOrderId = clientOrderId;
+        candidateLocator = locator;
+        candidatePageCount = indexPageCount;
+        candidateIndex = index;
+    }
+
     /** Returns the index of the open order, or NO_RECORD. */
     int findOrder(int accountId, long clientOrderId) {
-        return ordersByClientId.findRecord(accountId, clientOrderId);
+        if (candidateIndex != NO_RECORD) {
+            long order = orders.getAddress(candidateIndex);
+            if (getClientOrderId(order) == clientOrderId
+                    && getAccountId(order) == accountId
+                    && OrderRecord.getSessionIndex(order) != NO_RECORD) {
+                return candidateIndex;
+            }
+        }
+        return ordersByClientId.findRecord(locateKey(accountId, clientOrderId), accountId, clientOrderId);
     }
 
     static int getOppositeSide(int side) {
@@ -79,7 +112,7 @@ final class OrderBook {
 
     /** Returns whether side has an order whose key is at least minimumKey. */
     boolean hasOrderWithin(int side, long minimumKey) {
-        return getTree(side).getBestKey() >= minimumKey;
+        return getBookSide(side).getBestKey() >= minimumKey;
     }
 
     /** Returns whether an order on side with the limit price would cross. */
@@ -90,7 +123,7 @@ final class OrderBook {
 
     /** Returns the index of the order with the highest priority on side, which must not be empty. */
     int getBestOrder(int side) {
-        return getInt(getTree(side).getBestLevel() + PriceTree.LEVEL_FIRST_ORDER);
+        return getBookSide(side).getBestOrder();
     }
 
     /** Returns the index of the order that follows order in price-time priority, or NO_RECORD. */
@@ -100,8 +133,13 @@ final class OrderBook {
             return next;
         }
         int side = getSide(order);
-        long level = getTree(side).findNextWorseLevel(getKey(side, getPrice(order)));
-        return level == PriceTree.NO_LEVEL ? NO_RECORD : getInt(level + PriceTree.LEVEL_FIRST_ORDER);
+        return getBookSide(side).findFirstOrderAfter(getKey(side, getPrice(order)));
+    }
+
+    /** Returns a readable address at which the level once was, or NO_LEVEL. The arguments need not be valid. */
+    long findCachedLevel(int side, long price) {
+        int validSide = EntryRecord.SELL - (side & 1);
+        return getBookSide(validSide).findCachedLevel(getKey(validSide, price));
     }
 
     /** Adds a copy of the order at source, as the last of its level and of its account. */
@@ -110,14 +148,14 @@ final class OrderBook {
         long order = orders.getWritableAddress(index);
         OrderRecord.copyOrder(source, order);
         int side = getSide(source);
-        int previous = getTree(side).appendOrder(getKey(side, getPrice(source)), index);
+        long level = store.prepareWrite(getBookSide(side).findOrAddLevel(getKey(side, getPrice(source))));
+        int previous = getInt(level + PriceTree.LEVEL_LAST_ORDER);
         putInt(order + PREVIOUS_IN_LEVEL, previous);
         putInt(order + NEXT_IN_LEVEL, NO_RECORD);
-        if (previous != NO_RECORD) {
-            putInt(orders.getWritableAddress(previous) + NEXT_IN_LEVEL, index);
-        }
+        putInt(getLinkAddress(previous, NEXT_IN_LEVEL, level + PriceTree.LEVEL_FIRST_ORDER), index);
+        putInt(level + PriceTree.LEVEL_LAST_ORDER, index);
         appendToAccount(order, index);
-        ordersByClientId.addRecord(getAccountId(source), getClientOrderId(source), index);
+        ordersByClientId.addRecord(locateOrder(source), index);
         orderHashSum += hashOrder(source);
         orderCount++;
     }
@@ -126,9 +164,11 @@ final class OrderBook {
         long order = orders.getAddress(index);
         removeFromLevel(order);
         removeFromAccount(order);
-        ordersByClientId.removeRecord(getAccountId(order), getClientOrderId(order), index);
+        ordersByClientId.removeRecord(locateOrder(order), index);
         orderHashSum -= hashOrder(order);
         orderCount--;
+        // A free record keeps its key, so findOrder recognizes it by its session.
+        putInt(store.prepareWrite(order) + OrderRecord.SESSION_INDEX, NO_RECORD);
         orders.freeRecord(index);
     }
 
@@ -151,9 +191,9 @@ final class OrderBook {
         long order = orders.getWritableAddress(index);
         orderHashSum -= hashOrder(order);
         if (clientOrderId != getClientOrderId(order)) {
-            ordersByClientId.removeRecord(getAccountId(order), getClientOrderId(order), index);
+            ordersByClientId.removeRecord(locateOrder(order), index);
             putLong(order + OrderRecord.CLIENT_ORDER_ID, clientOrderId);
-            ordersByClientId.addRecord(getAccountId(order), clientOrderId, index);
+            ordersByClientId.addRecord(locateOrder(order), index);
         }
         putLong(order + OrderRecord.QUANTITY, quantity);
         orderHashSum += hashOrder(order);
@@ -163,9 +203,10 @@ final class OrderBook {
         fields.putLong(orderCount).putLong(orderHashSum).putLong(priorityHash);
         orders.writeFields(fields);
         treeNodes.writeFields(fields);
+        retentionTables.writeFields(fields);
         ordersByClientId.writeFields(fields);
-        for (PriceTree tree : trees) {
-            tree.writeFields(fields);
+        for (BookSide bookSide : bookSides) {
+            bookSide.writeFields(fields);
         }
     }
 
@@ -175,14 +216,26 @@ final class OrderBook {
         priorityHash = fields.getLong();
         orders.readFields(fields);
         treeNodes.readFields(fields);
+        retentionTables.readFields(fields);
         ordersByClientId.readFields(fields);
-        for (PriceTree tree : trees) {
-            tree.readFields(fields);
+        for (BookSide bookSide : bookSides) {
+            bookSide.readFields(fields);
         }
     }
 
-    private PriceTree getTree(int side) {
-        return trees[side - EntryRecord.BUY];
+    private long locateOrder(long order) {
+        return locateKey(getAccountId(order), getClientOrderId(order));
+    }
+
+    private long locateKey(int accountId, long clientOrderId) {
+        boolean isCandidate = clientOrderId == candidateClientOrderId
+                && accountId == candidateAccountId
+                && candidatePageCount == ordersByClientId.getPageCount();
+        return isCandidate ? candidateLocator : ordersByClientId.locateKey(accountId, clientOrderId);
+    }
+
+    private BookSide getBookSide(int side) {
+        return bookSides[side - EntryRecord.BUY];
     }
 
     private long getWritableAccount(long order) {
@@ -211,16 +264,18 @@ final class OrderBook {
     private void removeFromLevel(long order) {
         int previous = getInt(order + PREVIOUS_IN_LEVEL);
         int next = getInt(order + NEXT_IN_LEVEL);
-        int side = getSide(order);
-        long key = getKey(side, getPrice(order));
-        if ((previous | next) == NO_RECORD) {
-            getTree(side).removeLevel(key);
+        if (Math.min(previous, next) != NO_RECORD) {
+            // An order between two others is removed without finding its level.
+            putInt(orders.getWritableAddress(previous) + NEXT_IN_LEVEL, next);
+            putInt(orders.getWritableAddress(next) + PREVIOUS_IN_LEVEL, previous);
             return;
         }
-        // An order between two others is removed without a search of the tree.
-        long level = Math.min(previous, next) == NO_RECORD ? getTree(side).findLevel(key) : PriceTree.NO_LEVEL;
+        BookSide bookSide = getBookSide(getSide(order));
+        long key = getKey(getSide(order), getPrice(order));
+        long level = bookSide.findOrAddLevel(key);
         putInt(getLinkAddress(previous, NEXT_IN_LEVEL, level + PriceTree.LEVEL_FIRST_ORDER), next);
         putInt(getLinkAddress(next, PREVIOUS_IN_LEVEL, level + PriceTree.LEVEL_LAST_ORDER), previous);
+        bookSide.onOrderRemoved(level, key);
     }
 
     /** Returns the writable address of the neighbor's link, or listEnd if there is no neighbor. It has no branch. */

@@ -178,7 +178,9 @@ public final class PairState implements AutoCloseable {
         long firstEntry = entryGroup.addressOffset();
         int remainingBudget = workBudget;
         for (int index = 0; index < groupSize && remainingBudget > 0; index++) {
-            processor.startEntry(firstEntry + (long) index * ENTRY_LENGTH);
+            long entry = firstEntry + (long) index * ENTRY_LENGTH;
+            prefetcher.supplyCandidates(entry, index);
+            processor.startEntry(entry);
             remainingBudget--;
             if (processor.isActive()) {
                 remainingBudget = processor.resumeEntry(remainingBudget);

@@ -27,6 +27,9 @@ final class PriceTree {
     private static final int SLOT_CHILD = 8;
     private static final int MAX_SLOT_COUNT = NODE_LENGTH / SLOT_LENGTH - 1;
     private static final int NODE_SLOT_COUNT = MAX_SLOT_COUNT * SLOT_LENGTH + 8;
+    /** leafTag in a leaf, and 0 in an inner or a free node. */
+    private static final int NODE_LEAF_TAG = NODE_SLOT_COUNT + Integer.BYTES;
+
     private static final int MERGE_THRESHOLD = 7;
     private static final int MAX_MERGED_SLOT_COUNT = 24;
     private static final long UNUSED_KEY = Long.MAX_VALUE;
@@ -35,14 +38,18 @@ final class PriceTree {
 
     private final PageStore store;
     private final RecordPool nodes;
+    private final int leafTag;
     /** The inner slot at each height, from 1, through which the last findSlot passed. */
     private final long[] path = new long[MAX_HEIGHT + 1];
 
     private int root;
     private int height;
+    private int levelCount;
     private long bestKey = NO_KEY;
 
-    PriceTree(PageStore store, RecordPool nodes) {
+    /** leafTag is not 0, and differs between trees that share nodes. */
+    PriceTree(PageStore store, RecordPool nodes, int leafTag) {
+        this.leafTag = leafTag;
         this.store = store;
         this.nodes = nodes;
     }
@@ -56,9 +63,17 @@ final class PriceTree {
         return getLastLevel(root, height);
     }
 
-    /** Returns the address of the level with key, which must exist. */
-    long findLevel(long key) {
-        return findSlot(key);
+    int getLevelCount() {
+        return levelCount;
+    }
+
+    /** Returns whether an address that this tree once returned is still that of its level with key. */
+    boolean isLevel(long address, long key) {
+        return getLong(address) == key && getInt(getLeafTagAddress(address)) == leafTag;
+    }
+
+    static long getLeafTagAddress(long level) {
+        return getNode(level) + NODE_LEAF_TAG;
     }
 
     /** Returns the address of the level that precedes the existing level with key, or NO_LEVEL. */
@@ -76,26 +91,28 @@ final class PriceTree {
         return NO_LEVEL;
     }
 
-    /** Makes order the last of the level with key, and returns its predecessor, or NO_RECORD for a new level. */
-    int appendOrder(long key, int order) {
+    /** Returns the address of the level with key. A new level has no orders. */
+    long findOrAddLevel(long key) {
         if (root == NO_RECORD) {
-            root = createNode();
+            root = createNode(0);
         }
         long slot = findSlot(key);
         long slotKey = getLong(slot);
         if (slotKey == key) {
-            int previous = getInt(slot + LEVEL_LAST_ORDER);
-            putInt(store.prepareWrite(slot) + LEVEL_LAST_ORDER, order);
-            return previous;
+            return slot;
         }
         bestKey = Math.max(bestKey, key);
-        insertSlot(0, slotKey < key ? slot + SLOT_LENGTH : slot, key, (long) order << Integer.SIZE | order);
-        return NO_RECORD;
+        levelCount++;
+        return insertSlot(0, slotKey < key ? slot + SLOT_LENGTH : slot, key, 0);
     }
 
-    /** Removes the existing level with key. */
-    void removeLevel(long key) {
+    /** Removes the level with key if it exists and has no orders. The tree must have had a level. */
+    void removeLevelIfEmpty(long key) {
         long slot = findSlot(key);
+        if (getLong(slot) != key || getInt(slot + LEVEL_FIRST_ORDER) != NO_RECORD) {
+            return;
+        }
+        levelCount--;
         if (removeSlot(slot) <= MERGE_THRESHOLD && height > 0) {
             mergeNodes(getNode(slot));
         }
@@ -105,12 +122,13 @@ final class PriceTree {
     }
 
     void writeFields(ByteBuffer fields) {
-        fields.putInt(root).putInt(height).putLong(bestKey);
+        fields.putInt(root).putInt(height).putInt(levelCount).putLong(bestKey);
     }
 
     void readFields(ByteBuffer fields) {
         root = fields.getInt();
         height = fields.getInt();
+        levelCount = fields.getInt();
         bestKey = fields.getLong();
     }
 
@@ -166,9 +184,10 @@ final class PriceTree {
         store.prepareRangeWrite(slot, (int) (getNode(slot) + NODE_LENGTH - slot));
     }
 
-    private int createNode() {
+    private int createNode(int nodeHeight) {
         int index = nodes.allocateRecord();
         truncateNode(nodes.getAddress(index), 0);
+        putInt(nodes.getAddress(index) + NODE_LEAF_TAG, nodeHeight == 0 ? leafTag : 0);
         return index;
     }
 
@@ -180,38 +199,39 @@ final class PriceTree {
         putInt(node + NODE_SLOT_COUNT, slotCount);
     }
 
-    /** Inserts at the address slot, in the node of the current path at slotHeight. */
-    private void insertSlot(int slotHeight, long slot, long key, long value) {
+    /** Inserts at the address slot, in the node of the current path at slotHeight. Returns the new slot. */
+    private long insertSlot(int slotHeight, long slot, long key, long value) {
         long node = getNode(slot);
         int slotCount = getSlotCount(node);
         if (slotCount == MAX_SLOT_COUNT) {
-            splitAndInsert(slotHeight, slot, key, value);
-            return;
+            return splitAndInsert(slotHeight, slot, key, value);
         }
         prepareWriteFrom(slot);
         NativeMemory.copyBytes(slot, slot + SLOT_LENGTH, (int) (getSlot(node, slotCount) - slot));
         putLong(slot, key);
         putLong(slot + SLOT_CHILD, value);
         putInt(node + NODE_SLOT_COUNT, slotCount + 1);
+        return slot;
     }
 
-    private void splitAndInsert(int slotHeight, long slot, long key, long value) {
+    private long splitAndInsert(int slotHeight, long slot, long key, long value) {
         long left = getNode(slot);
-        int rightIndex = createNode();
+        int rightIndex = createNode(slotHeight);
         long right = nodes.getAddress(rightIndex);
         int leftCount = (MAX_SLOT_COUNT + 1) / 2;
         long middle = getSlot(left, leftCount);
         appendSlots(middle, MAX_SLOT_COUNT - leftCount, right);
         truncateNode(left, leftCount);
-        insertSlot(slotHeight, slot <= middle ? slot : right + (slot - middle), key, value);
+        long insertedSlot = insertSlot(slotHeight, slot <= middle ? slot : right + (slot - middle), key, value);
         if (slotHeight == height) {
             int oldRoot = root;
-            root = createNode();
+            root = createNode(height + 1);
             height++;
             path[height] = nodes.getAddress(root);
             insertSlot(height, path[height], 0, oldRoot);
         }
         insertSlot(slotHeight + 1, path[slotHeight + 1] + SLOT_LENGTH, getLong(right), rightIndex);
+        return insertedSlot;
     }
 
     private void appendSlots(long firstSlot, int slotCount, long node) {
@@ -275,6 +295,7 @@ final class PriceTree {
     }
 
     private void removeChild(long slot) {
+        putInt(store.prepareWrite(getChild(slot) + NODE_LEAF_TAG), 0);
         nodes.freeRecord(getInt(slot + SLOT_CHILD));
         removeSlot(slot);
     }

@@ -49,6 +49,7 @@ final class SessionTable {
     private final Int2IntCounterMap flaggedSessionCounts = new Int2IntCounterMap(0);
 
     private long stateHash;
+    private int candidateIndex;
 
     SessionTable(PageStore store, long hashSeed) {
         this.store = store;
@@ -73,15 +74,23 @@ final class SessionTable {
         return records.getAddress(index);
     }
 
+    /** Names the session that the next search probably returns. A wrong candidate only costs time. */
+    void setCandidate(int index) {
+        candidateIndex = index;
+    }
+
     /** Returns the index of the session. accountId applies only if the session is new. */
     int findOrAddSession(int sessionId, int accountId) {
-        int index = sessionsById.findRecord(sessionId, 0);
+        if (candidateIndex != NO_RECORD && getSessionId(records.getAddress(candidateIndex)) == sessionId) {
+            return candidateIndex;
+        }
+        int index = sessionsById.findRecord(sessionsById.locateKey(sessionId, 0), sessionId, 0);
         return index != NO_RECORD ? index : addSession(sessionId, accountId);
     }
 
     /** Returns the index of the record with the account's fields, or NO_RECORD. */
     int findAccount(int accountId) {
-        return accountsById.findRecord(accountId, 0);
+        return accountsById.findRecord(accountsById.locateKey(accountId, 0), accountId, 0);
     }
 
     /** Returns the address of the record with the fields of the session's account. */
@@ -169,11 +178,11 @@ final class SessionTable {
         putLong(session + HASH_WEIGHT, weight);
         putInt(session + SESSION_ID, sessionId);
         putInt(session + ACCOUNT_ID, accountId);
-        sessionsById.addRecord(sessionId, 0, index);
+        sessionsById.addRecord(sessionsById.locateKey(sessionId, 0), index);
         int accountIndex = findAccount(accountId);
         if (accountIndex == NO_RECORD) {
             accountIndex = index;
-            accountsById.addRecord(accountId, 0, index);
+            accountsById.addRecord(accountsById.locateKey(accountId, 0), index);
         }
         putInt(session + ACCOUNT_INDEX, accountIndex);
         return index;

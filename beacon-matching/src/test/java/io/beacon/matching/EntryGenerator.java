@@ -1,0 +1,185 @@
+package io.beacon.matching;
+
+import io.beacon.protocol.Records;
+import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.EntryEncoder;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+import java.util.SplittableRandom;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A seeded journal of valid, invalid, duplicate and superseded entries of every type. */
+final class EntryGenerator {
+    /**
+     * The distribution of a journal.
+     *
+     * @param disruptionPerMillion the frequency of entries that cancel many orders or change the pair's settings
+     */
+    record Profile(
+            int sessionCount, int accountCount, int clientOrderIdCount, long levelCount, int disruptionPerMillion) {
+        static Profile createRandom(SplittableRandom random) {
+            long[] levelCounts = {1, 3, 40, 3_000, 1L << 40};
+            return new Profile(
+                    1 + random.nextInt(1 << random.nextInt(10)),
+                    1 + random.nextInt(1 << random.nextInt(6)),
+                    2 << random.nextInt(10),
+                    levelCounts[random.nextInt(levelCounts.length)],
+                    200_000 >> random.nextInt(9));
+        }
+    }
+
+    private static final long[] EXTREME_VALUES = {
+        0,
+        1,
+        -1,
+        2,
+        Long.MAX_VALUE,
+        Long.MAX_VALUE - 1,
+        Long.MIN_VALUE,
+        1L << 31,
+        1L << 32,
+        1L << 62,
+        3_037_000_499L,
+        3_037_000_500L
+    };
+    private static final int GATEWAY_COUNT = 4;
+
+    private final SplittableRandom random;
+    private final Profile profile;
+    private final long[] requestSequences;
+    private final int[] gatewayIds;
+    /** Spreads client order identifiers over the bits of a long. */
+    private final int clientOrderIdShift;
+
+    private int entryCount;
+
+    EntryGenerator(SplittableRandom random, Profile profile) {
+        this.random = random;
+        this.profile = profile;
+        requestSequences = new long[profile.sessionCount()];
+        gatewayIds = random.ints(profile.sessionCount(), 0, GATEWAY_COUNT).toArray();
+        clientOrderIdShift = random.nextInt(44);
+    }
+
+    DirectBuffer createEntries(int count) {
+        UnsafeBuffer entries = new UnsafeBuffer(new byte[count * Records.ENTRY_LENGTH]);
+        for (int index = 0; index < count; index++) {
+            entries.putBytes(index * Records.ENTRY_LENGTH, createEntry().buffer(), 0, Records.ENTRY_LENGTH);
+        }
+        return entries;
+    }
+
+    private EntryEncoder createEntry() {
+        // Some commands precede the configuration.
+        if (++entryCount == 8) {
+            return Entries.createUnlimitedConfiguration();
+        }
+        int session = random.nextInt(profile.sessionCount());
+        EntryEncoder entry = createCommand(session);
+        if (random.nextInt(1_000_000) < profile.disruptionPerMillion()) {
+            return convertToDisruption(entry, session);
+        }
+        if (random.nextInt(20) == 0) {
+            invalidateField(entry, session);
+        }
+        return entry;
+    }
+
+    private EntryEncoder createCommand(int session) {
+        int percentile = random.nextInt(100);
+        EntryType type = percentile < 60
+                ? EntryType.NEW_ORDER
+                : percentile < 78 ? EntryType.CANCEL : percentile < 98 ? EntryType.REPLACE : EntryType.LIST_ORDERS;
+        boolean isBuy = random.nextBoolean();
+        OrderType orderType =
+                random.nextInt(5) > 0 ? OrderType.GOOD_TILL_CANCELLED : OrderType.get((short) random.nextInt(2, 6));
+        long distance = random.nextLong(profile.levelCount() + 1) * (random.nextInt(10) == 0 ? -1 : 1);
+        long price = profile.levelCount() + 1 + (isBuy ? -distance : distance);
+        return Entries.createEntry(type)
+                .side(isBuy ? Side.BUY : Side.SELL)
+                .orderType(orderType)
+                .selfTradePrevention(SelfTradePrevention.get((short) random.nextInt(3)))
+                .cancelOnDisconnect(session % 3 == 0 ? BooleanType.FALSE : BooleanType.TRUE)
+                .gatewayId(gatewayIds[session])
+                .sessionId(session)
+                .accountId(session % profile.accountCount())
+                .requestSequence(++requestSequences[session])
+                .clientOrderId(createClientOrderId())
+                .price(orderType == OrderType.MARKET ? 0 : price)
+                .quantity(1 + random.nextInt(random.nextInt(30) == 0 ? 400 : 20))
+                .relatedId(random.nextBoolean() ? 0 : createClientOrderId())
+                .timestampNanos(random.nextLong());
+    }
+
+    private long createClientOrderId() {
+        return (1L + random.nextInt(profile.clientOrderIdCount())) << clientOrderIdShift;
+    }
+
+    private long createExtremeValue() {
+        return EXTREME_VALUES[random.nextInt(EXTREME_VALUES.length)];
+    }
+
+    private void invalidateField(EntryEncoder entry, int session) {
+        switch (random.nextInt(9)) {
+            case 0 -> entry.price(createExtremeValue());
+            case 1 -> entry.quantity(createExtremeValue());
+            case 2 -> entry.price(createExtremeValue()).quantity(createExtremeValue());
+            case 3 -> entry.clientOrderId(createExtremeValue());
+            case 4 -> entry.relatedId(createExtremeValue());
+            case 5 -> entry.accountId(random.nextInt(-1, profile.accountCount()));
+            case 6 -> entry.requestSequence(requestSequences[session] - random.nextInt(4));
+            case 7 -> entry.requestSequence(requestSequences[session] - RequestSequences.MAX_COUNTER);
+            default -> entry.buffer().putByte(random.nextInt(1, 8), (byte) random.nextInt(-2, 7));
+        }
+    }
+
+    private EntryEncoder convertToDisruption(EntryEncoder entry, int session) {
+        return switch (random.nextInt(12)) {
+            case 0 -> entry.entryType(EntryType.MASS_CANCEL).side(Side.get((short) random.nextInt(4)));
+            case 1 -> entry.entryType(EntryType.LIST_ORDERS).clientOrderId(0);
+            case 2 -> entry.entryType(EntryType.SESSION_FENCE).requestSequence(startLogin(session));
+            case 3 -> entry.entryType(EntryType.SESSION_END);
+            case 4 -> entry.entryType(EntryType.GATEWAY_LOST);
+            case 5 -> entry.entryType(EntryType.CANCEL_ACCOUNT).accountId(random.nextInt(profile.accountCount() + 1));
+            case 6 -> {
+                startLogin(session);
+                entry.accountId(random.nextInt(4) == 0 ? -1 : session % profile.accountCount());
+                yield entry.entryType(EntryType.SESSION_LOGIN).clientOrderId(random.nextInt(3));
+            }
+            case 7 -> entry.entryType(random.nextBoolean() ? EntryType.EPOCH_START : EntryType.SEAL);
+            case 8, 9 -> {
+                entry.buffer().putByte(1, (byte) Math.max(0, random.nextInt(-10, 4)));
+                yield entry.entryType(EntryType.TRADING_STATUS);
+            }
+            case 10 ->
+                random.nextInt(3) > 0
+                        ? Entries.createUnlimitedConfiguration()
+                        : Entries.createConfiguration(
+                                random.nextInt(8) == 0 ? createExtremeValue() : profile.levelCount() + 20,
+                                random.nextInt(-1, 4),
+                                random.nextInt(-1, 30),
+                                random.nextInt(-1, 100));
+            default -> randomizeBytes(entry);
+        };
+    }
+
+    private long startLogin(int session) {
+        gatewayIds[session] = random.nextInt(GATEWAY_COUNT);
+        int generation = RequestSequences.getGeneration(requestSequences[session]) + 1;
+        requestSequences[session] = RequestSequences.createRequestSequence(generation, 0);
+        return requestSequences[session];
+    }
+
+    private EntryEncoder randomizeBytes(EntryEncoder entry) {
+        MutableDirectBuffer buffer = entry.buffer();
+        random.nextBytes(buffer.byteArray());
+        int type = random.nextInt(-1, 17);
+        buffer.putByte(0, (byte) (type == EntryType.PAIR_CONFIGURATION.value() ? 0 : type));
+        return entry;
+    }
+}

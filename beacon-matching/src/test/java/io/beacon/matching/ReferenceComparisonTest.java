@@ -1,0 +1,145 @@
+package io.beacon.matching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import io.beacon.matching.EntryGenerator.Profile;
+import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.reference.Outcomes;
+import io.beacon.reference.ReferenceMatcher;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Compares every outcome with the reference matcher, under random slicing and random restores from snapshots. */
+class ReferenceComparisonTest {
+    private static final int PAIR_ID = 7;
+
+    private final List<byte[]> expectedOutcomes = new ArrayList<>();
+    private final Set<OutcomeType> observedTypes = EnumSet.noneOf(OutcomeType.class);
+    private final Set<OutcomeReason> observedReasons = EnumSet.noneOf(OutcomeReason.class);
+    private DirectBuffer journal;
+    private int entryCount;
+    /** By entry sequence, from a state that has another hash seed and is never sliced or restored. */
+    private long[] expectedHashes;
+
+    private long[] expectedOrderCounts;
+
+    @Property(tries = 600, shrinking = ShrinkingMode.OFF)
+    void shouldMatchReferenceOnRandomProfile(@ForAll long seed) throws SnapshotException {
+        SplittableRandom random = new SplittableRandom(seed);
+        compareWithReference(random, Profile.createRandom(random), 4_000);
+    }
+
+    /** The book is large enough for index splits, several tree heights and prefetching. */
+    @Property(tries = 4, shrinking = ShrinkingMode.OFF)
+    void shouldMatchReferenceOnLargeBook(@ForAll long seed) throws SnapshotException {
+        SplittableRandom random = new SplittableRandom(seed);
+        compareWithReference(random, new Profile(15_000, 5_000, 24, 1L << random.nextInt(6, 30), 30), 120_000);
+    }
+
+    @Example
+    void shouldGenerateEveryOutcomeTypeAndReason() throws SnapshotException {
+        compareWithReference(new SplittableRandom(1), new Profile(12, 4, 32, 5, 50_000), 50_000);
+
+        assertThat(observedTypes).isEqualTo(EnumSet.range(OutcomeType.ACCEPTED, OutcomeType.OPEN_ORDER));
+        assertThat(observedReasons).isEqualTo(EnumSet.range(OutcomeReason.NONE, OutcomeReason.OPERATOR));
+    }
+
+    private void compareWithReference(SplittableRandom random, Profile profile, int journalLength)
+            throws SnapshotException {
+        entryCount = journalLength;
+        journal = new EntryGenerator(random, profile).createEntries(entryCount);
+        computeExpectedResults();
+        PageAllocator allocator = new PageAllocator(random.nextLong());
+        PairState state = new PairState(PAIR_ID, allocator);
+        for (int restoreCount = 0; restoreCount < 4; restoreCount++) {
+            applyUntil(
+                    state,
+                    random.nextInt(
+                            (int) state.getAppliedSequence(), (entryCount + (int) state.getAppliedSequence()) / 2 + 1),
+                    random);
+            state = restoreDuringMutation(state, allocator, random);
+        }
+        applyUntil(state, entryCount, random);
+        assertThat(state.getOutcomeSequence()).isEqualTo(expectedOutcomes.size());
+        state.close();
+        assertThat(allocator.getUsedBytes()).isZero();
+    }
+
+    private void computeExpectedResults() {
+        expectedOutcomes.clear();
+        expectedHashes = new long[entryCount + 1];
+        expectedOrderCounts = new long[entryCount + 1];
+        ReferenceMatcher reference = new ReferenceMatcher();
+        try (PairState state = new PairState(PAIR_ID, new PageAllocator())) {
+            expectedHashes[0] = state.getStateHash();
+            for (int sequence = 1; sequence <= entryCount; sequence++) {
+                expectedOutcomes.addAll(reference.applyEntry(sequence, journal, (sequence - 1) * Records.ENTRY_LENGTH));
+                expectedOrderCounts[sequence] = reference.getRestingOrderCount();
+                Journals.applyUntil(state, journal, sequence);
+                expectedHashes[sequence] = state.getStateHash();
+            }
+        }
+    }
+
+    /** Closes state and returns a copy of it as it is now, encoded while it applies later entries. */
+    private PairState restoreDuringMutation(PairState state, PageAllocator allocator, SplittableRandom random)
+            throws SnapshotException {
+        List<byte[]> chunks = new ArrayList<>();
+        try (Snapshot snapshot = state.freeze()) {
+            while (chunks.size() < snapshot.getChunkCount()) {
+                applyUntil(state, Math.min(entryCount, (int) state.getAppliedSequence() + random.nextInt(500)), random);
+                chunks.add(Snapshots.encodeChunk(snapshot, chunks.size()));
+            }
+            state.close();
+        }
+        return Snapshots.loadState(PAIR_ID, allocator, chunks);
+    }
+
+    private void applyUntil(PairState state, int lastSequence, SplittableRandom random) {
+        RecordQueue outcomes = Journals.createOutcomeQueue(state);
+        while (state.getAppliedSequence() < lastSequence) {
+            int previousSequence = (int) state.getAppliedSequence();
+            int workBudget = 1 + random.nextInt(1 << random.nextInt(9));
+            int batchEnd = Math.min(lastSequence, previousSequence + 1 + random.nextInt(150));
+            int sequence = previousSequence + Journals.applySlice(state, journal, batchEnd, workBudget, outcomes);
+
+            assertThat(state.getAppliedSequence()).isEqualTo(sequence);
+            assertThat(outcomes.getRecordCount()).isLessThanOrEqualTo(2L * workBudget);
+            compareOutcomes(outcomes);
+            if (state.isBetweenEntries()) {
+                assertThat(state.getStateHash()).isEqualTo(expectedHashes[sequence]);
+                assertThat(state.getRestingOrderCount()).isEqualTo(expectedOrderCounts[sequence]);
+            }
+        }
+    }
+
+    private void compareOutcomes(RecordQueue outcomes) {
+        OutcomeDecoder decoder = new OutcomeDecoder();
+        for (long sequence = outcomes.getFirstSequence(); sequence < outcomes.getNextSequence(); sequence++) {
+            UnsafeBuffer expected = new UnsafeBuffer(expectedOutcomes.get((int) sequence - 1));
+            UnsafeBuffer actual = outcomes.getBuffer(sequence);
+            int offset = outcomes.getOffset(sequence);
+            if (!Outcomes.areEqual(expected, 0, actual, offset)) {
+                fail(Outcomes.describeDifference(expected, 0, actual, offset) + " in "
+                        + Outcomes.getFields(expected, 0));
+            }
+            observedTypes.add(decoder.wrap(actual, offset).outcomeType());
+            observedReasons.add(decoder.reason());
+        }
+        outcomes.reset(outcomes.getNextSequence());
+    }
+}

@@ -1,0 +1,172 @@
+package io.beacon.matching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.beacon.matching.EntryGenerator.Profile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class SnapshotTest {
+    private static final int PAIR_ID = 7;
+    private static final int ENTRY_COUNT = 1_000_000;
+    private static final DirectBuffer JOURNAL = new EntryGenerator(
+                    new SplittableRandom(5), new Profile(600, 200, 40, 2_000, 100))
+            .createEntries(ENTRY_COUNT);
+
+    private final PageAllocator allocator = new PageAllocator();
+
+    @Test
+    void shouldEncodeFrozenBytesWhileAnotherThreadMutates() {
+        PairState mutatedState = createState(0);
+        PairState quiescentState = createState(0);
+        while (mutatedState.getAppliedSequence() < ENTRY_COUNT) {
+            Journals.applyUntil(quiescentState, JOURNAL, (int) mutatedState.getAppliedSequence());
+            try (Snapshot snapshot = mutatedState.freeze()) {
+                CompletableFuture<List<byte[]>> chunks =
+                        CompletableFuture.supplyAsync(() -> Snapshots.encodeChunks(snapshot));
+                do {
+                    Journals.applyUntil(
+                            mutatedState, JOURNAL, (int) Math.min(ENTRY_COUNT, mutatedState.getAppliedSequence() + 20));
+                } while (!chunks.isDone());
+
+                assertEqualChunks(chunks.join(), Snapshots.encodeState(quiescentState));
+            }
+        }
+    }
+
+    @Test
+    void shouldIgnoreUndoLogOfAbandonedSnapshot() {
+        PairState state = createState(10_000);
+        try (Snapshot abandoned = state.freeze()) {
+            Snapshots.encodeChunk(abandoned, 0);
+            Snapshots.encodeChunk(abandoned, 1);
+            Journals.applyUntil(state, JOURNAL, 20_000);
+        }
+        try (Snapshot snapshot = state.freeze()) {
+            Journals.applyUntil(state, JOURNAL, 20_050);
+
+            assertEqualChunks(Snapshots.encodeChunks(snapshot), Snapshots.encodeState(createState(20_000)));
+        }
+    }
+
+    @Test
+    void shouldPreserveNothingOfEncodedPages() {
+        PairState state = createState(10_000);
+        try (Snapshot snapshot = state.freeze()) {
+            Snapshots.encodeChunks(snapshot);
+            long overheadBytes = allocator.getUsedBytes() - state.getSizeBytes();
+            Journals.applyUntil(state, JOURNAL, 50_000);
+
+            assertThat(allocator.getUsedBytes() - state.getSizeBytes()).isEqualTo(overheadBytes);
+        }
+    }
+
+    @Test
+    void shouldOutliveItsState() throws SnapshotException {
+        PairState state = createState(10_000);
+        long expectedHash = state.getStateHash();
+        Snapshot snapshot = state.freeze();
+        state.close();
+        createState(30_000).close();
+
+        List<byte[]> chunks = Snapshots.encodeChunks(snapshot);
+        snapshot.close();
+        snapshot.close();
+
+        assertThat(allocator.getUsedBytes()).isZero();
+        assertThat(Snapshots.loadState(PAIR_ID, allocator, chunks).getStateHash())
+                .isEqualTo(expectedHash);
+    }
+
+    @Test
+    void shouldRestoreEmptyStateFromOneChunk() throws SnapshotException {
+        List<byte[]> chunks = Snapshots.encodeState(createState(0));
+        PairState loaded = Snapshots.loadState(PAIR_ID, allocator, chunks);
+        Journals.applyUntil(loaded, JOURNAL, 1_000);
+
+        assertThat(chunks).hasSize(1);
+        assertThat(loaded.getStateHash()).isEqualTo(createState(1_000).getStateHash());
+    }
+
+    @Test
+    void shouldRejectFlippedBitsAndTruncation() {
+        List<byte[]> chunks = Snapshots.encodeState(createState(2_000));
+        SplittableRandom random = new SplittableRandom(1);
+        for (int attempt = 0; attempt < 1_000; attempt++) {
+            int chunkIndex = random.nextInt(chunks.size());
+            byte[] chunk = chunks.get(chunkIndex).clone();
+            int byteIndex = random.nextInt(random.nextBoolean() ? SnapshotFormat.HEADER_LENGTH : chunk.length);
+            chunk[byteIndex] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+            List<byte[]> damaged = new ArrayList<>(chunks);
+            damaged.set(chunkIndex, attempt % 2 == 0 ? chunk : Arrays.copyOf(chunk, byteIndex));
+
+            assertRejected(PAIR_ID, damaged, "chunkIndex=" + chunkIndex);
+        }
+    }
+
+    @Test
+    void shouldRejectForeignMisorderedAndSurplusChunks() {
+        List<byte[]> chunks = Snapshots.encodeState(createState(2_000));
+        List<byte[]> swapped = new ArrayList<>(chunks);
+        Collections.swap(swapped, 1, 2);
+        List<byte[]> mixed = new ArrayList<>(chunks);
+        mixed.set(1, Snapshots.encodeState(createState(2_001)).get(1));
+        List<byte[]> extended = new ArrayList<>(chunks);
+        extended.add(chunks.get(1));
+        byte[] newerVersion = chunks.get(0).clone();
+        new UnsafeBuffer(newerVersion).putInt(SnapshotFormat.VERSION_OFFSET, 2);
+
+        assertRejected(PAIR_ID + 1, chunks, "pairId differs");
+        assertRejected(PAIR_ID, swapped, "chunkIndex differs");
+        assertRejected(PAIR_ID, mixed, "previousChecksum differs");
+        assertRejected(PAIR_ID, extended, "complete or closed");
+        assertRejected(PAIR_ID, List.of(newerVersion), "version differs: expected=1, actual=2");
+    }
+
+    @Test
+    void shouldRejectCallsOutOfOrder() {
+        PairState state = createState(2_000);
+        List<byte[]> chunks = Snapshots.encodeState(state);
+        Snapshot snapshot = state.freeze();
+
+        assertThatThrownBy(() -> Snapshots.loadState(PAIR_ID, allocator, chunks.subList(0, 2)))
+                .hasMessageContaining("incomplete");
+        assertThatThrownBy(state::freeze).hasMessageContaining("hasOpenSnapshot=true");
+        assertThatThrownBy(() -> Snapshots.encodeChunk(snapshot, 1)).hasMessageContaining("expectedChunkIndex=0");
+        snapshot.close();
+        assertThatThrownBy(() -> Snapshots.encodeChunk(snapshot, 0)).hasMessageContaining("closed=true");
+        state.close();
+        assertThatThrownBy(() -> Journals.applyUntil(state, JOURNAL, 2_001)).hasMessageContaining("closed");
+    }
+
+    private PairState createState(int appliedSequence) {
+        PairState state = new PairState(PAIR_ID, allocator);
+        Journals.applyUntil(state, JOURNAL, appliedSequence);
+        return state;
+    }
+
+    private void assertRejected(int pairId, List<byte[]> chunks, String expectedMessage) {
+        long usedBytes = allocator.getUsedBytes();
+        assertThatThrownBy(() -> Snapshots.loadState(pairId, allocator, chunks))
+                .isInstanceOf(SnapshotException.class)
+                .hasMessageContaining(expectedMessage);
+        assertThat(allocator.getUsedBytes()).isEqualTo(usedBytes);
+    }
+
+    private static void assertEqualChunks(List<byte[]> actual, List<byte[]> expected) {
+        assertThat(actual.size()).isEqualTo(expected.size());
+        for (int index = 0; index < expected.size(); index++) {
+            assertThat(Arrays.mismatch(actual.get(index), expected.get(index)))
+                    .as("first differing byte of chunkIndex=%d", index)
+                    .isEqualTo(-1);
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package io.beacon.microbenchmarks;
+
+/** The size of a benchmark's book, and the prices and accounts over which its orders are spread uniformly. */
+public enum BookShape {
+    SMALL(1_000, 375, 1_000),
+    SMALL_MANY_ACCOUNTS(1_000, 375, 60_000),
+    DEEP(2_000_000, 5_000, 60_000),
+    DEEP_10M(10_000_000, 5_000, 60_000),
+    /** Nearly every order is alone in its level. */
+    SPARSE(2_000_000, 1L << 48, 60_000),
+    SINGLE_PRICE(2_000_000, 1, 60_000);
+
+    final int restingOrderCount;
+    final long priceCountPerSide;
+    final int accountCount;
+
+    BookShape(int restingOrderCount, long priceCountPerSide, int accountCount) {
+        this.restingOrderCount = restingOrderCount;
+        this.priceCountPerSide = priceCountPerSide;
+        this.accountCount = accountCount;
+    }
+}
