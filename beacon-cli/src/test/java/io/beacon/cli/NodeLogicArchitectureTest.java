@@ -63,7 +63,10 @@ class NodeLogicArchitectureTest {
         List<JavaClass> roots = classes.stream()
                 .filter(type -> ROOT_CLASS.matcher(type.getName()).matches())
                 .toList();
-        assertThat(roots).map(JavaClass::getSimpleName).contains("GatewayNode", "JournalNode", "ClientSession");
+        assertThat(roots)
+                .map(JavaClass::getSimpleName)
+                .contains(
+                        "GatewayNode", "PartitionNode", "JournalNode", "FeedNode", "CoordinatorNode", "ClientSession");
         assertThat(findViolations(roots)).isEmpty();
     }
 

@@ -18,6 +18,10 @@ public final class JvmOptions {
 
     private static final Pattern COLLECTOR_OPTION =
             Pattern.compile("-XX:\\+Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC");
+    /** Live heaps are small and many processes share the cores, so the collector runs rarely and on few threads. */
+    private static final List<String> CONCURRENT_COLLECTOR_OPTIONS =
+            List.of("-XX:+UseZGC", "-XX:-ZProactive", "-XX:ConcGCThreads=2", "-XX:ParallelGCThreads=1");
+
     private static final int FIRST_VERSION_WITH_UNSAFE_WARNING = 24;
     private static final int MAX_PRE_TOUCHED_PERCENT = 25;
     private static final int MIN_CORE_COUNT_FOR_PARALLEL_COMPILATION = 8;
@@ -48,8 +52,7 @@ public final class JvmOptions {
             options.add("--sun-misc-unsafe-memory-access=allow");
         }
         if (settings.jvmOptions().stream().noneMatch(COLLECTOR_OPTION.asMatchPredicate())) {
-            // Long-lived objects are promoted at once instead of being copied in 15 pauses.
-            options.addAll(List.of("-XX:+UseSerialGC", "-XX:MaxTenuringThreshold=1"));
+            options.addAll(carriesOrders(member.role()) ? CONCURRENT_COLLECTOR_OPTIONS : List.of("-XX:+UseSerialGC"));
         }
         options.addAll(
                 carriesOrders(member.role())
@@ -62,9 +65,6 @@ public final class JvmOptions {
     private static List<String> createLatencyOptions(ClusterFile file, Member member, Machine machine) {
         List<String> options = new ArrayList<>();
         options.add("-XX:CICompilerCount=" + (machine.coreCount() < MIN_CORE_COUNT_FOR_PARALLEL_COMPILATION ? 2 : 3));
-        if (machine.transparentHugePages()) {
-            options.add("-XX:+UseTransparentHugePages");
-        }
         long hostHeapMebibytes = file.getCatalog().members().stream()
                 .filter(other -> other.host().equals(member.host()) && carriesOrders(other.role()))
                 .mapToLong(other -> getHeapMebibytes(file, other.role()))

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class JvmOptionsTest {
-    private static final Machine SMALL_MACHINE = new Machine(2, 24 << 10, false, 17);
+    private static final Machine SMALL_MACHINE = new Machine(2, 24 << 10, 17);
 
     @TempDir
     Path directory;
@@ -21,19 +21,19 @@ class JvmOptionsTest {
     }
 
     @Test
-    void shouldUseOnlyOptionsThatThePlatformSupports() {
-        String[] options = {"-XX:+UseTransparentHugePages", "--sun-misc-unsafe-memory-access=allow"};
-        assertThat(createOptions("", SMALL_MACHINE)).doesNotContain(options);
-        assertThat(createOptions("", new Machine(32, 128 << 10, true, 25))).contains(options);
+    void shouldUseOnlyOptionsThatTheJdkSupports() {
+        String option = "--sun-misc-unsafe-memory-access=allow";
+        assertThat(createOptions("", SMALL_MACHINE)).doesNotContain(option);
+        assertThat(createOptions("", new Machine(32, 128 << 10, 25))).contains(option);
     }
 
     @Test
     void shouldLetClusterFileChooseHeapAndCollector() {
         assertThat(createOptions(
-                        "processes: {partition: {heap_mebibytes: 99, jvm_options: ['-XX:+UseZGC']}}", SMALL_MACHINE))
+                        "processes: {partition: {heap_mebibytes: 99, jvm_options: ['-XX:+UseG1GC']}}", SMALL_MACHINE))
                 .contains("-Xmx99m")
-                .doesNotContain("-XX:+UseSerialGC")
-                .endsWith("-XX:+UseZGC");
+                .doesNotContain("-XX:+UseZGC")
+                .endsWith("-XX:+UseG1GC");
     }
 
     private List<String> createOptions(String yaml, Machine machine) {
