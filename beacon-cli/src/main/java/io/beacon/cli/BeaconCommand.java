@@ -14,6 +14,12 @@ import picocli.CommandLine.ScopeType;
             BenchCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            StatusCommand.class,
+            PairCommand.class,
+            PartitionCommand.class,
+            PolicyCommand.class,
+            KeyCommand.class,
+            AccountCommand.class,
             VerifyCommand.class,
             ReplayCommand.class,
         })

@@ -1,0 +1,40 @@
+package io.beacon.cli;
+
+import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
+import io.beacon.coordinator.admin.AdminTokens;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "key", description = "Create and revoke API keys.")
+final class KeyCommand {
+    @Command(
+            name = "create",
+            description = "Print a new key, which is one session. Its second field is the session's identifier.")
+    int createKey(
+            @Mixin AdminOptions options,
+            @Parameters(paramLabel = "ACCOUNT", description = "The account's identifier, from 1 to 999999999.")
+                    int accountId,
+            @Option(names = "--privileged", description = "Allow reading the complete outcome stream.")
+                    boolean privileged) {
+        return options.runRequest(client -> client.createKey(accountId, privileged), CreatedKey::key);
+    }
+
+    @Command(name = "revoke", description = "Disconnect a key's session and refuse its logins, permanently.")
+    int revokeKey(
+            @Mixin AdminOptions options,
+            @Parameters(paramLabel = "SESSION", description = "The session's identifier: the key's second field.")
+                    int sessionId) {
+        return options.runRequest(client -> client.revokeKey(sessionId));
+    }
+
+    @Command(name = "admin-token", description = "Print the bearer token of the admin API.")
+    int printAdminToken(@Mixin AdminOptions options) {
+        String token = AdminTokens.createToken(options.cluster.readFile().readSecret());
+        options.printResult(Map.of("token", token), result -> token);
+        return ExitCode.OK;
+    }
+}

@@ -1,0 +1,142 @@
+package io.beacon.cli;
+
+import io.beacon.coordinator.admin.AdminClient;
+import io.beacon.coordinator.admin.AdminException;
+import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import io.beacon.coordinator.admin.ClusterStatus.PairStatus;
+import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.protocol.codec.TradingStatus;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "pair", description = "List, add, migrate, halt and resume pairs.")
+final class PairCommand {
+    private static final String PAIR_HELP = "The pair's symbol or identifier.";
+    private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(30);
+
+    @Command(name = "list", description = "List every pair with its placement and load.")
+    int listPairs(@Mixin AdminOptions options) {
+        return options.runRequest(client -> client.getStatus().pairs(), AdminText::formatPairs);
+    }
+
+    @Command(name = "migrate", description = "Move a pair and wait for the end. Exits with 1 if it was aborted.")
+    int migratePair(
+            @Mixin AdminOptions options,
+            @Parameters(paramLabel = "PAIR", description = PAIR_HELP) String pair,
+            @Option(
+                            names = "--to",
+                            paramLabel = "PARTITION",
+                            description = "The target's index. Default: a free spare, else the least loaded partition.")
+                    @Nullable
+                    Integer targetPartitionId,
+            @Mixin WaitOptions wait) {
+        return options.runCommand(client -> {
+            MigrationRecord migration = client.migratePair(findPairId(client, pair), targetPartitionId);
+            if (!wait.noWait) {
+                migration = client.waitUntilFinished(migration.migrationId(), wait.getTimeout());
+            }
+            options.printResult(migration, AdminText::formatMigration);
+            return wait.noWait || migration.isCompleted() ? ExitCode.OK : ExitCode.SOFTWARE;
+        });
+    }
+
+    @Command(name = "abort", description = "Abort a pair's migration. Exits with 1 if it completed first.")
+    int abortMigration(
+            @Mixin AdminOptions options, @Parameters(paramLabel = "PAIR", description = PAIR_HELP) String pair) {
+        return options.runCommand(client -> {
+            long migrationId = client.abortMigration(findPairId(client, pair)).migrationId();
+            MigrationRecord migration = client.waitUntilFinished(migrationId, ABORT_TIMEOUT);
+            options.printResult(migration, AdminText::formatMigration);
+            return migration.isCompleted() ? ExitCode.SOFTWARE : ExitCode.OK;
+        });
+    }
+
+    @Command(name = "history", description = "List migrations, oldest first. For one pair, show reasons and timelines.")
+    int printHistory(
+            @Mixin AdminOptions options,
+            @Parameters(paramLabel = "PAIR", arity = "0..1", description = PAIR_HELP) @Nullable String pair) {
+        if (pair == null) {
+            return options.runRequest(AdminClient::getMigrations, AdminText::formatMigrations);
+        }
+        return options.runRequest(
+                client -> {
+                    int pairId = findPairId(client, pair);
+                    return client.getMigrations().stream()
+                            .filter(migration -> migration.pairId() == pairId)
+                            .toList();
+                },
+                PairCommand::formatTimelines);
+    }
+
+    @Command(name = "add", description = "Add a pair to the running cluster.")
+    int addPair(
+            @Mixin AdminOptions options,
+            @Parameters(paramLabel = "SYMBOL", description = "The new pair's symbol.") String symbol,
+            @Option(names = "--tick-size", paramLabel = "DECIMAL", description = "Default: 0.01.") @Nullable
+                    BigDecimal tickSize,
+            @Option(names = "--lot-size", paramLabel = "DECIMAL", description = "Default: 0.00000001.") @Nullable
+                    BigDecimal lotSize,
+            @Option(
+                            names = "--partition",
+                            paramLabel = "N",
+                            description = "The home partition. Default: the one with the fewest pairs.")
+                    @Nullable
+                    Integer homePartitionId,
+            @Option(
+                            names = "--journal-group",
+                            paramLabel = "N",
+                            description = "Default: the one with the fewest pairs.")
+                    @Nullable
+                    Integer journalGroup) {
+        return options.runRequest(
+                client -> client.addPair(new AddPairRequest(symbol, journalGroup, homePartitionId, tickSize, lotSize)),
+                added -> "added " + added.symbol() + " as pair " + added.pairId() + ", on partition "
+                        + added.homePartitionId() + " and journal group " + added.journalGroup());
+    }
+
+    @Command(name = "halt", description = "Reject new orders, replaces and cancels. Resting orders stay.")
+    int haltPair(@Mixin AdminOptions options, @Parameters(paramLabel = "PAIR", description = PAIR_HELP) String pair) {
+        return setTradingStatus(options, pair, TradingStatus.HALTED);
+    }
+
+    @Command(name = "cancel-only", description = "Reject new orders and replaces, and accept cancels.")
+    int restrictPair(
+            @Mixin AdminOptions options, @Parameters(paramLabel = "PAIR", description = PAIR_HELP) String pair) {
+        return setTradingStatus(options, pair, TradingStatus.CANCEL_ONLY);
+    }
+
+    @Command(name = "resume", description = "Accept all commands again.")
+    int resumePair(@Mixin AdminOptions options, @Parameters(paramLabel = "PAIR", description = PAIR_HELP) String pair) {
+        return setTradingStatus(options, pair, TradingStatus.OPEN);
+    }
+
+    private static int setTradingStatus(AdminOptions options, String pair, TradingStatus status) {
+        return options.runRequest(client -> client.setTradingStatus(findPairId(client, pair), status));
+    }
+
+    private static String formatTimelines(List<MigrationRecord> migrations) {
+        return migrations.isEmpty()
+                ? "no migrations"
+                : migrations.stream().map(AdminText::formatMigration).collect(Collectors.joining("\n\n"));
+    }
+
+    private static int findPairId(AdminClient client, String symbolOrId) {
+        List<PairStatus> pairs = client.getStatus().pairs();
+        return pairs.stream()
+                .filter(pair -> pair.symbol().equals(symbolOrId))
+                .findAny()
+                .or(() -> pairs.stream()
+                        .filter(pair -> Integer.toString(pair.pairId()).equals(symbolOrId))
+                        .findAny())
+                .orElseThrow(() -> new AdminException(AdminException.Kind.NOT_FOUND, "unknown pair: " + symbolOrId))
+                .pairId();
+    }
+}
