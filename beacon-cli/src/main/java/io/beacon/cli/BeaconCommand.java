@@ -13,6 +13,7 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             BenchCommand.class,
             ClusterCommand.class,
+            JournalCommand.class,
             NodeCommand.class,
             StatusCommand.class,
             PairCommand.class,

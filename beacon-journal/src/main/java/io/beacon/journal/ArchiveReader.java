@@ -19,7 +19,7 @@ import org.agrona.collections.Long2LongHashMap;
  */
 final class ArchiveReader {
     private static final LZ4SafeDecompressor DECOMPRESSOR =
-            LZ4Factory.safeInstance().safeDecompressor();
+            LZ4Factory.fastestInstance().safeDecompressor();
     private static final int MAX_CACHED_INDEX_COUNT = 64;
 
     private final JournalFiles files;

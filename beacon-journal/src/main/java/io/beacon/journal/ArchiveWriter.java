@@ -16,7 +16,7 @@ import org.agrona.DirectBuffer;
 
 /** Writes one archive file in steps, on a worker. The file gets its final name only when it is complete and synced. */
 final class ArchiveWriter implements BackgroundJobs.Job {
-    private static final LZ4Compressor COMPRESSOR = LZ4Factory.safeInstance().fastCompressor();
+    private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
 
     private final JournalFiles files;
     private final JournalSettings settings;

@@ -1,0 +1,126 @@
+package io.beacon.cli;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.journal.JournalChecker;
+import io.beacon.journal.LostReplicaDeclaration;
+import io.beacon.protocol.Epochs;
+import io.beacon.runtime.FileDisk;
+import io.beacon.runtime.NettyEnvironment;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Operates on journal replicas directly, without the coordinator. */
+@Command(
+        name = "journal",
+        description = "Check a journal replica's files, or declare a replica lost.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {JournalCommand.Check.class, JournalCommand.DeclareLost.class})
+final class JournalCommand {
+    private static Member getJournalMember(ClusterFile file, String memberName) {
+        Member member = file.getMember(memberName);
+        if (member.role() != Role.JOURNAL) {
+            throw new IllegalArgumentException("expected a journal member such as journal-0: member=" + memberName);
+        }
+        return member;
+    }
+
+    @Command(
+            name = "check",
+            description = "Verify every checksum of a stopped replica on this machine. Exits with 1 on damage.")
+    @SuppressWarnings("NullAway.Init") // Injected by picocli.
+    static final class Check implements Callable<Integer> {
+        @Spec
+        CommandSpec spec;
+
+        @Parameters(paramLabel = "MEMBER", description = "The replica, such as journal-0.")
+        String memberName;
+
+        @Mixin
+        ClusterFileOption cluster;
+
+        @Override
+        public Integer call() throws IOException {
+            ClusterFile file = cluster.readFile();
+            Member member = getJournalMember(file, memberName);
+            Path directory = file.getDataDirectory(member);
+            if (!Files.isDirectory(directory)) {
+                throw new IllegalArgumentException("data directory does not exist: directory=" + directory);
+            }
+            JournalChecker.Report report;
+            try (FileDisk disk = FileDisk.open(directory)) {
+                report = JournalChecker.checkFiles(disk, member.index());
+            }
+            PrintWriter output = spec.commandLine().getOut();
+            for (JournalChecker.PairSummary pair : report.pairs()) {
+                output.println("pair_id=" + pair.pairId() + " last_sequence=" + pair.lastSequence()
+                        + " committed_sequence=" + pair.committedSequence() + " last_epoch="
+                        + Epochs.formatEpoch(pair.lastEpoch()) + " promised_epoch="
+                        + Epochs.formatEpoch(pair.promisedEpoch()));
+            }
+            report.problems().forEach(problem -> output.println("problem: " + problem));
+            output.println(memberName + ": archive_file_count=" + report.archiveFileCount() + " segment_count="
+                    + report.segmentCount() + " problem_count="
+                    + report.problems().size());
+            return report.problems().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+        }
+    }
+
+    @Command(
+            name = "declare-lost",
+            description = "Let the other replicas of a group finish their current recovery without MEMBER. Committed"
+                    + " entries can be lost if one of them runs from an old copy of its disk.")
+    @SuppressWarnings("NullAway.Init") // Injected by picocli.
+    static final class DeclareLost implements Callable<Integer> {
+        @Spec
+        CommandSpec spec;
+
+        @Parameters(paramLabel = "MEMBER", description = "The replica that cannot return, such as journal-2.")
+        String memberName;
+
+        @Option(
+                names = "--accept-data-loss",
+                description = "Proceed although another replica's disk was empty or damaged.")
+        boolean acceptDataLoss;
+
+        @Mixin
+        ClusterFileOption cluster;
+
+        @Override
+        public Integer call() {
+            ClusterFile file = cluster.readFile();
+            Member lostMember = getJournalMember(file, memberName);
+            LostReplicaDeclaration declaration = new LostReplicaDeclaration(lostMember, acceptDataLoss);
+            boolean accepted = true;
+            try (NettyEnvironment environment = NettyEnvironment.start("declare-lost")) {
+                for (Member member :
+                        file.getCatalog().getJournalGroup(lostMember.index() / Catalog.JOURNAL_GROUP_SIZE)) {
+                    if (!member.equals(lostMember)) {
+                        CompletableFuture<LostReplicaDeclaration.Result> future = new CompletableFuture<>();
+                        environment.execute(() -> declaration.sendTo(environment, member, future::complete));
+                        LostReplicaDeclaration.Result result = future.join();
+                        spec.commandLine()
+                                .getOut()
+                                .println(
+                                        member.getName() + (result.accepted() ? ": " : ": failed: ") + result.detail());
+                        accepted &= result.accepted();
+                    }
+                }
+            }
+            return accepted ? ExitCode.OK : ExitCode.SOFTWARE;
+        }
+    }
+}
