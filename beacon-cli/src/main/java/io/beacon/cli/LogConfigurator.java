@@ -19,8 +19,7 @@ import org.slf4j.LoggerFactory;
  * caller, those below WARN first. BEACON_LOG_LEVEL sets the level of Beacon's own loggers.
  */
 public final class LogConfigurator extends ContextAwareBase implements Configurator {
-    private static final String PATTERN =
-            "%d{yyyy-MM-dd'T'HH:mm:ss.SSSSSS'Z',UTC} %-5level [%thread] %logger{0}: %msg%n";
+    private static final String PATTERN = "%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level [%thread] %logger{0}: %msg%n";
     private static final String BEACON_LOGGER_NAME = "io.beacon";
     private static final int QUEUE_CAPACITY = 16_384;
 

@@ -19,6 +19,11 @@ public final class ClusterFile {
     public static final String CHECKPOINT_SECTION = "checkpoint";
 
     private static final String ALL_PROCESSES_SECTION = "all";
+    private static final List<String> SETTINGS_SECTIONS = listSections(CHECKPOINT_SECTION)
+            .filter(section -> !section.equals(Role.ZOOKEEPER.getLabel()))
+            .toList();
+    private static final List<String> PROCESS_SECTIONS =
+            listSections(ALL_PROCESSES_SECTION).toList();
 
     private final Path path;
     private final String sourceName;
@@ -30,8 +35,8 @@ public final class ClusterFile {
         this.sourceName = sourceName;
         document = YamlFiles.convertNode(content, ClusterDocument.class, sourceName);
         catalog = new CatalogParser(document, sourceName).parseCatalog();
-        requireKnownSections("settings", document.settings, CHECKPOINT_SECTION);
-        requireKnownSections("processes", document.processes, ALL_PROCESSES_SECTION);
+        requireKnownSections("settings", document.settings, SETTINGS_SECTIONS);
+        requireKnownSections("processes", document.processes, PROCESS_SECTIONS);
         for (Role role : Role.values()) {
             getProcessSettings(role);
         }
@@ -135,10 +140,11 @@ public final class ClusterFile {
                 : YamlFiles.applyOverrides(defaults, overrides, sourceName, key + "." + section);
     }
 
-    private void requireKnownSections(String key, Map<String, JsonNode> sections, String extraSection) {
-        List<String> knownSections = Stream.concat(
-                        Arrays.stream(Role.values()).map(Role::getLabel), Stream.of(extraSection))
-                .toList();
+    private static Stream<String> listSections(String extraSection) {
+        return Stream.concat(Arrays.stream(Role.values()).map(Role::getLabel), Stream.of(extraSection));
+    }
+
+    private void requireKnownSections(String key, Map<String, JsonNode> sections, List<String> knownSections) {
         for (String section : sections.keySet()) {
             if (!knownSections.contains(section)) {
                 throw new ConfigurationException(

@@ -24,7 +24,7 @@ public final class JvmOptions {
 
     private static final int FIRST_VERSION_WITH_UNSAFE_WARNING = 24;
     private static final int MAX_PRE_TOUCHED_PERCENT = 25;
-    private static final int MIN_CORE_COUNT_FOR_PARALLEL_COMPILATION = 8;
+    private static final int MIN_LARGE_MACHINE_CORE_COUNT = 4;
 
     private JvmOptions() {}
 
@@ -64,12 +64,14 @@ public final class JvmOptions {
 
     private static List<String> createLatencyOptions(ClusterFile file, Member member, Machine machine) {
         List<String> options = new ArrayList<>();
-        options.add("-XX:CICompilerCount=" + (machine.coreCount() < MIN_CORE_COUNT_FOR_PARALLEL_COMPILATION ? 2 : 3));
+        boolean largeMachine = machine.coreCount() >= MIN_LARGE_MACHINE_CORE_COUNT;
+        options.add("-XX:CICompilerCount=" + (largeMachine ? 3 : 2));
         long hostHeapMebibytes = file.getCatalog().members().stream()
                 .filter(other -> other.host().equals(member.host()) && carriesOrders(other.role()))
                 .mapToLong(other -> getHeapMebibytes(file, other.role()))
                 .sum();
-        if (hostHeapMebibytes * 100 <= machine.memoryMebibytes() * MAX_PRE_TOUCHED_PERCENT) {
+        // Touching costs seconds of CPU per GiB, which on a small machine would delay the start of every node.
+        if (largeMachine && hostHeapMebibytes * 100 <= machine.memoryMebibytes() * MAX_PRE_TOUCHED_PERCENT) {
             options.add("-XX:+AlwaysPreTouch");
         }
         return options;

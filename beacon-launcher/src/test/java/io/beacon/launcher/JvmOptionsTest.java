@@ -9,28 +9,29 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class JvmOptionsTest {
-    private static final Machine SMALL_MACHINE = new Machine(2, 24 << 10, 17);
+    private static final Machine MACHINE = new Machine(4, 24 << 10, 17);
 
     @TempDir
     Path directory;
 
     @Test
     void shouldPreTouchHeapsOnlyIfTheyFitTheMachine() {
-        assertThat(createOptions("partitions: 4", SMALL_MACHINE)).contains("-XX:+AlwaysPreTouch");
-        assertThat(createOptions("partitions: 40", SMALL_MACHINE)).doesNotContain("-XX:+AlwaysPreTouch");
+        assertThat(createOptions("partitions: 4", MACHINE)).contains("-XX:+AlwaysPreTouch");
+        assertThat(createOptions("partitions: 40", MACHINE)).doesNotContain("-XX:+AlwaysPreTouch");
+        assertThat(createOptions("partitions: 4", new Machine(2, 24 << 10, 17))).doesNotContain("-XX:+AlwaysPreTouch");
     }
 
     @Test
     void shouldUseOnlyOptionsThatTheJdkSupports() {
         String option = "--sun-misc-unsafe-memory-access=allow";
-        assertThat(createOptions("", SMALL_MACHINE)).doesNotContain(option);
+        assertThat(createOptions("", MACHINE)).doesNotContain(option);
         assertThat(createOptions("", new Machine(32, 128 << 10, 25))).contains(option);
     }
 
     @Test
     void shouldLetClusterFileChooseHeapAndCollector() {
         assertThat(createOptions(
-                        "processes: {partition: {heap_mebibytes: 99, jvm_options: ['-XX:+UseG1GC']}}", SMALL_MACHINE))
+                        "processes: {partition: {heap_mebibytes: 99, jvm_options: ['-XX:+UseG1GC']}}", MACHINE))
                 .contains("-Xmx99m")
                 .doesNotContain("-XX:+UseZGC")
                 .endsWith("-XX:+UseG1GC");
