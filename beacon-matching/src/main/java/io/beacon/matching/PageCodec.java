@@ -1,6 +1,7 @@
 package io.beacon.matching;
 
 import static io.beacon.matching.NativeMemory.getInt;
+import static io.beacon.matching.NativeMemory.getLong;
 import static io.beacon.matching.NativeMemory.putInt;
 import static io.beacon.matching.PageAllocator.LINE_LENGTH;
 import static io.beacon.matching.PageAllocator.PAGE_LENGTH;
@@ -22,6 +23,8 @@ final class PageCodec {
     /** The constant bits (int), the lowest varying bit (byte) and the number of stored bits (byte). */
     private static final int COLUMN_HEADER_LENGTH = 6;
 
+    private static final int MAX_PAIRED_WIDTH = 28;
+
     static final int MAX_ENCODED_LENGTH = COLUMN_COUNT * (COLUMN_HEADER_LENGTH + LINE_COUNT * Integer.BYTES);
     /** Values are accessed as whole longs, which reach at most this far past the encoded page. */
     static final int PADDING_LENGTH = Long.BYTES;
@@ -32,18 +35,11 @@ final class PageCodec {
 
     /** Encodes the page at the position of chunk, and advances the position. */
     static void encodePage(long page, ByteBuffer chunk) {
-        for (int columnOffset = 0; columnOffset < LINE_LENGTH; columnOffset += Integer.BYTES) {
+        for (int columnOffset = 0; columnOffset < LINE_LENGTH; columnOffset += Long.BYTES) {
             long column = page + PAGE_HEADER_LENGTH + columnOffset;
-            int varyingBits = findVaryingBits(column);
-            int shift = Integer.numberOfTrailingZeros(varyingBits) % Integer.SIZE;
-            int width = Integer.SIZE - Integer.numberOfLeadingZeros(varyingBits) - shift;
-            chunk.putInt(getInt(column) & ~(getMask(width) << shift))
-                    .put((byte) shift)
-                    .put((byte) width);
-            if (width > 0) {
-                packColumn(column, shift, width, chunk.array(), chunk.position());
-                chunk.position(chunk.position() + getPackedLength(width));
-            }
+            long varyingBits = findVaryingBits(column);
+            encodeColumn(column, (int) varyingBits, chunk);
+            encodeColumn(column + Integer.BYTES, (int) (varyingBits >>> Integer.SIZE), chunk);
         }
     }
 
@@ -69,13 +65,26 @@ final class PageCodec {
         }
     }
 
-    private static int findVaryingBits(long column) {
-        int first = getInt(column);
-        int varyingBits = 0;
+    /** Covers the two adjacent columns from column. */
+    private static long findVaryingBits(long column) {
+        long first = getLong(column);
+        long varyingBits = 0;
         for (int line = 0; line < LINE_COUNT; line++) {
-            varyingBits |= getInt(column + (long) line * LINE_LENGTH) ^ first;
+            varyingBits |= getLong(column + (long) line * LINE_LENGTH) ^ first;
         }
         return varyingBits;
+    }
+
+    private static void encodeColumn(long column, int varyingBits, ByteBuffer chunk) {
+        int shift = Integer.numberOfTrailingZeros(varyingBits) % Integer.SIZE;
+        int width = Integer.SIZE - Integer.numberOfLeadingZeros(varyingBits) - shift;
+        chunk.putInt(getInt(column) & ~(getMask(width) << shift))
+                .put((byte) shift)
+                .put((byte) width);
+        if (width > 0) {
+            packColumn(column, shift, width, chunk.array(), chunk.position());
+            chunk.position(chunk.position() + getPackedLength(width));
+        }
     }
 
     private static void packColumn(long column, int shift, int width, byte[] bytes, int offset) {
@@ -83,7 +92,20 @@ final class PageCodec {
         long pendingBits = 0;
         int pendingCount = 0;
         int position = offset;
-        for (int line = 0; line < LINE_COUNT; line++) {
+        int line = 0;
+        // Two values and up to 7 pending bits fit in one store.
+        for (int pairEnd = width <= MAX_PAIRED_WIDTH ? LINE_COUNT - 1 : 0; line < pairEnd; line += 2) {
+            long address = column + (long) line * LINE_LENGTH;
+            long values =
+                    ((getInt(address) >>> shift) & mask) | ((getInt(address + LINE_LENGTH) >>> shift) & mask) << width;
+            pendingBits |= values << pendingCount;
+            LONGS.set(bytes, position, pendingBits);
+            pendingCount += 2 * width;
+            position += pendingCount >>> 3;
+            pendingBits >>>= pendingCount & ~7;
+            pendingCount &= 7;
+        }
+        for (; line < LINE_COUNT; line++) {
             pendingBits |= ((getInt(column + (long) line * LINE_LENGTH) >>> shift) & mask) << pendingCount;
             LONGS.set(bytes, position, pendingBits);
             pendingCount += width;
@@ -94,13 +116,30 @@ final class PageCodec {
     }
 
     private static void unpackColumn(byte[] bytes, int offset, int constantBits, int shift, int width, long column) {
+        int line = 0;
+        if (width == 0) {
+            for (; line < LINE_COUNT; line++) {
+                putInt(column + (long) line * LINE_LENGTH, constantBits);
+            }
+        }
         int mask = getMask(width);
         int bitIndex = offset * Byte.SIZE;
-        for (int line = 0; line < LINE_COUNT; line++) {
-            int value = (int) ((long) LONGS.get(bytes, bitIndex >>> 3) >>> (bitIndex & 7)) & mask;
-            putInt(column + (long) line * LINE_LENGTH, constantBits | value << shift);
+        for (int pairEnd = width <= MAX_PAIRED_WIDTH ? LINE_COUNT - 1 : 0; line < pairEnd; line += 2) {
+            long address = column + (long) line * LINE_LENGTH;
+            long values = getBits(bytes, bitIndex);
+            putInt(address, constantBits | ((int) values & mask) << shift);
+            putInt(address + LINE_LENGTH, constantBits | ((int) (values >>> width) & mask) << shift);
+            bitIndex += 2 * width;
+        }
+        for (; line < LINE_COUNT; line++) {
+            putInt(column + (long) line * LINE_LENGTH, constantBits | ((int) getBits(bytes, bitIndex) & mask) << shift);
             bitIndex += width;
         }
+    }
+
+    /** Returns at least 57 bits from bitIndex on. */
+    private static long getBits(byte[] bytes, int bitIndex) {
+        return (long) LONGS.get(bytes, bitIndex >>> 3) >>> (bitIndex & 7);
     }
 
     private static int getMask(int width) {
