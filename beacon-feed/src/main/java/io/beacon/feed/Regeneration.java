@@ -18,12 +18,16 @@ final class Regeneration {
 
     private final int pairId;
     private final StreamIndex index;
+    private final SegmentLog log;
     private final BlockAppender appender;
     private final int readAheadCount;
     private Environment.@Nullable Cancellable download;
     private @Nullable JournalReplayer replayer;
     /** Outcomes before this one are replayed but not stored. */
     private long firstStoredSequence = Long.MAX_VALUE;
+
+    /** The highest outcome that a reader waits for. The replay reads ahead from there to targetSequence. */
+    private long neededSequence;
 
     private long targetSequence;
     private boolean progressed = true;
@@ -32,6 +36,7 @@ final class Regeneration {
         this.pairId = pairId;
         this.readAheadCount = readAheadCount;
         index = store.getIndex(pairId);
+        log = store.getLog();
         appender = new BlockAppender(store, pairId);
     }
 
@@ -61,8 +66,10 @@ final class Regeneration {
         return replayer == null;
     }
 
+    /** Read-ahead stops while the disk is behind, because its blocks would only pass through the cache. */
     boolean isIdle() {
-        return replayer != null && replayer.getState().getOutcomeSequence() >= targetSequence;
+        return replayer != null
+                && replayer.getState().getOutcomeSequence() >= (log.isBacklogged() ? neededSequence : targetSequence);
     }
 
     /** Returns whether sequence is ahead of this replay, and so near that a newer checkpoint would gain little. */
@@ -75,6 +82,7 @@ final class Regeneration {
     /** Makes the replay produce the missing outcome sequence, and those that its reader will need next. */
     void extendTarget(long sequence, ReadPattern pattern) {
         long lastMissingSequence = Math.min(index.getMissingEnd(sequence) - 1, index.getLastSequence());
+        neededSequence = Math.max(neededSequence, sequence);
         targetSequence = Math.max(targetSequence, Math.min(lastMissingSequence, sequence + readAheadCount));
         firstStoredSequence = Math.min(firstStoredSequence, pattern.isForward() ? sequence : 1);
     }
@@ -85,7 +93,7 @@ final class Regeneration {
             return false;
         }
         progressed = true;
-        if (isIdle()) {
+        if (replayer.getState().getOutcomeSequence() >= targetSequence) {
             appender.flushBlock();
         }
         return true;

@@ -85,9 +85,6 @@ final class Regenerator {
     /** Returns true if it did work. */
     boolean poll() {
         hasNewRequest = false;
-        if (store.getLog().isBacklogged()) {
-            return false;
-        }
         boolean idle = true;
         for (int i = 0; i < regenerations.size(); i++) {
             nextIndex = (nextIndex + 1) % regenerations.size();
@@ -97,7 +94,7 @@ final class Regenerator {
             }
             idle &= regeneration.isIdle();
         }
-        if (!idle || backfills.isEmpty()) {
+        if (!idle || backfills.isEmpty() || store.getLog().isBacklogged()) {
             return false;
         }
         Backfill backfill = backfills.removeFirst();

@@ -78,7 +78,7 @@ final class SegmentLog {
 
     /** Returns whether optional writes should wait, so that there is space for live outcomes. */
     boolean isBacklogged() {
-        return queuedBlocks.size() >= settings.maxPendingBlockCount() / 2;
+        return suspended || queuedBlocks.size() >= settings.maxPendingBlockCount() / 2;
     }
 
     void writeBlock(Block block) {

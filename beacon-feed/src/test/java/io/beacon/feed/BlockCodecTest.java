@@ -1,0 +1,74 @@
+package io.beacon.feed;
+
+import static io.beacon.protocol.Records.OUTCOME_LENGTH;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.beacon.runtime.DiskFile;
+import io.beacon.simulatedruntime.SimulatedDisk;
+import io.beacon.simulatedruntime.SimulatedWorld;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
+import org.agrona.ExpandableArrayBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BlockCodecTest {
+    private static final String PATH = "block";
+
+    private final SimulatedDisk disk = new SimulatedWorld(1).getHost("feed").getDisk();
+    private final BlockCodec codec = new BlockCodec();
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 1", "2048, 1", "300, 40", "2048, 100000"})
+    void shouldRestoreArbitraryBytes(int outcomeCount, int nonZeroByteInterval) throws IOException {
+        Block block = createBlock(outcomeCount, nonZeroByteInterval);
+        Block restored = new Block(1);
+
+        try (DiskFile file = disk.openDisk().openFile(PATH)) {
+            codec.readBlock(file, writeBlock(file, block), restored);
+        }
+
+        assertThat(restored.outcomes).isEqualTo(block.outcomes);
+        assertThat(restored)
+                .usingRecursiveComparison()
+                .ignoringFields("outcomes")
+                .isEqualTo(block);
+    }
+
+    @Test
+    void shouldDetectDamageInEveryByte() throws IOException {
+        try (DiskFile file = disk.openDisk().openFile(PATH)) {
+            BlockLocation location = writeBlock(file, createBlock(5, 10));
+            for (int position = 0; position < location.length(); position++) {
+                disk.flipBit(PATH, position);
+                assertThatThrownBy(() -> codec.readBlock(file, location, new Block(1)))
+                        .hasMessageContaining("damaged");
+                writeBlock(file, createBlock(5, 10));
+            }
+        }
+    }
+
+    private static Block createBlock(int outcomeCount, int nonZeroByteInterval) {
+        SplittableRandom random = new SplittableRandom(outcomeCount);
+        Block block = new Block(outcomeCount);
+        block.pairId = 7;
+        block.partitionId = 3;
+        block.epoch = 5L << 32;
+        block.firstSequence = 1L << 40;
+        block.outcomeCount = outcomeCount;
+        for (int i = 0; i < outcomeCount * OUTCOME_LENGTH; i++) {
+            block.outcomes.putByte(i, random.nextInt(nonZeroByteInterval) == 0 ? (byte) random.nextInt() : 0);
+        }
+        return block;
+    }
+
+    private BlockLocation writeBlock(DiskFile file, Block block) throws IOException {
+        ExpandableArrayBuffer encoded = new ExpandableArrayBuffer();
+        int length = codec.encodeBlock(block, encoded, 3);
+        file.write(ByteBuffer.wrap(encoded.byteArray(), 3, length), 0);
+        return new BlockLocation(block.pairId, block.firstSequence, block.outcomeCount, 1, 0, length);
+    }
+}

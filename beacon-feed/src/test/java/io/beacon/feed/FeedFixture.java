@@ -1,0 +1,188 @@
+package io.beacon.feed;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.client.ClientContext;
+import io.beacon.client.ClientSettings;
+import io.beacon.client.OutcomeSubscriber;
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Json;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
+import io.beacon.journal.JournalNode;
+import io.beacon.journal.JournalSettings;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.CatalogUpdateEncoder;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.runtime.ConnectionKind;
+import io.beacon.simulatedruntime.SimulatedDisk;
+import io.beacon.simulatedruntime.SimulatedHost;
+import io.beacon.simulatedruntime.SimulatedProcess;
+import io.beacon.simulatedruntime.SimulatedWorld;
+import io.beacon.snapshot.CheckpointServer;
+import io.beacon.snapshot.CheckpointSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** A simulated cluster of a journal group, a {@link TestPartition} and one feed with tiny blocks and segments. */
+final class FeedFixture {
+    static final PairDefinition PAIR = PairDefinition.createDefault(1, "A-B", 0, 0);
+    static final Member FEED = new Member(Role.FEED, 0, "feed", 1000, false);
+    static final ApiKeys API_KEYS = new ApiKeys(new byte[32]);
+    static final int PRIVILEGED_SESSION_ID = 77;
+    static final String PRIVILEGED_KEY = API_KEYS.createKey(new ApiKeys.Identity(PRIVILEGED_SESSION_ID, 1, true));
+    static final int SESSION_COUNT = 5;
+
+    private static final Member PARTITION = new Member(Role.PARTITION, 3, "partition", 1000, false);
+    private static final Member COORDINATOR = new Member(Role.COORDINATOR, 0, "coordinator", 1000, false);
+    private static final List<Member> MEMBERS = List.of(
+            new Member(Role.JOURNAL, 0, "journal-0", 1000, false),
+            new Member(Role.JOURNAL, 1, "journal-1", 1000, false),
+            new Member(Role.JOURNAL, 2, "journal-2", 1000, false),
+            PARTITION,
+            COORDINATOR,
+            FEED);
+    static final Catalog CATALOG = createCatalog(0, List.of(PAIR), List.of());
+
+    final SimulatedWorld world;
+    final List<SimulatedProcess> journals = new ArrayList<>();
+    TestPartition partition;
+    FeedNode feed;
+    SimulatedProcess feedProcess;
+    FeedSettings settings = createSettings(1000);
+
+    private final OrderFlow flow;
+    private final SimulatedHost feedHost;
+    private final SimulatedProcess partitionProcess;
+
+    FeedFixture(long seed) {
+        world = new SimulatedWorld(seed);
+        flow = new OrderFlow(seed, SESSION_COUNT);
+        feedHost = world.getHost(FEED.host());
+        for (Member member : CATALOG.getMembers(Role.JOURNAL)) {
+            journals.add(world.startProcess(member.host(), environment -> {
+                new JournalNode(environment, CATALOG, member, JournalSettings.createSmall()).start();
+                new CheckpointServer(environment, member, new CheckpointSettings(3, 4096, 0, 0)).start();
+            }));
+        }
+        partitionProcess = world.startProcess(
+                PARTITION.host(), environment -> partition = new TestPartition(environment, CATALOG, PARTITION, PAIR));
+        startEpoch();
+    }
+
+    static Catalog createCatalog(long version, List<PairDefinition> pairs, List<Integer> revokedSessionIds) {
+        return new Catalog(version, MEMBERS, pairs, 1, revokedSessionIds, List.of());
+    }
+
+    static FeedSettings createSettings(int maxSegmentCount) {
+        return new FeedSettings(16, 100, 4, 64, 8 << 10, maxSegmentCount, 0, 4 << 10, 2, 100, 8);
+    }
+
+    void startFeed() {
+        startFeed(CATALOG);
+    }
+
+    void startFeed(Catalog catalog) {
+        feedProcess = world.startProcess(FEED.host(), environment -> {
+            feed = new FeedNode(environment, catalog, FEED, API_KEYS, settings);
+            feed.start();
+        });
+        runMillis(300);
+    }
+
+    SimulatedDisk getFeedDisk() {
+        return feedHost.getDisk();
+    }
+
+    /** Starts a coordinator that answers each heartbeat with catalog. */
+    void publishCatalog(Catalog catalog) {
+        MessageBuffer message = new MessageBuffer();
+        message.beginMessage(new CatalogUpdateEncoder()).json(Json.formatJson(catalog));
+        world.startProcess(
+                COORDINATOR.host(),
+                environment -> environment.listen(
+                        COORDINATOR.getInternalAddress(),
+                        ConnectionKind.INTERNAL,
+                        () -> (connection, buffer, offset, length) ->
+                                connection.send(message.getBuffer(), message.getLength())));
+    }
+
+    void startEpoch() {
+        int previousCount = partition.outcomes.size();
+        partitionProcess.execute(partition::startEpoch);
+        waitUntil(() -> partition.outcomes.size() > previousCount);
+    }
+
+    /** Sequences and applies entries, 100 at a time. */
+    void addEntries(int entryCount) {
+        for (int remaining = entryCount; remaining > 0; remaining -= 100) {
+            int count = Math.min(100, remaining);
+            int previousCount = partition.outcomes.size();
+            partitionProcess.execute(() -> partition.appendEntries(flow.createEntries(count), count));
+            waitUntil(() -> partition.outcomes.size() > previousCount && partition.isIdle());
+        }
+    }
+
+    void storeCheckpoint() {
+        List<Boolean> results = new ArrayList<>();
+        partitionProcess.execute(() -> partition.storeCheckpoint(results::add));
+        waitUntil(() -> !results.isEmpty());
+        assertThat(results).containsExactly(true);
+    }
+
+    /** Makes the owner refuse every outcome so far. */
+    void expireOwnerRetention() {
+        partition.firstRetainedSequence = partition.outcomes.size() + 1L;
+    }
+
+    /** Returns the list that a new subscriber appends to. */
+    List<Emitted> subscribeFrom(long firstSequence) {
+        List<Emitted> received = new ArrayList<>();
+        world.startProcess("subscriber", environment -> new OutcomeSubscriber(
+                        new ClientContext(environment, ClientSettings.createDefault()),
+                        List.of(FEED.getClientAddress()),
+                        PRIVILEGED_KEY,
+                        PAIR.pairId(),
+                        firstSequence,
+                        new OutcomeSubscriber.Listener() {
+                            @Override
+                            public void onOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome) {
+                                received.add(
+                                        Emitted.copyOutcome(partitionId, epoch, outcome.buffer(), outcome.offset()));
+                            }
+
+                            @Override
+                            public void onProtocolViolation(String description) {
+                                throw new AssertionError(description);
+                            }
+                        })
+                .start());
+        return received;
+    }
+
+    /** Waits until a subscriber has as many outcomes as the owner from firstSequence on, and compares them. */
+    void assertReceivesAll(List<Emitted> received, int firstSequence) {
+        List<Emitted> expected = partition.outcomes.subList(firstSequence - 1, partition.outcomes.size());
+        waitUntil(() -> received.size() >= expected.size());
+        assertThat(received).isEqualTo(expected);
+    }
+
+    void assertServesFrom(int firstSequence) {
+        assertReceivesAll(subscribeFrom(firstSequence), firstSequence);
+    }
+
+    void runMillis(long millis) {
+        world.runFor(MILLISECONDS.toNanos(millis));
+    }
+
+    void waitUntil(BooleanSupplier condition) {
+        assertThat(world.runUntil(condition, SECONDS.toNanos(20)))
+                .as("condition within 20 simulated seconds")
+                .isTrue();
+    }
+}

@@ -1,0 +1,72 @@
+package io.beacon.feed;
+
+import io.beacon.protocol.Records;
+import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.codec.ConfigurationEntryEncoder;
+import io.beacon.protocol.codec.EntryEncoder;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.Side;
+import java.util.SplittableRandom;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Seeded entries: a configuration, then orders, some of which trade, and cancels of recent ones. */
+final class OrderFlow {
+    private final SplittableRandom random;
+    private final long[] requestCounts;
+    private final long[] lastOrderIds;
+    private long timestampNanos;
+
+    /** Session s has account s and gateway 1 + s % 2. */
+    OrderFlow(long seed, int sessionCount) {
+        random = new SplittableRandom(seed);
+        requestCounts = new long[sessionCount + 1];
+        lastOrderIds = new long[sessionCount + 1];
+    }
+
+    UnsafeBuffer createEntries(int entryCount) {
+        UnsafeBuffer entries = new UnsafeBuffer(new byte[entryCount * Records.ENTRY_LENGTH]);
+        for (int i = 0; i < entryCount; i++) {
+            if (timestampNanos == 0) {
+                encodeConfiguration(new ConfigurationEntryEncoder().wrap(entries, 0));
+                timestampNanos = 1_800_000_000_000_000_000L;
+            } else {
+                encodeCommand(new EntryEncoder().wrap(entries, i * Records.ENTRY_LENGTH));
+            }
+        }
+        return entries;
+    }
+
+    private static void encodeConfiguration(ConfigurationEntryEncoder entry) {
+        entry.entryType(EntryType.PAIR_CONFIGURATION)
+                .rulesVersion(Records.RULES_VERSION)
+                .maxPrice(1_000_000)
+                .minQuantity(1)
+                .maxQuantity(1_000_000)
+                .maxAccountOrderCount(Integer.MAX_VALUE)
+                .maxRestingOrderCount(Integer.MAX_VALUE);
+    }
+
+    private void encodeCommand(EntryEncoder entry) {
+        int sessionId = random.nextInt(1, requestCounts.length);
+        timestampNanos += random.nextInt(8) == 0 ? random.nextInt(80_000) : 0;
+        entry.gatewayId(1 + sessionId % 2)
+                .sessionId(sessionId)
+                .accountId(sessionId)
+                .requestSequence(RequestSequences.createRequestSequence(1, ++requestCounts[sessionId]))
+                .timestampNanos(timestampNanos);
+        if (lastOrderIds[sessionId] != 0 && random.nextInt(10) < 8) {
+            entry.entryType(EntryType.CANCEL).clientOrderId(lastOrderIds[sessionId]);
+            lastOrderIds[sessionId] = 0;
+            return;
+        }
+        boolean buy = random.nextBoolean();
+        lastOrderIds[sessionId] = requestCounts[sessionId];
+        entry.entryType(EntryType.NEW_ORDER)
+                .side(buy ? Side.BUY : Side.SELL)
+                .orderType(OrderType.GOOD_TILL_CANCELLED)
+                .clientOrderId(lastOrderIds[sessionId])
+                .price(100_000 + (buy ? -1 : 1) * random.nextLong(-20, 200))
+                .quantity(random.nextLong(1, 10_000));
+    }
+}

@@ -1,0 +1,79 @@
+package io.beacon.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.simulatedruntime.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReplayCheckTest {
+    private final FeedFixture fixture = new FeedFixture(4);
+
+    @Test
+    void shouldPassAndCountEverything() {
+        runTraffic();
+        long fillCount = fixture.partition.outcomes.stream()
+                .filter(outcome -> outcome.decodeOutcome().outcomeType() == OutcomeType.FILL)
+                .count();
+
+        ReplayResult result = runCheck(FeedFixture.PRIVILEGED_KEY);
+
+        assertThat(result.failure()).isNull();
+        assertThat(result.entryCount()).isEqualTo(2002);
+        assertThat(result.epochCount()).isEqualTo(2);
+        assertThat(result.outcomeCount()).isEqualTo(fixture.partition.outcomes.size());
+        assertThat(result.tradeCount()).isPositive().isEqualTo(fillCount / 2);
+    }
+
+    @Test
+    void shouldNameFirstDifferentOutcome() {
+        fixture.partition.corruptedSequence = 1234;
+        runTraffic();
+
+        ReplayResult result = runCheck(FeedFixture.PRIVILEGED_KEY);
+
+        assertThat(result.failure()).contains("outcome differs", "sequence=1234", "quantity=-1");
+        assertThat(result.outcomeCount()).isEqualTo(1233);
+    }
+
+    @Test
+    void shouldFailWithoutFeed() {
+        runTraffic();
+        fixture.feedProcess.kill();
+
+        assertThat(runCheck(FeedFixture.PRIVILEGED_KEY).failure()).contains("no feed delivered outcome sequence=1 ");
+    }
+
+    @Test
+    void shouldFailWithoutJournal() {
+        runTraffic();
+        fixture.journals.forEach(SimulatedProcess::kill);
+
+        assertThat(runCheck(FeedFixture.PRIVILEGED_KEY).failure()).contains("no journal replica delivered");
+    }
+
+    @Test
+    void shouldFailWithRefusedKey() {
+        runTraffic();
+
+        assertThat(runCheck("invalid").failure()).contains("AUTHENTICATION_FAILED");
+    }
+
+    private void runTraffic() {
+        fixture.startFeed();
+        fixture.addEntries(1000);
+        fixture.startEpoch();
+        fixture.addEntries(1000);
+    }
+
+    private ReplayResult runCheck(String apiKey) {
+        List<ReplayResult> results = new ArrayList<>();
+        fixture.world.startProcess("replay", environment -> new ReplayCheck(
+                        environment, FeedFixture.CATALOG, FeedFixture.PAIR, apiKey, 3, results::add)
+                .start());
+        fixture.waitUntil(() -> !results.isEmpty());
+        return results.get(0);
+    }
+}

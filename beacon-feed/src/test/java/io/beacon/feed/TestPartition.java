@@ -1,0 +1,177 @@
+package io.beacon.feed;
+
+import static io.beacon.protocol.Records.OUTCOME_LENGTH;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.journal.JournalClient;
+import io.beacon.journal.LogWriter;
+import io.beacon.matching.PageAllocator;
+import io.beacon.matching.PairState;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.ConsumerHelloDecoder;
+import io.beacon.protocol.codec.OutcomeBatchEncoder;
+import io.beacon.protocol.codec.OutcomeEncoder;
+import io.beacon.protocol.codec.RouteEncoder;
+import io.beacon.protocol.codec.SubscribeDecoder;
+import io.beacon.protocol.codec.SubscriptionRejectedEncoder;
+import io.beacon.protocol.codec.SubscriptionRejection;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.ConnectionKind;
+import io.beacon.runtime.Environment;
+import io.beacon.snapshot.CheckpointClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The owner of one pair, on the real journal and matcher. It records its outcomes and publishes them to one feed. */
+final class TestPartition implements LogWriter.Listener {
+    final List<Emitted> outcomes = new ArrayList<>();
+    /** Older outcomes get CURSOR_NOT_RETAINED. */
+    long firstRetainedSequence = 1;
+    /** Makes each rejection also advance firstRetainedSequence, as on a busy pair. */
+    boolean retentionAdvancing;
+    /** The outcome that is published with a wrong quantity, or 0. */
+    long corruptedSequence;
+
+    private final PairDefinition pair;
+    private final Member member;
+    private final JournalClient journal;
+    private final CheckpointClient checkpoints;
+    private final JournalReplayer replayer;
+    private final MessageBuffer message = new MessageBuffer();
+    private LogWriter writer;
+    private long epoch;
+    private Connection feed;
+    private int subscriptionId;
+    private long cursor;
+
+    TestPartition(Environment environment, Catalog catalog, Member member, PairDefinition pair) {
+        this.pair = pair;
+        this.member = member;
+        journal = new JournalClient(environment, catalog, 0);
+        checkpoints = new CheckpointClient(environment, catalog, new PageAllocator());
+        PairState state = new PairState(pair.pairId(), new PageAllocator());
+        // The labels are this owner's own, so that the tests compare them with those that a replay derives.
+        replayer = new JournalReplayer(
+                journal,
+                pair.pairId(),
+                state,
+                new JournalReplayer.Pools(),
+                (unusedPartitionId, unusedEpoch, firstSequence, buffer, offset, count) -> {
+                    for (int i = 0; i < count; i++) {
+                        outcomes.add(Emitted.copyOutcome(member.index(), epoch, buffer, offset + i * OUTCOME_LENGTH));
+                    }
+                });
+        environment.addPoller(this::poll);
+        environment.listen(member.getInternalAddress(), ConnectionKind.INTERNAL, () -> this::onFrame);
+    }
+
+    /** Takes the pair over in a new term. Every earlier entry must have been applied. */
+    void startEpoch() {
+        if (writer != null) {
+            writer.close();
+        }
+        long previousEpoch = epoch;
+        epoch = 0;
+        writer = journal.takeOver(pair.pairId(), previousEpoch, member.index(), 1 + previousEpoch, this);
+    }
+
+    boolean isIdle() {
+        return epoch != 0 && replayer.getState().getAppliedSequence() == writer.getNextSequence() - 1;
+    }
+
+    void appendEntries(DirectBuffer entries, int entryCount) {
+        writer.appendEntries(entries, 0, entryCount);
+    }
+
+    void storeCheckpoint(Consumer<Boolean> onDone) {
+        checkpoints.storeCheckpoint(pair, replayer.getState().freeze(), onDone);
+    }
+
+    @Override
+    public void onStart(long startedEpoch, long epochStartSequence, DirectBuffer entry, int offset) {
+        epoch = startedEpoch;
+        subscriptionId = 0;
+        sendRoute();
+    }
+
+    @Override
+    public void onCommit(long committedSequence) {}
+
+    @Override
+    public void onFenced(long higherEpoch, int ownerPartitionId) {
+        throw new AssertionError("fenced: higherEpoch=" + higherEpoch);
+    }
+
+    private boolean poll() {
+        boolean replayed = epoch != 0 && replayer.replaySlice(Long.MAX_VALUE);
+        while (subscriptionId != 0 && cursor < outcomes.size()) {
+            sendBatch((int) Math.min(37, outcomes.size() - cursor));
+        }
+        return replayed;
+    }
+
+    private void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+        feed = connection;
+        subscriptionId = 0;
+        if (Messages.getTemplateId(buffer, offset) == ConsumerHelloDecoder.TEMPLATE_ID) {
+            sendRoute();
+            return;
+        }
+        SubscribeDecoder request = Messages.wrapMessage(new SubscribeDecoder(), buffer, offset);
+        cursor = request.cursor() < 0 ? outcomes.size() : request.cursor();
+        if (cursor + 1 >= firstRetainedSequence) {
+            subscriptionId = request.subscriptionId();
+            sendBatch(0);
+            return;
+        }
+        message.beginMessage(new SubscriptionRejectedEncoder())
+                .pairId(pair.pairId())
+                .subscriptionId(request.subscriptionId())
+                .reason(SubscriptionRejection.CURSOR_NOT_RETAINED)
+                .partitionId(member.index())
+                .epoch(epoch)
+                .firstRetainedSequence(firstRetainedSequence);
+        feed.send(message.getBuffer(), message.getLength());
+        firstRetainedSequence += retentionAdvancing ? 1 : 0;
+    }
+
+    private void sendRoute() {
+        if (feed != null && epoch != 0) {
+            message.beginMessage(new RouteEncoder())
+                    .pairId(pair.pairId())
+                    .partitionId(member.index())
+                    .epoch(epoch);
+            feed.send(message.getBuffer(), message.getLength());
+        }
+    }
+
+    /** Sends up to maxCount outcomes of one epoch. */
+    private void sendBatch(int maxCount) {
+        UnsafeBuffer payload = new UnsafeBuffer(new byte[maxCount * OUTCOME_LENGTH]);
+        long batchEpoch = maxCount == 0 ? epoch : outcomes.get((int) cursor).epoch();
+        int count = 0;
+        for (; count < maxCount && outcomes.get((int) cursor + count).epoch() == batchEpoch; count++) {
+            payload.putBytes(
+                    count * OUTCOME_LENGTH, outcomes.get((int) cursor + count).bytes(), 0, OUTCOME_LENGTH);
+            if (cursor + count + 1 == corruptedSequence) {
+                new OutcomeEncoder().wrap(payload, count * OUTCOME_LENGTH).quantity(-1);
+            }
+        }
+        message.beginMessage(new OutcomeBatchEncoder())
+                .pairId(pair.pairId())
+                .subscriptionId(subscriptionId)
+                .partitionId(member.index())
+                .epoch(batchEpoch)
+                .previousCursor(cursor)
+                .cursor(cursor + count)
+                .creditLimit(0);
+        feed.send(message.getBuffer(), message.getLength(), payload, 0, count * OUTCOME_LENGTH);
+        cursor += count;
+    }
+}
