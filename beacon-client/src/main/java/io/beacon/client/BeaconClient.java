@@ -1,0 +1,168 @@
+package io.beacon.client;
+
+import io.beacon.protocol.codec.Side;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.NettyEnvironment;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+
+/**
+ * One trading session (docs/java-client.md). It reconnects and resumes by itself, and never sends a command twice.
+ * Thread safe; commands on one pair are sequenced in the order of the calls.
+ *
+ * <p>A command method never blocks. Its future completes with the ack, accepted or rejected. It fails with {@link
+ * CommandRefusedException} if the command was not sequenced, or with {@link ClientException} if the client ended before
+ * the result. The listener and the futures' callbacks run on the client's I/O thread and must not block.
+ */
+public final class BeaconClient implements AutoCloseable {
+    private final NettyEnvironment environment;
+    private final List<Address> gateways;
+    private final ClientOptions options;
+    private final CommandQueue queue;
+    private final SessionDriver driver;
+    private final Set<Integer> pairIds = ConcurrentHashMap.newKeySet();
+    private volatile List<Pair> pairs = List.of();
+
+    @SuppressWarnings("FutureReturnValueIgnored") // failRemainingCommands reports through the driver's futures.
+    private BeaconClient(List<Address> gateways, String apiKey, ClientOptions options, Consumer<Report> listener) {
+        this.gateways = gateways;
+        this.options = options;
+        environment = NettyEnvironment.start("beacon-client");
+        // Any task makes the environment run its pollers.
+        queue = new CommandQueue(options, () -> environment.execute(() -> {}));
+        driver = new SessionDriver(environment, gateways, apiKey, options, queue, listener);
+        environment.getTermination().whenComplete((unused, failure) -> driver.failRemainingCommands(failure));
+        environment.execute(driver::start);
+    }
+
+    /** Connects with the default options. */
+    public static BeaconClient connect(List<Address> gateways, String apiKey, Consumer<Report> listener) {
+        return connect(gateways, apiKey, ClientOptions.createDefault(), listener);
+    }
+
+    /**
+     * Logs in at the first gateway that answers, and waits for that.
+     *
+     * @param listener receives each ack and order report of the session once, an ack before its future completes
+     * @throws ClientException if the key is refused, or at the connect timeout
+     */
+    public static BeaconClient connect(
+            List<Address> gateways, String apiKey, ClientOptions options, Consumer<Report> listener) {
+        if (gateways.isEmpty()) {
+            throw new IllegalArgumentException("gateways is empty");
+        }
+        BeaconClient client = new BeaconClient(
+                List.copyOf(gateways),
+                Objects.requireNonNull(apiKey, "apiKey"),
+                Objects.requireNonNull(options, "options"),
+                Objects.requireNonNull(listener, "listener"));
+        try {
+            client.refreshPairs();
+        } catch (ClientException e) {
+            client.close();
+            throw e;
+        }
+        return client;
+    }
+
+    /** Returns the pairs as of the first login or the last {@link #refreshPairs}. */
+    public List<Pair> getPairs() {
+        return pairs;
+    }
+
+    /** Throws IllegalArgumentException if {@link #getPairs} has no such pair. */
+    public Pair getPair(String symbol) {
+        return pairs.stream()
+                .filter(pair -> pair.symbol().equals(symbol))
+                .findAny()
+                .orElseThrow(() -> new IllegalArgumentException("unknown pair: symbol=" + symbol));
+    }
+
+    /** Reads the list of pairs again, and waits for it. Not for use in a callback. */
+    public void refreshPairs() {
+        CompletableFuture<List<Pair>> result = new CompletableFuture<>();
+        environment.execute(() -> driver.requestPairs(result));
+        try {
+            CompletableFuture.anyOf(result, driver.getTermination())
+                    .get(options.connectTimeout().toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException e) {
+            throw new ClientException(
+                    Objects.requireNonNullElse(e.getCause(), e).getMessage() + "; gateways=" + gateways);
+        } catch (TimeoutException e) {
+            throw new ClientException(
+                    "no answer within connectTimeout=" + options.connectTimeout() + ": gateways=" + gateways);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ClientException("interrupted while waiting for gateways=" + gateways);
+        }
+        if (!result.isDone()) {
+            throw new ClientException("the client is closed");
+        }
+        result.join().forEach(pair -> pairIds.add(pair.pairId()));
+        pairs = result.join();
+    }
+
+    public CompletableFuture<Report> placeOrder(Pair pair, Order order) {
+        Objects.requireNonNull(order, "order");
+        return submitCommand(
+                pair,
+                session -> session.sendNewOrder(
+                        pair.pairId(),
+                        order.side(),
+                        order.orderType(),
+                        order.selfTradePrevention(),
+                        order.clientOrderId(),
+                        order.price(),
+                        order.quantity(),
+                        0));
+    }
+
+    public CompletableFuture<Report> cancelOrder(Pair pair, long clientOrderId) {
+        return submitCommand(pair, session -> session.sendCancel(pair.pairId(), clientOrderId, 0));
+    }
+
+    /** quantity is the new total, including what has been filled. newClientOrderId 0 keeps the identifier. */
+    public CompletableFuture<Report> replaceOrder(
+            Pair pair, long clientOrderId, long newClientOrderId, long price, long quantity) {
+        return submitCommand(
+                pair,
+                session -> session.sendReplace(pair.pairId(), clientOrderId, newClientOrderId, price, quantity, 0));
+    }
+
+    /** Cancels the account's orders on one side, or on both for Side.NONE. */
+    public CompletableFuture<Report> cancelAllOrders(Pair pair, Side side) {
+        Objects.requireNonNull(side, "side");
+        return submitCommand(pair, session -> session.sendMassCancel(pair.pairId(), side, 0));
+    }
+
+    /** After the ack, the listener receives as many OPEN_ORDER reports as the ack's remainingQuantity. */
+    public CompletableFuture<Report> listOrders(Pair pair) {
+        return submitCommand(pair, session -> session.sendListOrders(pair.pairId(), 0, 0));
+    }
+
+    /** Completes after {@link #close}, or fails with ClientException when a gateway ends the session permanently. */
+    public CompletableFuture<Void> getTermination() {
+        return driver.getTermination().copy();
+    }
+
+    /** Ends the session without waiting for results. */
+    @Override
+    public void close() {
+        environment.close();
+    }
+
+    /** A gateway cannot resume a session that has an unresolved command on an unknown pair, so none is sent. */
+    private CompletableFuture<Report> submitCommand(Pair pair, Consumer<ClientSession> sender) {
+        if (!pairIds.contains(pair.pairId())) {
+            throw new IllegalArgumentException("unknown pair: pairId=" + pair.pairId());
+        }
+        return queue.addCommand(sender);
+    }
+}

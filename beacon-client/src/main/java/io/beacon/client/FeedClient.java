@@ -1,0 +1,92 @@
+package io.beacon.client;
+
+import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.NettyEnvironment;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads complete outcome streams from feed nodes (docs/java-client.md). Thread safe. All listeners run on the client's
+ * one I/O thread; a slow listener delays them, and loses nothing.
+ */
+public final class FeedClient implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FeedClient.class);
+
+    private final List<Address> feeds;
+    private final String apiKey;
+    private final NettyEnvironment environment;
+    private final ClientContext context;
+
+    /**
+     * @param feeds the client addresses of the cluster's feeds; one that does not store a pair is skipped
+     * @param apiKey a privileged key
+     */
+    public FeedClient(List<Address> feeds, String apiKey) {
+        if (feeds.isEmpty()) {
+            throw new IllegalArgumentException("feeds is empty");
+        }
+        this.feeds = List.copyOf(feeds);
+        this.apiKey = Objects.requireNonNull(apiKey, "apiKey");
+        environment = NettyEnvironment.start("beacon-feed-client");
+        context = new ClientContext(environment, ClientSettings.createDefault());
+    }
+
+    /**
+     * Delivers each outcome of a pair from firstSequence on, once and in order, across feed failures.
+     *
+     * @return the subscription; cancel it to unsubscribe. It completes after {@link #close}, and fails with
+     *     ClientException if the key or pair is refused, or with the exception that listener threw.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // The dependent actions cannot fail.
+    public CompletableFuture<Void> subscribeToOutcomes(int pairId, long firstSequence, Consumer<Report> listener) {
+        CompletableFuture<Void> subscription = new CompletableFuture<>();
+        OutcomeSubscriber subscriber = new OutcomeSubscriber(
+                context, feeds, apiKey, pairId, firstSequence, new Events(listener, subscription));
+        environment.execute(subscriber::start);
+        subscription.whenComplete((unused, failure) -> environment.execute(subscriber::close));
+        environment.getTermination().whenComplete((unused, failure) -> {
+            if (failure == null) {
+                subscription.complete(null);
+            } else {
+                subscription.completeExceptionally(failure);
+            }
+        });
+        return subscription;
+    }
+
+    @Override
+    public void close() {
+        environment.close();
+    }
+
+    private record Events(Consumer<Report> listener, CompletableFuture<Void> subscription)
+            implements OutcomeSubscriber.Listener {
+        @Override
+        public void onOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome) {
+            try {
+                if (!subscription.isDone()) {
+                    listener.accept(Report.copyOutcome(pairId, partitionId, epoch, outcome));
+                }
+            } catch (RuntimeException e) {
+                subscription.completeExceptionally(e);
+            }
+        }
+
+        @Override
+        public void onProtocolViolation(String description) {
+            LOG.error("the feed violated the protocol: {}", description);
+        }
+
+        @Override
+        public void onTerminated(DisconnectReason reason, String text) {
+            subscription.completeExceptionally(
+                    new ClientException("the feed ended the subscription: reason=" + reason + ": " + text));
+        }
+    }
+}

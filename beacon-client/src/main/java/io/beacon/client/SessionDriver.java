@@ -1,0 +1,166 @@
+package io.beacon.client;
+
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.ExecutionReportDecoder;
+import io.beacon.protocol.codec.LoginAcceptedDecoder;
+import io.beacon.protocol.codec.PairListDecoder;
+import io.beacon.protocol.codec.RefusalDecoder;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.NettyEnvironment;
+import java.math.BigDecimal;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The part of a {@link BeaconClient} that runs on its I/O thread: it feeds the session and completes the futures. */
+final class SessionDriver implements SessionListener {
+    private static final Logger LOG = LoggerFactory.getLogger(SessionDriver.class);
+    private static final int MAX_COMMANDS_PER_POLL = 1024;
+    private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final NettyEnvironment environment;
+    private final CommandQueue queue;
+    private final Consumer<Report> listener;
+    private final ClientSession session;
+    /** Results arrive in the order in which the commands were sent. */
+    private final ArrayDeque<CommandQueue.Command> sentCommands = new ArrayDeque<>();
+
+    private final List<CompletableFuture<List<Pair>>> pairRequests = new ArrayList<>();
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private @Nullable String failure;
+
+    SessionDriver(
+            NettyEnvironment environment,
+            List<Address> gateways,
+            String apiKey,
+            ClientOptions options,
+            CommandQueue queue,
+            Consumer<Report> listener) {
+        this.environment = environment;
+        this.queue = queue;
+        this.listener = listener;
+        ClientContext context = new ClientContext(environment, options.settings());
+        session = new ClientSession(context, gateways, apiKey, options.cancelOnDisconnect(), this);
+    }
+
+    void start() {
+        environment.addPoller(this::sendCommands);
+        environment.scheduleRepeating(EXPIRY_INTERVAL_NANOS, queue::refuseExpiredCommands);
+        session.start();
+    }
+
+    CompletableFuture<Void> getTermination() {
+        return termination;
+    }
+
+    void requestPairs(CompletableFuture<List<Pair>> result) {
+        pairRequests.add(result);
+        if (session.isLoggedIn()) {
+            session.requestPairList();
+        }
+    }
+
+    /** Runs once, after the I/O thread's last callback. */
+    void failRemainingCommands(@Nullable Throwable threadFailure) {
+        if (threadFailure != null) {
+            failure = "the client's I/O thread failed: " + threadFailure;
+        }
+        String cause = failure == null ? "the client is closed" : failure;
+        for (CommandQueue.Command command : sentCommands) {
+            command.result().completeExceptionally(new ClientException("the command's status is unknown: " + cause));
+        }
+        queue.close(cause);
+        if (failure == null) {
+            termination.complete(null);
+        } else {
+            termination.completeExceptionally(new ClientException(failure));
+        }
+    }
+
+    @Override
+    public void onLogin(LoginAcceptedDecoder login) {
+        if (!pairRequests.isEmpty()) {
+            session.requestPairList();
+        }
+    }
+
+    @Override
+    public void onAck(long tag, ExecutionReportDecoder report) {
+        sentCommands.removeFirst().result().complete(deliverReport(report));
+    }
+
+    @Override
+    public void onOrderReport(ExecutionReportDecoder report) {
+        deliverReport(report);
+    }
+
+    @Override
+    public void onRefusal(long tag, RefusalDecoder refusal) {
+        sentCommands
+                .removeFirst()
+                .refuse(refusal.reason(), refusal.retryable() == BooleanType.TRUE, "answer of the gateway");
+    }
+
+    @Override
+    public void onPairList(PairListDecoder message) {
+        List<Pair> pairs = new ArrayList<>();
+        for (PairListDecoder.PairsDecoder pair : message.pairs()) {
+            pairs.add(new Pair(
+                    pair.pairId(),
+                    pair.symbol(),
+                    BigDecimal.valueOf(pair.tickUnscaledValue(), pair.tickScale()),
+                    BigDecimal.valueOf(pair.lotUnscaledValue(), pair.lotScale()),
+                    pair.maxPrice(),
+                    pair.minQuantity(),
+                    pair.maxQuantity()));
+        }
+        pairRequests.forEach(request -> request.complete(List.copyOf(pairs)));
+        pairRequests.clear();
+    }
+
+    @Override
+    public void onConnectionLost(String cause) {
+        LOG.info("resuming the session: unresolvedCount={}: {}", sentCommands.size(), cause);
+    }
+
+    @Override
+    public void onProtocolViolation(String description) {
+        LOG.error("the gateway violated the protocol: {}", description);
+    }
+
+    @Override
+    public void onTerminated(DisconnectReason reason, String text) {
+        failure = "the gateway ended the session: reason=" + reason + ": " + text;
+        environment.close();
+    }
+
+    private boolean sendCommands() {
+        queue.refuseExpiredCommands();
+        for (int i = 0; i < MAX_COMMANDS_PER_POLL; i++) {
+            CommandQueue.Command command = session.canSend() ? queue.pollCommand() : null;
+            if (command == null) {
+                return false;
+            }
+            sentCommands.add(command);
+            command.sender().accept(session);
+        }
+        return true;
+    }
+
+    private Report deliverReport(ExecutionReportDecoder message) {
+        Report report = Report.copyOutcome(message.pairId(), message.partitionId(), message.epoch(), message.outcome());
+        try {
+            listener.accept(report);
+        } catch (RuntimeException e) {
+            LOG.error("the report listener failed: pairId={}, sequence={}", report.pairId(), report.sequence(), e);
+        }
+        return report;
+    }
+}

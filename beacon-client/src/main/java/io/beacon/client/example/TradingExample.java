@@ -1,0 +1,45 @@
+package io.beacon.client.example;
+
+import io.beacon.client.BeaconClient;
+import io.beacon.client.Order;
+import io.beacon.client.Pair;
+import io.beacon.client.Report;
+import io.beacon.protocol.codec.Side;
+import io.beacon.runtime.Address;
+import java.io.PrintStream;
+import java.math.BigDecimal;
+import java.util.List;
+
+/** Places a bid, lowers its quantity and cancels it, and prints each report. */
+public final class TradingExample {
+    private TradingExample() {}
+
+    public static void main(String[] arguments) {
+        if (arguments.length != 4) {
+            System.err.println("usage: TradingExample GATEWAY_HOST GATEWAY_PORT API_KEY SYMBOL");
+            System.exit(2);
+        }
+        runExample(new Address(arguments[0], Integer.parseInt(arguments[1])), arguments[2], arguments[3], System.out);
+    }
+
+    public static void runExample(Address gateway, String apiKey, String symbol, PrintStream out) {
+        try (BeaconClient client =
+                BeaconClient.connect(List.of(gateway), apiKey, report -> out.println(formatReport(report)))) {
+            Pair pair = client.getPair(symbol);
+            long price = pair.convertToTicks(new BigDecimal("100"));
+            long quantity = pair.convertToLots(new BigDecimal("2"));
+
+            Report ack = client.placeOrder(pair, Order.createLimitOrder(1, Side.BUY, price, quantity))
+                    .join();
+            if (ack.isAccepted()) {
+                client.replaceOrder(pair, 1, 0, price, quantity / 2).join();
+                client.cancelOrder(pair, 1).join();
+            }
+        }
+    }
+
+    private static String formatReport(Report report) {
+        return report.entryType() + " " + report.outcomeType() + " reason=" + report.reason() + " remainingQuantity="
+                + report.remainingQuantity();
+    }
+}
