@@ -8,7 +8,9 @@ import picocli.CommandLine.Parameters;
 final class AccountCommand {
     private static final String ACCOUNT_HELP = "The account's identifier.";
 
-    @Command(name = "disable", description = "Refuse the account's new orders, and cancel its orders on every pair.")
+    @Command(
+            name = "disable",
+            description = "Refuse the account's new orders and replaces, and cancel its orders on every pair.")
     int disableAccount(
             @Mixin AdminOptions options,
             @Parameters(paramLabel = "ACCOUNT", description = ACCOUNT_HELP) int accountId) {

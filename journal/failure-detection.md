@@ -1,0 +1,52 @@
+# Failure detection in the coordinator
+
+## Problem
+
+The goals are recovery in 250 ms after an owner is killed and in 750 ms after it is paused. A false suspicion is safe,
+but it costs a takeover, and for a large pair without a standby that is seconds. Many JVMs share one machine, so
+heartbeats are late for reasons other than failure, and the coordinator itself can be the one that is paused or cut off.
+
+## Options
+
+| Option | Result |
+|---|---|
+| An ephemeral ZooKeeper node per partition | Not built. A kill would be seen only after the session timeout. With a 1.5 s session, the leader's own failover measures 1.2 to 1.3 s, five times the goal. |
+| Heartbeats to the leader only | Not built. A new leader would have to wait for every partition before it could tell a dead owner from an unheard one. |
+| Connection loss and heartbeats, to all three coordinators | Chosen. Idle cluster, 3 runs: 37, 37 and 43 ms after SIGKILL; 413, 414 and 421 ms after SIGSTOP. |
+
+## What each refinement gains
+
+Each was removed by itself, and `FailoverTest` was run on the simulated runtime.
+
+| Removed | Effect |
+|---|---|
+| The timeout that follows recent gaps (fixed 400 ms instead) | A partition that stalls for 250, 450, 700, 300 and 900 ms loses its pairs. With it, no takeover. The cost: for some tens of seconds after such gaps, a real pause takes up to 1.5 s to detect. A first stall of over 400 ms on a calm cluster still causes a takeover. |
+| The grace period after hearing no partition | False takeovers in 2 of 4 cuts of the leader (0.3 to 8 s), in which one partition reconnects 200 ms after the others. |
+| Comparing an owner's commit stall with the other partitions of its journal group | A group whose disks stall for 5 s causes takeovers, none of which could help. |
+
+All timeouts use a clock that advances by at most 100 ms between two readings, so the coordinator's own pause counts
+against nobody.
+
+## Stored state
+
+ZooKeeper holds intent, never ownership: the highest reported epoch wins. Three things that look like coordinator state
+are deliberately not trusted to it, because it may be restored from an old copy:
+
+- The trading status lives only in the journal. A stored desired status would reopen a halted pair after a restore.
+- The catalog is recovered from the nodes: a node answers an older catalog with its own.
+- Catalog versions, migration identifiers and session identifiers have a lower bound from the wall clock.
+
+`MigratePair` does not wait for its ZooKeeper write, so a slow fsync there cannot delay a move. If the leader dies in
+between, the history shows the trigger `unknown`.
+
+## What failed
+
+- The first design gave each member one connection. A gateway has one per shard, so only one shard would have received
+  revocations. The catalog is now tracked per connection.
+- The admin server first read one request at a time with Netty's `FlowControlHandler` behind the HTTP aggregator and
+  automatic reads off. Requests hung. It now reads freely and closes a connection that pipelines.
+
+## Open
+
+`SubmitEntry` has no reply. An account's cancellation counts as applied after 10 further reports from the same owner,
+epoch and connection with no backlog, and is sent twice. An explicit reply would be exact and faster.
