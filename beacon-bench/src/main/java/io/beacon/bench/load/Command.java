@@ -31,6 +31,9 @@ final class Command {
     long retryNanos;
     int refusalCount;
 
+    /** A preload order is retried without limit, because the book must reach its size. */
+    boolean preload;
+
     /** How long after intendedNanos the generator created the command. */
     long sendLagNanos;
 
@@ -48,5 +51,6 @@ final class Command {
         price = 0;
         quantity = 0;
         refusalCount = 0;
+        preload = false;
     }
 }

@@ -17,14 +17,14 @@ final class CommandTracker {
     private final Sample sample = new Sample();
     private final long firstRetryDelayNanos;
 
-    /** One queue per refusal count. Each has one delay, so it is ordered by time. */
+    /** One queue per attempt. Each has one delay, so it is ordered by time. */
     private final CommandPool.Queue[] retryQueues;
 
     CommandTracker(ShardContext context) {
         this.context = context;
         GeneratorSettings settings = context.plan.getScenario().generator;
         firstRetryDelayNanos = TimeUnit.MILLISECONDS.toNanos(settings.retryDelayMillis);
-        retryQueues = new CommandPool.Queue[settings.maxAttemptCount - 1];
+        retryQueues = new CommandPool.Queue[settings.maxAttemptCount];
         for (int index = 0; index < retryQueues.length; index++) {
             retryQueues[index] = pool.createQueue();
         }
@@ -59,8 +59,8 @@ final class CommandTracker {
     }
 
     void refuseCommand(Command command, boolean retryable, long nowNanos) {
-        int retryIndex = command.refusalCount++;
-        if (retryable && retryIndex < retryQueues.length) {
+        int retryIndex = Math.min(command.refusalCount++, retryQueues.length - 1);
+        if (retryable && (command.preload || command.refusalCount < retryQueues.length)) {
             command.retryNanos = nowNanos + (firstRetryDelayNanos << retryIndex);
             retryQueues[retryIndex].addLast(command);
         } else {

@@ -4,6 +4,7 @@ import io.beacon.bench.report.Sample;
 import io.beacon.bench.scenario.LoadPlan;
 import io.beacon.bench.scenario.SessionPlan;
 import io.beacon.history.HistoryWriter;
+import io.beacon.protocol.Records;
 import io.beacon.runtime.Environment;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,10 +19,10 @@ import java.util.function.Consumer;
  * the origin of time, so they can run in different processes. Used only on the environment's thread.
  */
 final class LoadShard {
-    /** Over all shards. The first stays below a listen backlog, and the second below the gateways' queue limits. */
+    /** Over all shards. The first stays below a listen backlog, and the second below a gateway's credits. */
     private static final int MAX_PENDING_LOGIN_COUNT = 512;
 
-    private static final int MAX_PENDING_PRELOAD_COUNT = 8192;
+    private static final int MAX_PENDING_PRELOAD_COUNT = Records.DEFAULT_CREDIT_LIMIT;
 
     /** Retries wait for the next poll, so this is their resolution while the load is idle. */
     private static final long MAX_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);

@@ -75,6 +75,7 @@ final class Trader {
 
     void preparePreloadOrder(Command command, RandomGenerator random) {
         command.kind = CommandKind.LIMIT;
+        command.preload = true;
         prepareOrder(command, Math.max(1, pair.preloadOffset().drawSample(random)), 0, random);
     }
 

@@ -109,6 +109,16 @@ class LoadShardTest {
                 .isCloseTo(4000, withinPercentage(5));
     }
 
+    @Test
+    void retriesPreloadOrdersWithoutLimit() {
+        gateway.refusing = true;
+        world.schedule(TimeUnit.MILLISECONDS.toNanos(400), () -> gateway.refusing = false);
+        startLoad(
+                "{sessions: [{count: 2, pairs: 1, skew: 0}], flows: [], preloads: [{pairs: 1, order_count: 100}], generator: {max_attempt_count: 1}}");
+
+        assertThat(gateway.matcher.getRestingOrderCount()).isEqualTo(100);
+    }
+
     private void startLoad(String yaml) {
         LoadPlan plan = TestPlans.createPlan(yaml);
         LoadTarget target = new LoadTarget(TestPlans.CATALOG, new ApiKeys(new byte[32]), 2);
