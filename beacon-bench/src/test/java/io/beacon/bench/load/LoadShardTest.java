@@ -54,7 +54,8 @@ class LoadShardTest {
         assertThat(countResults(0, 1000, result -> true)).isCloseTo(4000, withinPercentage(5));
         assertThat(countResults(1000, 2000, result -> true)).isCloseTo(12_000, withinPercentage(3));
         assertThat(countResults(2000, 4000, result -> true)).isCloseTo(20_000, withinPercentage(3));
-        assertThat(countResults(1, 3000, result -> result.sendLagMicros() > 100))
+        // The pacing interval of 100 us, plus the simulated duration of a round.
+        assertThat(countResults(1, 3000, result -> result.sendLagMicros() > 200))
                 .isZero();
         assertThat(countResults(0, 3000, Result::rejected)).isLessThan(36_000 / 20);
         assertThat(gateway.fillCount).isGreaterThan(500);
