@@ -29,7 +29,15 @@ Two parts were varied by themselves in `SurgeDetectorTest`:
 Confirmation counts raw 25 ms reports. A moving average was rejected because its tail turns a short, tall burst into a
 long one: with a 100 ms time constant, 25 ms at 400,000/s would stay above 12,000/s for about 250 ms.
 
+In one `slice` run on a loaded 32-core machine, the threshold was 12,163/s and the migration started 200 ms after the
+pair passed it, at about 20,000/s of a ramp to 200,000/s. No other pair moved and no takeover occurred.
+
 ## What failed
+
+Utilization was first the thread's busy fraction. In `slice`, on a heavily loaded machine, the source was 93% busy at
+47,000 commands/s with a queue delay of 0.2 ms, because each command had its own small batch. Every trading partition
+would have looked too full for a standby or a moved pair. Utilization is now estimated from matching time and rate, and
+equals the busy fraction only during an overload.
 
 With three hot pairs and two spares, two pairs landed on one spare. The source had reported `COMPLETED`, the target had
 not yet reported `OWNER`, and for those milliseconds the spare looked empty. A pair between two owners now counts as
@@ -41,4 +49,5 @@ leader therefore stores each hot pair's baseline.
 ## Not measured
 
 The `overload` rule and the move to a shared partition have run only against modelled load, not in the `choke` and
-`correlated` scenarios. The overload limits, 85% and 5 ms, are first estimates.
+`correlated` scenarios. The overload limits, the factor 2 on matching time and the assumed capacity are first
+estimates.

@@ -117,8 +117,9 @@ final class LoadReports {
                 commandCount += copy.commandCount - copy.sampledCommandCount;
             }
         }
-        boolean overloaded = partition.overload.addSample(intervalNanos, busyNanos, partition.queueDelayNanos);
-        double utilization = Math.min(1, (double) busyNanos / intervalNanos);
+        boolean overloaded = partition.overload.addSample(
+                intervalNanos, busyNanos, pairBusyNanos, commandCount, partition.queueDelayNanos);
+        double utilization = partition.overload.getSampleUtilization();
         boolean marketActive = !clock.hasElapsed(tradingNanos, MARKET_ACTIVE_MILLIS);
         for (PairCopy copy : partition.copies) {
             if (!copy.sampled || copy.role != PairRole.OWNER || copy != copy.pair.lastOwner) {

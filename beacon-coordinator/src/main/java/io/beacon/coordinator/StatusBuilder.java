@@ -102,6 +102,7 @@ final class StatusBuilder {
                 failures.isReady(partition),
                 leader != null && leader.control.drainingPartitionIds.contains(partition.getId()),
                 running ? partition.overload.getUtilization() : 0,
+                running ? partition.overload.getBusyFraction() : 0,
                 Math.round(
                         owned.stream().mapToDouble(pair -> pair.surge.getRate()).sum()),
                 running ? partition.queueDelayNanos : 0,

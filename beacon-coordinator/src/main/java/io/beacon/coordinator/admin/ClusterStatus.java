@@ -35,13 +35,19 @@ public record ClusterStatus(
             boolean ready,
             @Nullable String unavailableReason) {}
 
-    /** utilization is the busy fraction of the matcher thread, from 0 to 1. */
+    /**
+     * The placement and load of one partition.
+     *
+     * @param utilization the estimated used fraction of its capacity, from 0 to 1
+     * @param busyFraction the fraction of time in which its thread works, which small batches inflate
+     */
     public record PartitionStatus(
             int partitionId,
             boolean spare,
             boolean ready,
             boolean draining,
             double utilization,
+            double busyFraction,
             long commandsPerSecond,
             long queueDelayNanos,
             List<Integer> ownedPairIds,

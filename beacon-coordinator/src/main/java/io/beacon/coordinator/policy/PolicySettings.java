@@ -7,7 +7,7 @@ package io.beacon.coordinator.policy;
  * @param minHotCommandsPerSecond the lowest threshold
  * @param hotCommandsPerSecond the highest threshold, and that of a pair without a baseline
  * @param confirmationMillis how long a pair must stay above its threshold to be hot
- * @param overloadUtilization a partition is overloaded at this utilization, together with overloadQueueDelayMicros
+ * @param overloadUtilization a partition is overloaded at this busy fraction, together with overloadQueueDelayMicros
  * @param targetUtilization no pair moves to a shared partition whose utilization would then exceed this
  * @param coolDownMillis how long a pair must be cool, and its home partition ready, before the pair returns
  * @param retryDelayMillis the delay after a pair's first aborted migration; it doubles with each further one
