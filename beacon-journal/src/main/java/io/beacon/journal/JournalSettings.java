@@ -3,7 +3,7 @@ package io.beacon.journal;
 /**
  * Settings of a journal replica.
  *
- * @param initialSegmentBytes the size of the first write-ahead log segment after a start; sizes then double
+ * @param initialSegmentBytes the least size of the first write-ahead log segment after a start; sizes then double
  * @param segmentBytes the largest segment size
  * @param maxUnarchivedBytes appends are refused while the segments that are not archived exceed this size. It bounds
  *     the memory for entries and the restart time.

@@ -20,12 +20,13 @@ public interface LogWriter {
 
         /**
          * The writer has stopped because a replica promised higherEpoch to another owner. Entries that were not
-         * reported as committed may or may not be in the next owner's log.
+         * reported as committed may or may not be in the next owner's log. If two takeovers chose the same term,
+         * higherEpoch equals the writer's epoch and ownerPartitionId may be -1.
          */
         void onFenced(long higherEpoch, int ownerPartitionId);
     }
 
-    /** Copies entries to the end of the log. They are sent in the current round of pollers. Valid after onStart. */
+    /** Copies entries to the end of the log. Each call sends a frame, so pass batches. Valid after onStart. */
     void appendEntries(DirectBuffer entries, int offset, int entryCount);
 
     /** Returns the sequence of the next appended entry. The first entry of a log has sequence 1. */

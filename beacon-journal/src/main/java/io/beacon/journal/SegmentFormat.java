@@ -3,6 +3,7 @@ package io.beacon.journal;
 import io.beacon.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,10 @@ final class SegmentFormat {
         String path = JournalFiles.getSegmentPath(segmentId);
         ByteBuffer content;
         try (DiskFile file = files.disk().openFile(path)) {
-            content = JournalFiles.readBytes(file, 0, Math.toIntExact(file.getSize()));
+            // A segment that grew while the disk was slow can exceed the heap.
+            content = ByteBuffer.allocateDirect(Math.toIntExact(file.getSize())).order(ByteOrder.LITTLE_ENDIAN);
+            file.read(content, 0);
+            content.flip();
         }
         if (content.limit() < HEADER_LENGTH
                 || content.getInt() != MAGIC

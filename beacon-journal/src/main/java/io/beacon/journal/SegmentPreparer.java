@@ -1,5 +1,7 @@
 package io.beacon.journal;
 
+import static io.beacon.cluster.Catalog.JOURNAL_GROUP_SIZE;
+
 import io.beacon.runtime.Environment;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -32,7 +34,10 @@ final class SegmentPreparer {
         this.settings = settings;
         jobs = new BackgroundJobs(environment, "journal-prepare", settings);
         nextSegmentId = firstSegmentId;
-        nextSizeBytes = settings.initialSegmentBytes();
+        // Unequal sizes make the replicas of a group close and archive their segments at different times.
+        int scale = JOURNAL_GROUP_SIZE + files.memberIndex() % JOURNAL_GROUP_SIZE;
+        nextSizeBytes = (int)
+                Math.min(settings.segmentBytes(), (long) settings.initialSegmentBytes() * scale / JOURNAL_GROUP_SIZE);
     }
 
     @Nullable

@@ -79,6 +79,11 @@ final class StorageLoader {
     private long loadNewestArchive(long recentSegmentId) throws IOException {
         ArchiveReader reader = new ArchiveReader(files);
         long archiveId = files.findNewestArchiveId(recentSegmentId);
+        if (archiveId == 0 && recentSegmentId > 1 && !files.isMarkedIncomplete()) {
+            // Treating an unmounted volume as damage could empty all three replicas at once.
+            throw new IOException("journal/archive has no files, but the oldest segmentId is " + recentSegmentId
+                    + "; mount or restore that directory, or empty the data directory to copy it from the peers");
+        }
         for (; archiveId > 0; archiveId--) {
             String path = JournalFiles.getArchivePath(archiveId);
             try {

@@ -62,6 +62,18 @@ class ReplicaProtocolTest {
         assertThat(second.sendFence(0)).isEqualTo("granted sequence=4 term=2");
     }
 
+    @Test
+    void shouldStopCopyingLogOfWriterThatIsFenced() {
+        first.sendAppend(1, 0, 0, 5, 0);
+        group.world.getNetwork().cut("journal-0", "journal-1");
+        assertThat(first.sendAppend(0, 5, 1, 0, 0)).isEqualTo("refused");
+        assertThat(second.sendAppend(0, 0, 0, 2, 0)).isEqualTo("ack 2");
+
+        group.world.getNetwork().healAll();
+
+        assertThat(second.sendFence(0)).isEqualTo("granted sequence=2 term=2");
+    }
+
     /** Aeron pull request 1898: a restarted follower replayed beyond the commit position. */
     @Test
     void shouldNotServeUncommittedTailBeforeOrAfterRestart() {

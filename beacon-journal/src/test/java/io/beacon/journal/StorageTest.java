@@ -183,6 +183,27 @@ class StorageTest {
     }
 
     @Test
+    void shouldWaitForMissingArchiveDirectory() throws IOException {
+        commitAndSettle(2000);
+        group.killReplica(0);
+        List<String> paths = disk.listPaths().stream()
+                .filter(path -> path.startsWith("journal/archive"))
+                .toList();
+        for (String path : paths) {
+            files.disk().renameFile(path, "unmounted/" + path);
+        }
+        group.startReplica(0);
+        group.world.runFor(SECOND);
+        assertThat(group.getNotReadyReason(0)).contains("journal/archive has no files");
+
+        for (String path : paths) {
+            files.disk().renameFile("unmounted/" + path, path);
+        }
+        group.waitUntilReady();
+        assertThat(disk.listPaths()).noneMatch(path -> path.endsWith(".damaged"));
+    }
+
+    @Test
     void shouldRefuseDiskOfAnotherMember() {
         group.killReplica(0);
         disk.restoreImage(group.getDisk(1).copyImage());
