@@ -32,6 +32,11 @@ public record Member(Role role, int index, String host, int port, boolean spare)
         return new Address(host, port + 2);
     }
 
+    /** Returns the address of a gateway for FIX clients. */
+    public Address getFixAddress() {
+        return new Address(host, port + 5);
+    }
+
     /** Returns the address of a journal member's checkpoint server. */
     public Address getCheckpointAddress() {
         return new Address(host, port + 3);

@@ -9,22 +9,22 @@ import org.agrona.MutableDirectBuffer;
  * The fields of one command, reused for every command of a shard. The enum fields are raw bytes, so that an invalid
  * value reaches the matcher, which rejects it with a specific reason.
  */
-final class CommandFields {
+public final class CommandFields {
     private final EntryEncoder encoder = new EntryEncoder();
 
     EntryType entryType = EntryType.NULL_VAL;
     long requestSequence;
     int pairId;
-    short side;
-    short orderType;
-    short selfTradePrevention;
-    long clientOrderId;
-    long price;
-    long quantity;
-    long relatedId;
+    public short side;
+    public short orderType;
+    public short selfTradePrevention;
+    public long clientOrderId;
+    public long price;
+    public long quantity;
+    public long relatedId;
 
     /** Starts the next command; all other fields become 0. */
-    CommandFields reset(EntryType newEntryType, long newRequestSequence, int newPairId) {
+    public CommandFields reset(EntryType newEntryType, long newRequestSequence, int newPairId) {
         entryType = newEntryType;
         requestSequence = newRequestSequence;
         pairId = newPairId;

@@ -19,8 +19,11 @@ import org.slf4j.LoggerFactory;
 public final class GatewayNode {
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewayNode.class);
     private static final int RANDOM_ID_BITS = 17;
-    private static final int MAX_MEMBER_COUNT =
-            (1 << (Integer.SIZE - 1 - RANDOM_ID_BITS)) / GatewaySettings.MAX_SHARD_COUNT;
+
+    /** The indexes from {@link GatewaySettings#MAX_SHARD_COUNT} on are for shards that serve only another protocol. */
+    private static final int SHARD_INDEX_COUNT = 32;
+
+    private static final int MAX_MEMBER_COUNT = (1 << (Integer.SIZE - 1 - RANDOM_ID_BITS)) / SHARD_INDEX_COUNT;
 
     private final Catalog initialCatalog;
     private final Member self;
@@ -29,6 +32,7 @@ public final class GatewayNode {
     private final Router router;
     private final SessionManager sessionManager;
     private final BinaryAdapter binaryAdapter;
+    private volatile Catalog newestCatalog;
 
     /** Creates the only shard of a gateway. */
     public GatewayNode(
@@ -53,6 +57,7 @@ public final class GatewayNode {
             int shardIndex,
             long incarnation) {
         initialCatalog = catalog;
+        newestCatalog = catalog;
         this.self = self;
         this.incarnation = incarnation;
         resources = new ShardResources(
@@ -69,12 +74,18 @@ public final class GatewayNode {
     }
 
     public void start() {
+        startWithoutBinaryPort();
+        resources.environment().listen(self.getClientAddress(), ConnectionKind.CLIENT, binaryAdapter::createHandler);
+        LOGGER.info("{} accepts clients at {}: gatewayId={}", self.getName(), self.getClientAddress(), getGatewayId());
+    }
+
+    /** Starts a shard whose sessions all come from {@link #openSession}. */
+    public void startWithoutBinaryPort() {
         Environment environment = resources.environment();
         updateCatalog(initialCatalog);
         environment.addPoller(this::poll);
         environment.scheduleRepeating(
                 TimeUnit.MILLISECONDS.toNanos(SessionManager.TICK_MILLIS), sessionManager::onTick);
-        environment.listen(self.getClientAddress(), ConnectionKind.CLIENT, binaryAdapter::createHandler);
         new CoordinatorClient(environment, initialCatalog, self, incarnation, new CoordinatorClient.Listener() {
             @Override
             public void onCatalog(Catalog catalog) {
@@ -86,7 +97,16 @@ public final class GatewayNode {
                 return GatewayNode.this.getNotReadyReason();
             }
         });
-        LOGGER.info("{} accepts clients at {}: gatewayId={}", self.getName(), self.getClientAddress(), getGatewayId());
+    }
+
+    /** Opens a session for the adapter of another client protocol, which runs on this shard's thread. */
+    public Session openSession(SessionTransport transport) {
+        return sessionManager.openSession(transport);
+    }
+
+    /** Returns the newest catalog that this shard has received. Any thread may call it. */
+    public Catalog getCatalog() {
+        return newestCatalog;
     }
 
     public int getGatewayId() {
@@ -108,6 +128,7 @@ public final class GatewayNode {
     }
 
     void updateCatalog(Catalog catalog) {
+        newestCatalog = catalog;
         resources.feedLinks().updateCatalog(catalog);
         router.updateCatalog(catalog);
         sessionManager.updateCatalog(catalog);
@@ -126,11 +147,11 @@ public final class GatewayNode {
      * shard from its predecessor, so that owners notice the predecessor's loss and cancel its sessions' orders.
      */
     private static int createGatewayId(Environment environment, int memberIndex, int shardIndex) {
-        if (memberIndex >= MAX_MEMBER_COUNT || shardIndex < 0 || shardIndex >= GatewaySettings.MAX_SHARD_COUNT) {
+        if (memberIndex >= MAX_MEMBER_COUNT || shardIndex < 0 || shardIndex >= SHARD_INDEX_COUNT) {
             throw new IllegalArgumentException("memberIndex=" + memberIndex + " must be below " + MAX_MEMBER_COUNT
-                    + " and shardIndex=" + shardIndex + " below " + GatewaySettings.MAX_SHARD_COUNT);
+                    + " and shardIndex=" + shardIndex + " below " + SHARD_INDEX_COUNT);
         }
-        int shardNumber = memberIndex * GatewaySettings.MAX_SHARD_COUNT + shardIndex;
+        int shardNumber = memberIndex * SHARD_INDEX_COUNT + shardIndex;
         return shardNumber << RANDOM_ID_BITS | environment.getRandom().nextInt(1, 1 << RANDOM_ID_BITS);
     }
 }

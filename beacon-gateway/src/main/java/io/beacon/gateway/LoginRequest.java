@@ -6,7 +6,7 @@ import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** The untrusted fields of a login, in any client protocol. */
-record LoginRequest(
+public record LoginRequest(
         String apiKey,
         boolean cancelOnDisconnect,
         int previousGeneration,

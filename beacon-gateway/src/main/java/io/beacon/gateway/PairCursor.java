@@ -1,4 +1,4 @@
 package io.beacon.gateway;
 
 /** The outcome sequence of the last report that a session has, or needs no replay of, on a pair. */
-record PairCursor(int pairId, long sequence) {}
+public record PairCursor(int pairId, long sequence) {}

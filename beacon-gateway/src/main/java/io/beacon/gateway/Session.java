@@ -19,7 +19,7 @@ import org.slf4j.event.Level;
  * #startLogin}, {@link #submitCommand}, {@link #disconnect} and {@link #close}, and receives the results through its
  * {@link SessionTransport}. Every method may be called after the session has closed.
  */
-final class Session {
+public final class Session {
     private enum State {
         AWAITING_LOGIN,
         LOGGING_IN,
@@ -62,23 +62,23 @@ final class Session {
         return transport;
     }
 
-    int getSessionId() {
+    public int getSessionId() {
         return sessionId;
     }
 
-    int getAccountId() {
+    public int getAccountId() {
         return accountId;
     }
 
-    int getGeneration() {
+    public int getGeneration() {
         return generation;
     }
 
-    long getNextRequestSequence() {
+    public long getNextRequestSequence() {
         return nextRequestSequence;
     }
 
-    int getMaxUnresolvedCount() {
+    public int getMaxUnresolvedCount() {
         return resources.settings().maxUnresolvedCount();
     }
 
@@ -86,11 +86,11 @@ final class Session {
         return cancelOnDisconnect;
     }
 
-    boolean isAuthenticated() {
+    public boolean isAuthenticated() {
         return state == State.LOGGING_IN || state == State.ACTIVE;
     }
 
-    boolean isClosed() {
+    public boolean isClosed() {
         return state == State.CLOSED;
     }
 
@@ -103,13 +103,13 @@ final class Session {
     }
 
     /** Records one message from the client, of any type. */
-    void recordInput() {
+    public void recordInput() {
         if (state == State.ACTIVE) {
             idleTickCount = 0;
         }
     }
 
-    void startLogin(LoginRequest request) {
+    public void startLogin(LoginRequest request) {
         String error = state == State.AWAITING_LOGIN ? request.findError() : "a connection has only one login";
         if (error != null) {
             disconnect(DisconnectReason.PROTOCOL_ERROR, error);
@@ -138,7 +138,7 @@ final class Session {
         }
     }
 
-    void submitCommand(CommandFields fields) {
+    public void submitCommand(CommandFields fields) {
         if (!checkCommand(fields.requestSequence)) {
             return;
         }
@@ -159,7 +159,7 @@ final class Session {
     }
 
     /** Records one message that was sent or held. Disconnects a client whose undelivered data is above its limit. */
-    void recordOutput() {
+    public void recordOutput() {
         if (++uncheckedMessageCount < BUFFER_CHECK_MESSAGE_COUNT) {
             return;
         }
@@ -173,7 +173,7 @@ final class Session {
         }
     }
 
-    void disconnect(DisconnectReason reason, String text) {
+    public void disconnect(DisconnectReason reason, String text) {
         if (isClosed()) {
             return;
         }
@@ -190,7 +190,7 @@ final class Session {
     }
 
     /** Drops queued commands and undelivered reports. The client learns the result of each command when it resumes. */
-    void close() {
+    public void close() {
         if (isClosed()) {
             return;
         }

@@ -9,7 +9,7 @@ import org.agrona.DirectBuffer;
  * What a {@link Session} needs from a client protocol. Messages reach the client in the order of the calls. No method
  * blocks or calls the session.
  */
-interface SessionTransport {
+public interface SessionTransport {
     /** cursors are the chain ends of the pairs that the login request did not name. */
     void sendLoginAccepted(Session session, List<PairCursor> cursors);
 

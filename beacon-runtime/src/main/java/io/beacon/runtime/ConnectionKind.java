@@ -5,7 +5,9 @@ public enum ConnectionKind {
     /** Another node. The transport exchanges keepalives and closes a connection that is silent for 3 seconds. */
     INTERNAL(16 << 20),
     /** A trader or subscriber, whose input is untrusted. The application protocol detects silence. */
-    CLIENT(256 << 10);
+    CLIENT(256 << 10),
+    /** As CLIENT, for a protocol with its own framing: there is no length prefix, and a frame is any run of bytes. */
+    CLIENT_STREAM(256 << 10);
 
     private final int maxFrameLength;
 

@@ -51,7 +51,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void send(DirectBuffer message, int length, DirectBuffer payload, int payloadOffset, int payloadLength) {
         if (open) {
-            writer.writePrefix(length + payloadLength);
+            if (kind != ConnectionKind.CLIENT_STREAM) {
+                writer.writePrefix(length + payloadLength);
+            }
             writer.writeBytes(message, 0, length);
             writer.writeBytes(payload, payloadOffset, payloadLength);
             sentInInterval = true;
@@ -116,7 +118,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         silentIntervalCount = 0;
         try {
             if (open && network.loop.isRunning()) {
-                reader.readBytes(input.view, input.writerIndex());
+                if (kind == ConnectionKind.CLIENT_STREAM) {
+                    onFrame(input.view, 0, input.writerIndex());
+                } else {
+                    reader.readBytes(input.view, input.writerIndex());
+                }
             }
         } catch (RuntimeException | Error e) {
             handleException(e);
@@ -205,7 +211,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
 
     private void handleException(Throwable cause) {
-        if (kind == ConnectionKind.CLIENT && cause instanceof RuntimeException) {
+        if (kind != ConnectionKind.INTERNAL && cause instanceof RuntimeException) {
             LOG.warn("closing client connection after an exception: remoteAddress={}", channel.remoteAddress(), cause);
             close();
         } else {
