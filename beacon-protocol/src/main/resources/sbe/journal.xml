@@ -97,13 +97,16 @@
   </sbe:message>
 
   <!-- Replica to reader or peer; the payload is entries. failed means that the target is absent or a file is
-       unreadable. previousEpoch is the epoch of entry firstSequence - 1. -->
+       unreadable. previousEpoch is the epoch of entry firstSequence - 1. Also in a failed result, the entries from
+       firstSequence to epochCommittedSequence, if any, are committed and have firstEpoch. -->
   <sbe:message name="JournalReadResult" id="211">
     <field name="requestId" id="1" type="int64"/>
     <field name="firstSequence" id="2" type="int64"/>
     <field name="previousEpoch" id="3" type="int64"/>
     <field name="committedSequence" id="4" type="int64"/>
     <field name="failed" id="5" type="BooleanType"/>
+    <field name="firstEpoch" id="6" type="int64"/>
+    <field name="epochCommittedSequence" id="7" type="int64"/>
   </sbe:message>
 
   <!-- Learner to peer: merge incarnationVector, sync, and answer with JournalRecoveryState. -->

@@ -114,6 +114,7 @@ final class CatchUp {
             return;
         }
         if (result.failed() != BooleanType.FALSE) {
+            adoptCommit(copy.log, result);
             switchPeer(copy);
             return;
         }
@@ -128,6 +129,18 @@ final class CatchUp {
             // The target has changed to a log that diverges earlier.
             copy.matchSequence = 0;
             delayedCopies.add(copy);
+        }
+    }
+
+    /**
+     * The peer may have a damaged copy of entries that this log holds without knowing that they are committed. Learning
+     * that lets the next read start after them, and lets the peer repair its file from this replica.
+     */
+    private static void adoptCommit(PairLog log, JournalReadResultDecoder result) {
+        long limitSequence = Math.min(log.getLastSequence(), result.epochCommittedSequence());
+        long sequence = log.getEpochHistory().getEpochEnd(result.firstSequence(), limitSequence);
+        if (sequence >= result.firstSequence() && log.holdsEntry(sequence, result.firstEpoch())) {
+            log.advanceCommit(sequence);
         }
     }
 

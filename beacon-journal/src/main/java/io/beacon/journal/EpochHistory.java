@@ -51,6 +51,12 @@ final class EpochHistory {
         return count == 0 ? Epochs.NONE : epochs.getLong(count - 1);
     }
 
+    /** Returns the last sequence of the epoch that contains sequence, or limitSequence if that is lower. */
+    long getEpochEnd(long sequence, long limitSequence) {
+        int count = countEpochsUpTo(sequence);
+        return count == epochs.size() ? limitSequence : Math.min(limitSequence, startSequences.getLong(count) - 1);
+    }
+
     void addEpoch(long startSequence, long epoch) {
         startSequences.addLong(startSequence);
         epochs.addLong(epoch);

@@ -167,12 +167,16 @@ final class ReadServer {
     }
 
     private void sendResult(Read read, DirectBuffer entries, int entryCount, BooleanType failed) {
+        EpochHistory history = read.log().getEpochHistory();
         message.beginMessage(resultEncoder)
                 .requestId(read.requestId())
                 .firstSequence(read.firstSequence())
-                .previousEpoch(read.log().getEpochHistory().getEpoch(read.firstSequence() - 1))
+                .previousEpoch(history.getEpoch(read.firstSequence() - 1))
                 .committedSequence(read.log().getCommittedSequence())
-                .failed(failed);
+                .failed(failed)
+                .firstEpoch(history.getEpoch(read.firstSequence()))
+                .epochCommittedSequence(
+                        history.getEpochEnd(read.firstSequence(), read.log().getCommittedSequence()));
         read.connection().send(message.getBuffer(), message.getLength(), entries, 0, entryCount * ENTRY_LENGTH);
     }
 }

@@ -223,8 +223,7 @@ final class FaultScenario {
             client.process.kill();
             clients.set(index, new SimulatedClient(group, index));
         } else {
-            client.process.pause();
-            world.schedule(drawFaultNanos(), client.process::resume);
+            client.pauseFor(drawFaultNanos());
         }
     }
 

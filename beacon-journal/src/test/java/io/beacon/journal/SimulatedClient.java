@@ -25,6 +25,7 @@ final class SimulatedClient {
     private final int partitionId;
     private final long incarnation;
     private final JournalClient client;
+    private int pauseCount;
 
     SimulatedClient(SimulatedGroup group, int partitionId) {
         this.group = group;
@@ -36,7 +37,17 @@ final class SimulatedClient {
     }
 
     boolean isRunning() {
-        return process.isAlive() && !process.isPaused();
+        return process.isAlive() && pauseCount == 0;
+    }
+
+    /** The pause ends when the process has run its deferred callbacks, because execute defers until then. */
+    void pauseFor(long nanos) {
+        pauseCount++;
+        process.pause();
+        group.world.schedule(nanos, () -> {
+            process.resume();
+            process.execute(() -> pauseCount--);
+        });
     }
 
     Writer startTakeover(int pairId) {

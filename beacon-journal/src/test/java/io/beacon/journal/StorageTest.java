@@ -165,6 +165,34 @@ class StorageTest {
     }
 
     @Test
+    void shouldRecoverWhenOnlyReplicaThatKnowsCommitHasDamagedArchive() throws IOException {
+        ScriptedWriter script = new ScriptedWriter(group, 2);
+        commitAndSettle(0);
+        writer.close();
+        script.sendAppend(1, 1, 1, 100, 1);
+        script.sendAppend(0, 1, 1, 101, 101);
+        group.killReplica(0);
+        loadState();
+        long newestArchiveId = files.findNewestArchiveId(0);
+        for (long segmentId = 1; segmentId <= newestArchiveId; segmentId++) {
+            if (!new ArchiveReader(files)
+                    .readIndex(segmentId)
+                    .getPair(PAIR_ID)
+                    .blocks()
+                    .isEmpty()) {
+                disk.flipBit(JournalFiles.getArchivePath(segmentId), 0);
+            }
+        }
+        for (int index = 0; index < 3; index++) {
+            group.restartReplica(index);
+        }
+
+        group.waitUntilReady();
+
+        assertThat(script.sendFence(2)).isEqualTo("granted sequence=102 term=2");
+    }
+
+    @Test
     void shouldFindEntriesAcrossArchiveDirectories() throws IOException {
         JournalSettings settings = new JournalSettings(256, 256, 64 << 10, 64 << 10, 4 << 10, 0, 4, 64, 60_000, 4);
         SimulatedGroup tinyGroup = new SimulatedGroup(1, settings);
