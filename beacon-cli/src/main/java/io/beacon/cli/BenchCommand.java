@@ -57,6 +57,12 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--keep-data", description = "Keep the started cluster's data, for example for beacon replay.")
     boolean keepClusterData;
 
+    @Option(
+            names = "--scale",
+            paramLabel = "FACTOR",
+            description = "Multiply the rates and preloads by a factor up to 1. The report labels the run as reduced.")
+    double loadScale = 1;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         BenchOptions options = new BenchOptions(
@@ -66,8 +72,9 @@ final class BenchCommand implements Callable<Integer> {
                 !migrationDisabled,
                 attachedClusterFile,
                 keepClusterData);
-        Report report = runScenario(
-                Scenario.readFile(scenarioFile), options, spec.commandLine().getOut());
+        Scenario scenario = Scenario.readFile(scenarioFile);
+        scenario.scaleLoad(loadScale);
+        Report report = runScenario(scenario, options, spec.commandLine().getOut());
         return report.verification().isPassed() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 

@@ -11,9 +11,13 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        executeAndExit(createCommandLine(), arguments);
+    }
+
+    static void executeAndExit(CommandLine commandLine, String[] arguments) {
         int exitCode;
         try {
-            exitCode = createCommandLine().execute(arguments);
+            exitCode = commandLine.execute(arguments);
         } finally {
             LogConfigurator.flushLogs();
         }
@@ -21,7 +25,11 @@ public final class Main {
     }
 
     static CommandLine createCommandLine() {
-        return new CommandLine(new BeaconCommand())
+        return createCommandLine(new BeaconCommand());
+    }
+
+    static CommandLine createCommandLine(Object rootCommand) {
+        return new CommandLine(rootCommand)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((exception, command, parseResult) -> reportFailure(exception, command));
     }

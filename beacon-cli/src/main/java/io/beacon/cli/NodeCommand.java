@@ -1,6 +1,7 @@
 package io.beacon.cli;
 
 import io.beacon.cli.node.NodeContext;
+import io.beacon.cli.node.NodeHooks;
 import io.beacon.cli.node.NodeRole;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
@@ -34,10 +35,15 @@ final class NodeCommand implements Callable<Integer> {
             JvmOptions.createOptions(file, member, Machine.detectMachine()).forEach(System.out::println);
             return ExitCode.OK;
         }
+        throw runNode(file, member, NodeHooks.NONE);
+    }
+
+    /** Returns the failure that stopped the node. */
+    static IllegalStateException runNode(ClusterFile file, Member member, NodeHooks hooks) throws IOException {
         LogConfigurator.enableNodeLogging();
         NodeRole role = NodeRole.createRole(file, member.role());
-        NodeContext context = NodeContext.open(file, member);
+        NodeContext context = NodeContext.open(file, member, hooks);
         role.start(context);
-        throw context.awaitFailure();
+        return context.awaitFailure();
     }
 }

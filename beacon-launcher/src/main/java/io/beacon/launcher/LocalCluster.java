@@ -32,11 +32,18 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration READY_POLL_INTERVAL = Duration.ofMillis(100);
 
     private final ClusterFile file;
+    private final String mainClass;
     /** The processes that this instance started and has not killed or detached. */
     private final Map<Member, NodeProcess> children = new LinkedHashMap<>();
 
     public LocalCluster(ClusterFile file) {
+        this(file, MAIN_CLASS);
+    }
+
+    /** mainClass receives the arguments of beacon node. */
+    public LocalCluster(ClusterFile file, String mainClass) {
         this.file = file;
+        this.mainClass = mainClass;
     }
 
     public ClusterFile getFile() {
@@ -179,11 +186,7 @@ public final class LocalCluster implements AutoCloseable {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JvmOptions.createOptions(file, member, machine));
         command.addAll(List.of(
-                MAIN_CLASS,
-                "node",
-                member.getName(),
-                "--cluster",
-                file.getPath().toString()));
+                mainClass, "node", member.getName(), "--cluster", file.getPath().toString()));
         Map<String, String> variables = Map.of(
                 "CLASSPATH",
                 System.getProperty("java.class.path"),

@@ -7,4 +7,7 @@ public interface MigrationObserver {
     MigrationObserver NONE = (pairId, phase, sourcePartitionId, targetPartitionId) -> {};
 
     void onPhase(int pairId, MigrationPhase phase, int sourcePartitionId, int targetPartitionId);
+
+    /** Called in cutover, once the SEAL and the Handoff have been sent and before the gateways are redirected. */
+    default void onSeal(int pairId, int sourcePartitionId, int targetPartitionId) {}
 }

@@ -208,6 +208,7 @@ final class SourceMigration implements ConnectionHandler {
                 .firstSequence(firstSequence);
         context.sendMessage(target, tail, 0, length);
         target.flush();
+        context.observer.onSeal(report.pairId, context.partitionId, report.targetPartitionId);
         pair.redirectConsumers(report.targetPartitionId, Epochs.getNextHandoffEpoch(pair.getEpoch()));
     }
 

@@ -1,5 +1,6 @@
 package io.beacon.runtime;
 
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +76,12 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
      */
     public void setSpinNanos(long spinNanos) {
         loop.setSpinNanos(spinNanos);
+    }
+
+    /** Lets initializer add handlers before the last one of each later outgoing channel, before it connects. */
+    public void setOutgoingChannelInitializer(BiConsumer<Address, Channel> initializer) {
+        loop.requireOwnThread();
+        network.setOutgoingChannelInitializer(initializer);
     }
 
     /**

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,10 +46,15 @@ final class NettyNetwork {
     private final RecvByteBufAllocator clientReadAllocator = new ReadAllocator(32 << 10, 1);
     private final Supplier<Worker> resolverFactory;
     private @Nullable Worker resolver;
+    private BiConsumer<Address, Channel> outgoingChannelInitializer = (address, channel) -> {};
 
     NettyNetwork(EventLoop loop, Supplier<Worker> resolverFactory) {
         this.loop = loop;
         this.resolverFactory = resolverFactory;
+    }
+
+    void setOutgoingChannelInitializer(BiConsumer<Address, Channel> initializer) {
+        outgoingChannelInitializer = initializer;
     }
 
     void startKeepalives() {
@@ -100,13 +106,16 @@ final class NettyNetwork {
 
     private void connectResolved(@Nullable InetSocketAddress address, ConnectionKind kind, ConnectionHandler handler) {
         Channel channel = address == null || address.isUnresolved() ? null : createChannel();
-        if (channel == null) {
+        if (address == null || channel == null) {
             loop.execute(handler::onConnectFailed);
             return;
         }
         channel.config()
                 .setConnectTimeoutMillis((int) TimeUnit.NANOSECONDS.toMillis(TransportTimeouts.CONNECT_TIMEOUT_NANOS));
         ChannelFuture registration = registerChannel(channel, kind, () -> handler);
+        if (registration.isSuccess()) {
+            outgoingChannelInitializer.accept(new Address(address.getHostString(), address.getPort()), channel);
+        }
         (registration.isSuccess() ? channel.connect(address) : registration).addListener(result -> {
             if (!result.isSuccess()) {
                 channel.close();

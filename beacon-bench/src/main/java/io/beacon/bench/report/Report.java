@@ -23,6 +23,8 @@ public record Report(
         String scenario,
         long seed,
         boolean migrationEnabled,
+        double scale,
+        boolean reduced,
         double durationSeconds,
         long violationCount,
         long unresolvedCommandCount,
@@ -81,9 +83,16 @@ public record Report(
             String abortReason,
             String explanation) {}
 
-    /** phase is the migration's last reported phase when the fault was injected */
+    /** phase and afterSeal say where the migration's source was when the fault was injected. */
     public record FaultResult(
-            String role, String action, String phase, String node, double atSeconds, double recoveryMs) {}
+            String role,
+            String action,
+            String phase,
+            boolean afterSeal,
+            String node,
+            double atSeconds,
+            double recoveryMs,
+            @Nullable Double maxLatencyMs) {}
 
     /** An operator event, or a fault that could not be injected. error is null after success. */
     public record EventResult(

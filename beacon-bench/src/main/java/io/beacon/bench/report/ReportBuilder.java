@@ -51,6 +51,8 @@ public final class ReportBuilder {
                 scenarioName,
                 plan.getSeed(),
                 migrationEnabled,
+                plan.getScenario().getLoadScale(),
+                plan.getScenario().getLoadScale() < 1,
                 durationSeconds,
                 verification.violationCount(),
                 verification.counts().unresolvedCommandCount(),
@@ -138,9 +140,15 @@ public final class ReportBuilder {
                 fault.fault().role.getLabel(),
                 fault.fault().action.getLabel(),
                 fault.phase(),
+                fault.afterSeal(),
                 fault.node(),
                 fault.atSeconds(),
-                recoveryMillis);
+                recoveryMillis,
+                statistics
+                        .all
+                        .latencies
+                        .mergeBuckets(seconds -> seconds > fault.atSeconds() - 0.1 && seconds < endMillis / 1000.0)
+                        .getPercentileMillis(100));
     }
 
     private Report.Generator describeGenerator() {

@@ -15,6 +15,9 @@ public final class ReportText {
         report.migrations().forEach(formatter::appendMigration);
         formatter.appendFaults(report);
         formatter.appendLatencies(report);
+        if (report.reduced()) {
+            formatter.appendLine("REDUCED RUN: rates and preloads are %s times the scenario's%n", report.scale());
+        }
         return formatter.text.append(report.verification().formatText()).toString();
     }
 
@@ -50,13 +53,15 @@ public final class ReportText {
     private void appendFaults(Report report) {
         for (Report.FaultResult fault : report.faults()) {
             appendLine(
-                    "Fault at %.2f s: %s %s (%s), phase %s; recovery %s ms",
+                    "Fault at %.2f s: %s %s (%s), phase %s%s; recovery %s ms, max latency %s ms",
                     fault.atSeconds(),
                     fault.action(),
                     fault.node(),
                     fault.role(),
                     fault.phase(),
-                    formatMillis(fault.recoveryMs()));
+                    fault.afterSeal() ? " after the seal" : "",
+                    formatMillis(fault.recoveryMs()),
+                    formatMillis(fault.maxLatencyMs()));
         }
         for (Report.EventResult event : report.events()) {
             if (event.error() != null) {

@@ -25,7 +25,12 @@ public record RunRecord(
     public record ObservedMigration(MigrationRecord record, boolean targetWasStandby) {}
 
     public record InjectedFault(
-            Fault fault, String node, String phase, double atSeconds, List<Integer> affectedPairIds) {}
+            Fault fault,
+            String node,
+            String phase,
+            boolean afterSeal,
+            double atSeconds,
+            List<Integer> affectedPairIds) {}
 
     double convertToSeconds(long epochNanos) {
         return (epochNanos - originEpochNanos) / 1e9;

@@ -1,6 +1,8 @@
 package io.beacon.bench.run;
 
+import io.beacon.bench.fault.FaultControlFile;
 import io.beacon.bench.load.LoadTarget;
+import io.beacon.bench.scenario.Fault;
 import io.beacon.bench.scenario.Scenario;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
@@ -13,11 +15,13 @@ import io.beacon.launcher.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster of a run: the scenario's own, which it starts and removes, or a running one, which it leaves running. */
 final class BenchCluster implements AutoCloseable {
+    private static final String FAULT_HOOK_MAIN_CLASS = "io.beacon.cli.FaultHookMain";
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration ATTACH_TIMEOUT = Duration.ofSeconds(10);
 
@@ -29,6 +33,7 @@ final class BenchCluster implements AutoCloseable {
     private final BenchOptions options;
     private final ClusterFile file;
     private final LocalCluster processes;
+    private final @Nullable FaultControlFile faultControl;
     private final Thread shutdownHook = new Thread(this::releaseCluster, "bench-shutdown");
     private @Nullable AdminClient admin;
     private boolean policyEnabledBefore;
@@ -48,7 +53,15 @@ final class BenchCluster implements AutoCloseable {
                     "cluster.data_directory",
                     file.getDataDirectory() + " must not exist before a run");
         }
-        processes = new LocalCluster(file);
+        boolean hooksRequired = scenario.faults.stream().anyMatch(Fault::requiresHooks);
+        if (attachedFile != null
+                && (hooksRequired
+                        || scenario.faults.stream().anyMatch(fault -> fault.disk != Fault.DiskState.INTACT))) {
+            throw new ConfigurationException(
+                    options.scenarioName(), "faults", "a phase, a network cut or a disk is not possible with --attach");
+        }
+        faultControl = hooksRequired ? FaultControlFile.createFile(file) : null;
+        processes = hooksRequired ? new LocalCluster(file, FAULT_HOOK_MAIN_CLASS) : new LocalCluster(file);
     }
 
     ClusterFile getFile() {
@@ -61,6 +74,11 @@ final class BenchCluster implements AutoCloseable {
 
     LocalCluster getProcesses() {
         return processes;
+    }
+
+    /** Only for a scenario with a fault that requires hooks. */
+    FaultControlFile getFaultControl() {
+        return Objects.requireNonNull(faultControl);
     }
 
     boolean isAttached() {
@@ -113,6 +131,7 @@ final class BenchCluster implements AutoCloseable {
             return;
         }
         processes.close();
+        DiskImages.deleteImages(file);
         if (!options.keepClusterData()) {
             getCatalog().members().forEach(member -> OutputDirectory.deleteRecursively(file.getDataDirectory(member)));
         }

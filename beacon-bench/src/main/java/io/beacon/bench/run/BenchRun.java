@@ -60,7 +60,7 @@ public final class BenchRun {
 
     private LoadPlan createPlan(Catalog catalog) {
         try {
-            FaultInjector.validateFaults(scenario.faults, catalog);
+            FaultVictims.validateFaults(scenario.faults, catalog);
             return new LoadPlan(scenario, catalog.getTradingPairs(), options.seed());
         } catch (IllegalArgumentException e) {
             throw new ConfigurationException(options.scenarioName(), "", String.valueOf(e.getMessage()));

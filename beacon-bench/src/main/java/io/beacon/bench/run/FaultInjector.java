@@ -1,65 +1,87 @@
 package io.beacon.bench.run;
 
+import io.beacon.bench.fault.FaultControlFile;
+import io.beacon.bench.fault.FaultControlFile.Suspension;
 import io.beacon.bench.report.RunRecord.InjectedFault;
 import io.beacon.bench.scenario.Fault;
 import io.beacon.bench.scenario.LoadPlan;
 import io.beacon.bench.scenario.PairPlan;
-import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
-import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.ClusterStatus;
-import io.beacon.coordinator.admin.MigrationRecord;
-import io.beacon.launcher.LocalCluster;
 import io.beacon.protocol.codec.MigrationPhase;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Injects a scenario's faults into the processes of a local cluster. A migration's phase is learned by polling the
- * coordinator, so a phase of a few milliseconds can pass unseen; the report names the phase that was observed.
+ * Injects a scenario's faults into the processes of a local cluster. Faults with the same time form a step. Steps that
+ * wait for the cluster or request a migration run one at a time, in order.
  */
-final class FaultInjector {
-    private static final long PHASE_POLL_MILLIS = 2;
+final class FaultInjector implements AutoCloseable {
+    private static final long STATUS_POLL_MILLIS = 100;
+    /** Keeps a late step from following its predecessor so closely that their recoveries cannot be told apart. */
+    private static final long MIN_STEP_INTERVAL_MILLIS = 1500;
 
     private final LoadPlan plan;
-    private final LocalCluster processes;
-    private final Catalog catalog;
+    private final BenchCluster cluster;
     private final AdminClient admin;
     private final RunClock clock;
+    private final Timeline timeline;
     private final Consumer<String> progress;
+    private final @Nullable SignalSender signals;
+    private final Semaphore stepPermit = new Semaphore(1, true);
+    private final AtomicInteger activeFaultCount = new AtomicInteger();
     private final List<InjectedFault> injected = new ArrayList<>();
+    private @Nullable Breakpoints breakpoints;
+    /** Refreshed while a step waits, so that a suspended source never waits for a request to a coordinator. */
+    private volatile @Nullable ClusterStatus lastStatus;
 
-    FaultInjector(LoadPlan plan, LocalCluster processes, AdminClient admin, RunClock clock, Consumer<String> progress) {
+    FaultInjector(
+            LoadPlan plan,
+            BenchCluster cluster,
+            AdminClient admin,
+            RunClock clock,
+            Timeline timeline,
+            Consumer<String> progress) {
         this.plan = plan;
-        this.processes = processes;
-        this.catalog = processes.getFile().getCatalog();
+        this.cluster = cluster;
         this.admin = admin;
         this.clock = clock;
+        this.timeline = timeline;
         this.progress = progress;
+        signals = plan.getScenario().faults.isEmpty() ? null : new SignalSender();
     }
 
-    /** Rejects a fault that names a node that the cluster lacks. */
-    static void validateFaults(List<Fault> faults, Catalog catalog) {
-        faults.stream()
-                .filter(fault -> fault.index != null)
-                .forEach(fault -> getMember(catalog, getRole(fault), Objects.requireNonNull(fault.index)));
-    }
-
-    void scheduleFaults(Timeline timeline) {
-        for (Fault fault : plan.getScenario().faults) {
-            timeline.scheduleAction(
-                    fault.atSeconds, fault.action.getLabel(), fault.role.getLabel(), () -> injectFault(fault));
+    /** Without migrationEnabled, skips the faults that would request a migration or a drain. */
+    void scheduleFaults(boolean migrationEnabled) {
+        List<Fault> faults = plan.getScenario().faults.stream()
+                .filter(fault -> migrationEnabled || (!fault.migrate && !fault.drain))
+                .toList();
+        if (faults.stream().anyMatch(fault -> fault.phase != Fault.Phase.NONE)) {
+            breakpoints = new Breakpoints(cluster.getFaultControl());
+            timeline.startBackgroundTask(breakpoints::watchBreakpoints);
         }
+        Map<Double, List<Fault>> steps = faults.stream().collect(Collectors.groupingBy(fault -> fault.atSeconds));
+        steps.forEach((atSeconds, step) -> timeline.scheduleAction(
+                atSeconds,
+                "fault",
+                step.stream().map(FaultInjector::describeFault).collect(Collectors.joining(", ")),
+                () -> runStep(step)));
     }
 
     synchronized List<InjectedFault> listFaults() {
@@ -68,146 +90,204 @@ final class FaultInjector {
                 .toList();
     }
 
-    private void injectFault(Fault fault) throws InterruptedException {
-        List<Integer> pairIds =
-                plan.selectPairs(fault.pairs).stream().map(PairPlan::getPairId).toList();
-        ClusterStatus status = findStatus();
-        MigrationRecord migration = null;
-        if (fault.phase != Fault.Phase.NONE) {
-            migration = waitForMigration(pairIds);
-            status = findStatus();
-            migration = waitForPhase(migration, MigrationPhase.valueOf(fault.phase.name()));
+    /** Call after closing the timeline, which ends the faults. */
+    @Override
+    public void close() {
+        if (signals != null) {
+            signals.close();
         }
-        Member victim = getMember(catalog, getRole(fault), findVictimIndex(fault, pairIds.get(0), status, migration));
-        if (!processes.isRunning(victim)) {
-            throw new IllegalStateException(victim.getName() + " is not running on this machine");
-        }
-        String phase =
-                migration == null ? "none" : migration.progress().phase().name().toLowerCase(Locale.ROOT);
-        List<Integer> affectedPairIds = listAffectedPairs(victim, status, migration);
-        double atSeconds = clock.getSeconds();
-        switch (fault.action) {
-            case KILL -> processes.killMember(victim);
-            case PAUSE -> processes.pauseMember(victim);
-            case RESTART -> processes.restartMember(victim);
-        }
-        synchronized (this) {
-            injected.add(new InjectedFault(fault, victim.getName(), phase, atSeconds, affectedPairIds));
-        }
-        progress.accept("Fault: " + fault.action.getLabel() + " " + victim.getName() + ", phase " + phase);
-        endFault(fault, victim, atSeconds);
     }
 
-    /** The end of the load interrupts the wait, so that no node stays paused while the run drains. */
-    private void endFault(Fault fault, Member victim, double atSeconds) {
-        Double durationSeconds = fault.durationSeconds;
-        if (fault.action == Fault.Action.RESTART || (fault.action == Fault.Action.KILL && durationSeconds == null)) {
+    private void runStep(List<Fault> step) throws InterruptedException {
+        if (step.stream().noneMatch(fault -> fault.migrate || fault.waitUntilReady || fault.drain)) {
+            refreshStatus();
+            injectFaults(step);
             return;
         }
+        stepPermit.acquire();
         try {
-            clock.sleepUntil(
-                    durationSeconds == null ? plan.getScenario().durationSeconds : atSeconds + durationSeconds);
-        } catch (InterruptedException loadEnded) {
-            // The fault ends early.
-        }
-        if (fault.action == Fault.Action.PAUSE) {
-            processes.resumeMember(victim);
-        } else {
-            processes.restartMember(victim);
+            if (step.stream().anyMatch(fault -> fault.waitUntilReady)) {
+                waitUntilReady();
+            }
+            List<Integer> drainedIds = step.stream()
+                    .filter(fault -> fault.drain)
+                    .map(fault -> FaultVictims.getIndexedMember(fault, cluster.getCatalog())
+                            .index())
+                    .toList();
+            drainedIds.forEach(partitionId -> admin.setDraining(partitionId, true));
+            waitForStatus(status -> drainedIds.stream().allMatch(partitionId -> isDrained(status, partitionId)));
+            injectFaults(step);
+            if (!drainedIds.isEmpty()) {
+                waitUntilReady();
+                drainedIds.forEach(partitionId -> admin.setDraining(partitionId, false));
+            }
+        } finally {
+            CompletableFuture.delayedExecutor(MIN_STEP_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+                    .execute(stepPermit::release);
         }
     }
 
-    private @Nullable ClusterStatus findStatus() {
+    /** Returns once each fault has started, or has failed to. */
+    private void injectFaults(List<Fault> step) throws InterruptedException {
+        List<CountDownLatch> latches = new ArrayList<>();
+        for (Fault fault : step) {
+            CountDownLatch started = new CountDownLatch(1);
+            latches.add(started);
+            if (fault.phase == Fault.Phase.NONE) {
+                startFault(fault, null, started);
+            } else {
+                Objects.requireNonNull(breakpoints)
+                        .addBreakpoint(
+                                listPairIds(fault), getPoint(fault), suspension -> onPhase(fault, suspension, started));
+            }
+        }
+        for (int index = 0; index < step.size(); index++) {
+            while (latches.get(index).getCount() > 0) {
+                ClusterStatus status = refreshStatus();
+                if (step.get(index).migrate
+                        && status != null
+                        && latches.get(index).getCount() > 0) {
+                    requestMigration(status, listPairIds(step.get(index)).get(0));
+                }
+                var unused = latches.get(index).await(STATUS_POLL_MILLIS, TimeUnit.MILLISECONDS);
+            }
+        }
+    }
+
+    private void onPhase(Fault fault, Suspension migration, CountDownLatch started) {
+        if (fault.delayMillis == 0) {
+            startFault(fault, migration, started);
+            return;
+        }
+        double dueSeconds = clock.getSeconds() + fault.delayMillis / 1000;
+        timeline.startBackgroundTask(() -> {
+            clock.sleepUntil(dueSeconds);
+            startFault(fault, migration, started);
+        });
+    }
+
+    private void startFault(Fault fault, @Nullable Suspension migration, CountDownLatch started) {
+        double atSeconds = clock.getSeconds();
         try {
-            return admin.getStatus();
+            ClusterStatus status = lastStatus;
+            Member victim = FaultVictims.findVictim(
+                    fault, cluster.getFile(), listPairIds(fault).get(0), status, migration);
+            ActiveFault active = new ActiveFault(fault, victim, cluster, Objects.requireNonNull(signals));
+            int point = migration == null ? 0 : cluster.getFaultControl().getLastPoint(migration.pairId());
+            active.startFault();
+            activeFaultCount.incrementAndGet();
+            timeline.runCleanup(fault.action.getLabel(), victim.getName(), () -> {
+                recordFault(new InjectedFault(
+                        fault,
+                        victim.getName(),
+                        getPhaseLabel(point),
+                        point == FaultControlFile.AFTER_SEAL_POINT,
+                        atSeconds,
+                        FaultVictims.listAffectedPairs(victim, cluster.getCatalog(), status, migration)));
+                active.finishFault(createEndCondition(fault, atSeconds, migration));
+                activeFaultCount.decrementAndGet();
+            });
+        } catch (RuntimeException e) {
+            timeline.recordResult(
+                    atSeconds, "fault", describeFault(fault), e.getMessage() == null ? e.toString() : e.getMessage());
+        } finally {
+            started.countDown();
+        }
+    }
+
+    private BooleanSupplier createEndCondition(Fault fault, double atSeconds, @Nullable Suspension migration) {
+        Double durationSeconds = fault.durationSeconds;
+        if (durationSeconds != null) {
+            return () -> clock.getSeconds() >= atSeconds + durationSeconds;
+        }
+        if (fault.action == Fault.Action.RESTRICT_CPU && migration != null) {
+            return () -> cluster.getFaultControl().getLastPoint(migration.pairId()) != migration.point();
+        }
+        return () -> false;
+    }
+
+    private void recordFault(InjectedFault fault) {
+        synchronized (this) {
+            injected.add(fault);
+        }
+        progress.accept(String.format(
+                Locale.ROOT,
+                "Fault at %.2f s (%s): %s %s (%s), phase %s%s",
+                fault.atSeconds(),
+                clock.convertToInstant(fault.atSeconds()),
+                fault.fault().action.getLabel(),
+                fault.node(),
+                fault.fault().role.getLabel(),
+                fault.phase(),
+                fault.afterSeal() ? " after the seal" : ""));
+    }
+
+    private void requestMigration(ClusterStatus status, int pairId) {
+        ClusterStatus.PairStatus pair = status.findPair(pairId);
+        if (status.leader() && pair != null && pair.available() && pair.migrationId() == 0) {
+            try {
+                admin.migratePair(pairId, null);
+            } catch (AdminException e) {
+                // The step tries again until a migration has reached its phase.
+            }
+        }
+    }
+
+    /** The coordinator's view lags a fault, so it counts only after an interval without one. */
+    private void waitUntilReady() throws InterruptedException {
+        do {
+            TimeUnit.MILLISECONDS.sleep(STATUS_POLL_MILLIS);
+        } while (activeFaultCount.get() > 0);
+        TimeUnit.MILLISECONDS.sleep(STATUS_POLL_MILLIS);
+        waitForStatus(ClusterStatus::ready);
+    }
+
+    private void waitForStatus(Predicate<ClusterStatus> condition) throws InterruptedException {
+        ClusterStatus status = refreshStatus();
+        while (status == null || !status.leader() || !condition.test(status)) {
+            TimeUnit.MILLISECONDS.sleep(STATUS_POLL_MILLIS);
+            status = refreshStatus();
+        }
+    }
+
+    private @Nullable ClusterStatus refreshStatus() {
+        ClusterStatus status;
+        try {
+            status = admin.getStatus();
         } catch (AdminException unavailable) {
-            return null;
+            status = null;
         }
+        lastStatus = status;
+        return status;
     }
 
-    /** Returns the first migration of one of the pairs that is active now or begins later. */
-    private MigrationRecord waitForMigration(List<Integer> pairIds) throws InterruptedException {
-        long nowEpochNanos = clock.getOriginEpochNanos() + (long) (clock.getSeconds() * 1e9);
-        while (true) {
-            for (MigrationRecord record : admin.getMigrations()) {
-                if (pairIds.contains(record.pairId())
-                        && (!record.isFinished() || record.requestEpochNanos() >= nowEpochNanos)) {
-                    return record;
-                }
-            }
-            TimeUnit.MILLISECONDS.sleep(PHASE_POLL_MILLIS);
-        }
+    private List<Integer> listPairIds(Fault fault) {
+        return plan.selectPairs(fault.pairs).stream().map(PairPlan::getPairId).toList();
     }
 
-    private MigrationRecord waitForPhase(MigrationRecord first, MigrationPhase phase) throws InterruptedException {
-        MigrationRecord record = first;
-        while (record.progress().phase().value() < phase.value()) {
-            TimeUnit.MILLISECONDS.sleep(PHASE_POLL_MILLIS);
-            record = admin.getMigration(record.migrationId());
-        }
-        if (record.progress().phase() == MigrationPhase.ABORTED) {
-            throw new IllegalStateException("the migration was aborted before the phase " + phase);
-        }
-        return record;
+    private static boolean isDrained(ClusterStatus status, int partitionId) {
+        return status.pairs().stream().noneMatch(pair -> pair.ownerPartitionId() == partitionId)
+                && status.activeMigrations().stream()
+                        .noneMatch(migration -> migration.sourcePartitionId() == partitionId
+                                || migration.targetPartitionId() == partitionId);
     }
 
-    private int findVictimIndex(
-            Fault fault, int pairId, @Nullable ClusterStatus status, @Nullable MigrationRecord migration) {
-        if (fault.index != null) {
-            return fault.index;
-        }
-        return switch (fault.role) {
-            case SOURCE -> Objects.requireNonNull(migration).sourcePartitionId();
-            case TARGET -> Objects.requireNonNull(migration).targetPartitionId();
-            case OWNER -> {
-                ClusterStatus.PairStatus pair = status == null ? null : status.findPair(pairId);
-                if (pair == null || pair.ownerPartitionId() < 0) {
-                    throw new IllegalStateException("the owner is unknown: pairId=" + pairId);
-                }
-                yield pair.ownerPartitionId();
-            }
-            case COORDINATOR ->
-                status == null
-                        ? 0
-                        : processes.getFile().getMember(status.coordinator()).index();
-            default -> 0;
-        };
+    private static int getPoint(Fault fault) {
+        return fault.afterSeal
+                ? FaultControlFile.AFTER_SEAL_POINT
+                : MigrationPhase.valueOf(fault.phase.name()).value();
     }
 
-    /** The migrating pair, and the pairs that the victim owns or journals. A node of another role affects all. */
-    private List<Integer> listAffectedPairs(
-            Member victim, @Nullable ClusterStatus status, @Nullable MigrationRecord migration) {
-        Set<Integer> ownedPairIds = status == null
-                ? Set.of()
-                : status.pairs().stream()
-                        .filter(pair -> pair.ownerPartitionId() == victim.index())
-                        .map(ClusterStatus.PairStatus::pairId)
-                        .collect(Collectors.toSet());
-        return plan.getPairs().stream()
-                .filter(pair -> (migration != null && migration.pairId() == pair.getPairId())
-                        || switch (victim.role()) {
-                            case PARTITION -> status == null || ownedPairIds.contains(pair.getPairId());
-                            case JOURNAL ->
-                                pair.definition().journalGroup() == victim.index() / Catalog.JOURNAL_GROUP_SIZE;
-                            default -> true;
-                        })
-                .map(PairPlan::getPairId)
-                .toList();
+    private static String getPhaseLabel(int point) {
+        MigrationPhase phase =
+                point == FaultControlFile.AFTER_SEAL_POINT ? MigrationPhase.CUTOVER : MigrationPhase.get((short) point);
+        return (phase == MigrationPhase.ABORTED ? MigrationPhase.NONE : phase)
+                .name()
+                .toLowerCase(Locale.ROOT);
     }
 
-    private static Role getRole(Fault fault) {
-        return switch (fault.role) {
-            case OWNER, SOURCE, TARGET -> Role.PARTITION;
-            default -> Role.valueOf(fault.role.name());
-        };
-    }
-
-    private static Member getMember(Catalog catalog, Role role, int index) {
-        Member member = catalog.findMember(role, index);
-        if (member == null) {
-            throw new IllegalArgumentException(
-                    "faults: the cluster has no " + role.getLabel() + " with the index " + index);
-        }
-        return member;
+    private static String describeFault(Fault fault) {
+        return fault.action.getLabel() + " " + fault.role.getLabel()
+                + (fault.phase == Fault.Phase.NONE ? "" : " in " + fault.phase.getLabel());
     }
 }

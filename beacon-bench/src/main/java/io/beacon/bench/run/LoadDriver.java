@@ -54,18 +54,20 @@ final class LoadDriver {
         double loginSeconds = waitUntilZero("logins", counters -> sessionCount - counters.loggedInCount);
         reportProgress("Logged in %,d sessions in %.1f s", sessionCount, loginSeconds);
         preloadBooks();
+        DiskImages.copyOldDisks(scenario.faults, cluster.getProcesses());
         MigrationMonitor monitor = new MigrationMonitor(admin, progress);
         System.gc(); // Leaves the young generation empty, so that the load rarely needs a collection.
         RunClock clock = new RunClock(START_DELAY_SECONDS + scenario.warmupSeconds);
         generator.startLoad(clock.getOriginEpochNanos());
         reportProgress("Warming up for %.0f s", scenario.warmupSeconds);
-        FaultInjector faults = new FaultInjector(plan, cluster.getProcesses(), admin, clock, progress);
         Timeline timeline = new Timeline(clock, progress);
+        FaultInjector faults = new FaultInjector(plan, cluster, admin, clock, timeline, progress);
         LoadCounters first;
         RunRecord.GeneratorUsage usage;
-        try (timeline) {
+        try (faults;
+                timeline) {
             new OperatorEvents(plan, admin, timeline, migrationEnabled).scheduleEvents();
-            faults.scheduleFaults(timeline);
+            faults.scheduleFaults(migrationEnabled);
             clock.sleepUntil(-POLICY_LEAD_SECONDS);
             admin.setPolicyEnabled(migrationEnabled);
             monitor.pollMigrations();

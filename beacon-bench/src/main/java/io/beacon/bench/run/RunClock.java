@@ -20,6 +20,11 @@ final class RunClock {
         return originEpochNanos;
     }
 
+    /** Returns the wall clock at a scenario time, for comparison with the nodes' logs. */
+    Instant convertToInstant(double seconds) {
+        return Instant.ofEpochMilli(originEpochNanos / 1_000_000 + (long) (seconds * 1000));
+    }
+
     double getSeconds() {
         return (System.nanoTime() - originNanos) / 1e9;
     }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -46,6 +47,23 @@ final class Timeline implements AutoCloseable {
                 Thread.currentThread().interrupt();
             }
         });
+    }
+
+    /** Runs task on its own thread, or on the caller's, interrupted, if the timeline is closed. Logs only a failure. */
+    void runCleanup(String name, String subject, Runnable task) {
+        Runnable guarded = () -> {
+            try {
+                task.run();
+            } catch (RuntimeException e) {
+                recordResult(clock.getSeconds(), name, subject, e.toString());
+            }
+        };
+        try {
+            workers.execute(guarded);
+        } catch (RejectedExecutionException closed) {
+            Thread.currentThread().interrupt();
+            guarded.run();
+        }
     }
 
     synchronized void recordResult(double atSeconds, String name, String subject, @Nullable String error) {

@@ -4,6 +4,8 @@ import static io.beacon.bench.scenario.Checks.requireCondition;
 import static io.beacon.bench.scenario.Checks.requireRange;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.beacon.cluster.Role;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +17,19 @@ public final class Fault {
         /** SIGSTOP; the node continues after durationSeconds, or at the end of the load. */
         PAUSE,
         /** SIGKILL and an immediate start. */
-        RESTART;
+        RESTART,
+        /** A silent network cut between the node and its peers, until durationSeconds or the end of the load. */
+        PARTITION,
+        /** Like PARTITION, but what the node sends still arrives. */
+        PARTITION_INBOUND,
+        /** Like PARTITION, but the node still receives. */
+        PARTITION_OUTBOUND,
+        /** The node runs only for cpuFraction of the time, until durationSeconds or the end of the phase. */
+        RESTRICT_CPU;
+
+        public boolean isNetworkCut() {
+            return this == PARTITION || this == PARTITION_INBOUND || this == PARTITION_OUTBOUND;
+        }
 
         @JsonValue
         public String getLabel() {
@@ -55,8 +69,37 @@ public final class Fault {
         }
     }
 
+    /** What a killed node finds on its disk when it restarts. */
+    public enum DiskState {
+        INTACT,
+        WIPED,
+        /** A copy from before the warm-up. */
+        OLD;
+
+        @JsonValue
+        public String getLabel() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
     public double atSeconds;
     public Phase phase = Phase.NONE;
+
+    /** Moves a fault of the phase CUTOVER from just before the seal to just after the SEAL and the Handoff are sent. */
+    public boolean afterSeal;
+
+    /** The time from the start of the phase to the fault, during which the migration continues. */
+    public double delayMillis;
+
+    /** Whether the harness requests migrations of the first of pairs until one reaches the phase. */
+    public boolean migrate;
+
+    /** Whether the fault waits until the cluster is ready, which includes the end of earlier restarts. */
+    public boolean waitUntilReady;
+
+    /** Whether a partition is drained before the fault, and undrained once it is ready again. */
+    public boolean drain;
+
     public Victim role = Victim.OWNER;
 
     /** The node's index within its role; by default the leader of the coordinators, and otherwise 0. */
@@ -67,12 +110,40 @@ public final class Fault {
 
     public Action action = Action.KILL;
     public @Nullable Double durationSeconds;
+    public DiskState disk = DiskState.INTACT;
+    public double cpuFraction = 0.1;
+
+    /** The roles on the other side of a network cut. */
+    public List<Role> peers = List.of(Role.values());
+
+    /** Returns whether the nodes must run with fault hooks. */
+    public boolean requiresHooks() {
+        return phase != Phase.NONE || action.isNetworkCut();
+    }
 
     void validateValues(String key, double scenarioSeconds) {
         requireRange(key + "at_seconds", atSeconds, 0, scenarioSeconds);
         requireCondition(
                 phase != Phase.NONE || (role != Victim.SOURCE && role != Victim.TARGET),
                 key + "phase is required for the role " + role.getLabel());
+        requireCondition(!afterSeal || phase == Phase.CUTOVER, key + "after_seal requires the phase cutover");
+        requireCondition(
+                phase != Phase.NONE || (!migrate && delayMillis == 0),
+                key + "migrate and delay_millis require a phase");
+        requireRange(key + "delay_millis", delayMillis, 0, 60_000);
+        requireRange(key + "cpu_fraction", cpuFraction, 0.001, 1);
+        requireCondition(
+                !drain || (role == Victim.PARTITION && action == Action.RESTART && phase == Phase.NONE),
+                key + "drain requires the role partition, the action restart and no phase");
+        requireCondition(
+                disk == DiskState.INTACT
+                        || action == Action.RESTART
+                        || (action == Action.KILL && durationSeconds != null),
+                key + "disk requires the action restart, or kill with duration_seconds");
+        requireCondition(disk != DiskState.OLD || index != null, key + "index is required for an old disk");
+        requireCondition(
+                role != Victim.ZOOKEEPER || !action.isNetworkCut(),
+                key + "action cannot be a network cut for the role zookeeper; pause silences it");
         if (durationSeconds != null) {
             requireRange(key + "duration_seconds", durationSeconds, 0, Scenario.MAX_SECONDS);
         }

@@ -3,6 +3,7 @@ package io.beacon.bench.scenario;
 import static io.beacon.bench.scenario.Checks.requireCondition;
 import static io.beacon.bench.scenario.Checks.requireRange;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.beacon.cluster.ConfigurationException;
@@ -36,6 +37,10 @@ public final class Scenario {
     public List<Fault> faults = List.of();
     public GeneratorSettings generator = new GeneratorSettings();
 
+    /** Not a key of the file. */
+    @JsonIgnore
+    private double loadScale = 1;
+
     /** Reads and validates a scenario file. */
     public static Scenario readFile(Path file) {
         return parseTree(YamlFiles.readTree(file), file.toString());
@@ -50,6 +55,23 @@ public final class Scenario {
             throw new ConfigurationException(sourceName, "", String.valueOf(e.getMessage()));
         }
         return scenario;
+    }
+
+    /** Multiplies the rates, the preloads and the CPU of restricted nodes by factor. Call it before the run. */
+    public void scaleLoad(double factor) {
+        requireRange("--scale", factor, 0.0001, 1);
+        loadScale *= factor;
+        for (Flow flow : flows) {
+            flow.perSecond *= factor;
+            flow.schedule.forEach(point -> point.perSecond *= factor);
+        }
+        surges.forEach(surge -> surge.perSecond *= factor);
+        preloads.forEach(preload -> preload.orderCount = (int) Math.max(1, Math.round(preload.orderCount * factor)));
+        faults.forEach(fault -> fault.cpuFraction *= factor);
+    }
+
+    public double getLoadScale() {
+        return loadScale;
     }
 
     private void validateValues() {

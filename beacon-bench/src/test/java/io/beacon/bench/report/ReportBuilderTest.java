@@ -106,7 +106,7 @@ class ReportBuilderTest {
     }
 
     private void addFault(double atSeconds, int pairId) {
-        faults.add(new RunRecord.InjectedFault(new Fault(), "partition-0", "none", atSeconds, List.of(pairId)));
+        faults.add(new RunRecord.InjectedFault(new Fault(), "partition-0", "none", false, atSeconds, List.of(pairId)));
     }
 
     private void addMigration(long prepareMillis, long sealMillis, long epochStartMillis) {

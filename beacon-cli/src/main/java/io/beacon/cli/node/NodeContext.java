@@ -5,6 +5,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.launcher.PidFile;
+import io.beacon.partition.MigrationObserver;
 import io.beacon.runtime.FileDisk;
 import io.beacon.runtime.NettyEnvironment;
 import java.io.IOException;
@@ -23,16 +24,18 @@ public final class NodeContext {
     private final ClusterFile file;
     private final Member member;
     private final FileDisk disk;
+    private final NodeHooks hooks;
     private final CompletableFuture<String> failureMessage = new CompletableFuture<>();
 
-    private NodeContext(ClusterFile file, Member member, FileDisk disk) {
+    private NodeContext(ClusterFile file, Member member, FileDisk disk, NodeHooks hooks) {
         this.file = file;
         this.member = member;
         this.disk = disk;
+        this.hooks = hooks;
     }
 
     /** Locks the member's data directory for the life of this process. */
-    public static NodeContext open(ClusterFile file, Member member) throws IOException {
+    public static NodeContext open(ClusterFile file, Member member, NodeHooks hooks) throws IOException {
         Path directory = file.getDataDirectory(member);
         FileDisk disk = FileDisk.open(directory);
         PidFile.writeFile(directory);
@@ -44,7 +47,7 @@ public final class NodeContext {
                 ProcessHandle.current().pid(),
                 directory,
                 Runtime.version());
-        return new NodeContext(file, member, disk);
+        return new NodeContext(file, member, disk, hooks);
     }
 
     /** Blocks until a supervised thread has stopped. A node never continues with some of its threads. */
@@ -68,6 +71,10 @@ public final class NodeContext {
         return file.readSecret();
     }
 
+    MigrationObserver getMigrationObserver() {
+        return hooks.migrationObserver();
+    }
+
     ApiKeys createApiKeys() {
         return new ApiKeys(readSecret());
     }
@@ -78,7 +85,10 @@ public final class NodeContext {
         environment.setSpinNanos(TimeUnit.MICROSECONDS.toNanos(
                 file.getProcessSettings(member.role()).spinMicros()));
         supervise(threadName, environment.getTermination());
-        environment.execute(() -> main.accept(environment));
+        environment.execute(() -> {
+            hooks.environmentInitializer().accept(environment);
+            main.accept(environment);
+        });
     }
 
     /** Ends the process when termination completes. */

@@ -27,7 +27,11 @@ final class PartitionRole implements NodeRole {
             System.gc(); // Frees the warm-up's direct memory now, instead of in a pause under load.
         }
         context.startEnvironment("partition", environment -> new PartitionNode(
-                        environment, context.getCatalog(), context.getMember(), settings)
+                        environment,
+                        context.getCatalog(),
+                        context.getMember(),
+                        settings,
+                        context.getMigrationObserver())
                 .start());
     }
 }

@@ -1,0 +1,118 @@
+package io.beacon.bench.run;
+
+import io.beacon.bench.fault.FaultControlFile;
+import io.beacon.bench.scenario.Fault;
+import io.beacon.cluster.Member;
+import io.beacon.launcher.LocalCluster;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** A fault's effect on one node, from its start until the node is restarted, continued or reconnected. */
+final class ActiveFault {
+    /** Well below every failure timeout, so that a restricted node is slow but never suspected. */
+    private static final long CPU_PERIOD_NANOS = 20_000_000;
+
+    private static final long POLL_INTERVAL_NANOS = 200_000;
+
+    private final Fault fault;
+    private final Member victim;
+    private final BenchCluster cluster;
+    private final SignalSender signals;
+    private final ProcessHandle process;
+
+    ActiveFault(Fault fault, Member victim, BenchCluster cluster, SignalSender signals) {
+        this.fault = fault;
+        this.victim = victim;
+        this.cluster = cluster;
+        this.signals = signals;
+        process = ProcessHandle.of(cluster.getProcesses().getProcessId(victim))
+                .orElseThrow(() -> new IllegalStateException(victim.getName() + " is not running on this machine"));
+    }
+
+    /** Returns as soon as the fault is in effect, because a migration's source may be waiting. */
+    void startFault() {
+        switch (fault.action) {
+            case KILL, RESTART -> process.destroyForcibly();
+            case PAUSE, RESTRICT_CPU -> signals.stopProcess(process);
+            case PARTITION, PARTITION_INBOUND, PARTITION_OUTBOUND -> changeCutCounts(1);
+        }
+    }
+
+    /** Keeps the fault until isOver or an interrupt, which marks the end of the load, and then ends it. */
+    void finishFault(BooleanSupplier isOver) {
+        BooleanSupplier isEnding = () -> Thread.currentThread().isInterrupted() || isOver.getAsBoolean();
+        switch (fault.action) {
+            case KILL, RESTART -> restartNode(isEnding);
+            case PAUSE -> {
+                waitUntil(isEnding, 10 * POLL_INTERVAL_NANOS);
+                signals.continueProcess(process);
+            }
+            case PARTITION, PARTITION_INBOUND, PARTITION_OUTBOUND -> {
+                waitUntil(isEnding, 10 * POLL_INTERVAL_NANOS);
+                changeCutCounts(-1);
+            }
+            case RESTRICT_CPU -> restrictCpu(isEnding);
+        }
+    }
+
+    private void restartNode(BooleanSupplier isEnding) {
+        LocalCluster processes = cluster.getProcesses();
+        // LocalCluster would wait for the exit under its lock, and so delay other faults.
+        waitUntil(
+                () -> process.info().commandLine().isEmpty() && (cluster.isAttached() || !process.isAlive()),
+                10 * POLL_INTERVAL_NANOS);
+        processes.killMember(victim);
+        if (fault.action == Fault.Action.KILL) {
+            if (fault.durationSeconds == null) {
+                return;
+            }
+            waitUntil(isEnding, 10 * POLL_INTERVAL_NANOS);
+        }
+        // Copying files fails on an interrupted thread.
+        boolean interrupted = Thread.interrupted();
+        DiskImages.replaceDisk(cluster.getFile(), victim, fault.disk);
+        processes.restartMember(victim);
+        if (interrupted) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Alternates SIGSTOP and SIGCONT, which needs no privilege. A late SIGSTOP lengthens the following stop. */
+    private void restrictCpu(BooleanSupplier isEnding) {
+        long runNanos = (long) (fault.cpuFraction * CPU_PERIOD_NANOS);
+        long measuredRunNanos = runNanos;
+        while (true) {
+            long stopNanos = Math.min(5 * CPU_PERIOD_NANOS, (long) (measuredRunNanos * (1 / fault.cpuFraction - 1)));
+            long deadlineNanos = System.nanoTime() + stopNanos;
+            waitUntil(() -> isEnding.getAsBoolean() || System.nanoTime() - deadlineNanos > 0, POLL_INTERVAL_NANOS);
+            signals.continueProcess(process);
+            if (isEnding.getAsBoolean()) {
+                return;
+            }
+            long startNanos = System.nanoTime();
+            LockSupport.parkNanos(runNanos);
+            signals.stopProcess(process);
+            measuredRunNanos = System.nanoTime() - startNanos;
+        }
+    }
+
+    private void changeCutCounts(int delta) {
+        FaultControlFile control = cluster.getFaultControl();
+        for (Member peer : cluster.getCatalog().members()) {
+            if (!peer.equals(victim) && fault.peers.contains(peer.role())) {
+                if (fault.action != Fault.Action.PARTITION_INBOUND) {
+                    control.changeCutCount(victim, peer, delta);
+                }
+                if (fault.action != Fault.Action.PARTITION_OUTBOUND) {
+                    control.changeCutCount(peer, victim, delta);
+                }
+            }
+        }
+    }
+
+    private static void waitUntil(BooleanSupplier condition, long intervalNanos) {
+        while (!condition.getAsBoolean()) {
+            LockSupport.parkNanos(intervalNanos);
+        }
+    }
+}
