@@ -8,6 +8,6 @@ public interface MigrationObserver {
 
     void onPhase(int pairId, MigrationPhase phase, int sourcePartitionId, int targetPartitionId);
 
-    /** Called in cutover, once the SEAL and the Handoff have been sent and before the gateways are redirected. */
+    /** Called once the Handoff, which carries the SEAL, is sent. The journal and the gateways hear of it afterwards. */
     default void onSeal(int pairId, int sourcePartitionId, int targetPartitionId) {}
 }
