@@ -20,8 +20,6 @@ public final class LoadCounters {
     /** Acks and order reports. */
     public long reportCount;
 
-    public long busyNanos;
-
     /** The cause of a recent connection loss, or null. */
     public @Nullable String lastConnectionLoss;
 
@@ -37,7 +35,6 @@ public final class LoadCounters {
         rejectedCount += other.rejectedCount;
         refusalCount += other.refusalCount;
         reportCount += other.reportCount;
-        busyNanos += other.busyNanos;
         lastConnectionLoss = lastConnectionLoss == null ? other.lastConnectionLoss : lastConnectionLoss;
         termination = termination == null ? other.termination : termination;
     }

@@ -106,6 +106,15 @@ public final class LoadGenerator implements AutoCloseable {
         return sum;
     }
 
+    /** Returns the total working time of each load thread. */
+    public List<Long> listBusyNanos() {
+        return shards.stream()
+                .map(shard -> shard.environment()
+                        .call(shard.environment()::getBusyNanos)
+                        .join())
+                .toList();
+    }
+
     /** Returns how many reports for the run's sessions the streams hold. At rest, the sessions have received as many. */
     public long countStreamReports() {
         return callOnEach(recorders, StreamRecorder::getReportCount).stream()

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * One thread of the load: every shardCount-th session, with its share of each pair's rate. Shards share only the plan and
+ * One thread of the load: some of the sessions, with their share of each pair's rate. Shards share only the plan and
  * the origin of time, so they can run in different processes. Used only on the environment's thread.
  */
 final class LoadShard {
@@ -52,9 +52,7 @@ final class LoadShard {
         pacingNanos = TimeUnit.MICROSECONDS.toNanos(plan.getScenario().generator.pacingMicros);
         context = new ShardContext(environment, plan, history, sampleSink);
         tracker = new CommandTracker(context);
-        for (int index = shardIndex; index < plan.getSessions().size(); index += shardCount) {
-            addSession(target, plan.getSessions().get(index));
-        }
+        plan.divideSessions(shardCount).get(shardIndex).forEach(session -> addSession(target, session));
         SplittableRandom random =
                 new SplittableRandom(new SplittableRandom(plan.getSeed()).nextLong() + shardIndex).split();
         preloader = new Preloader(context.traders, tracker, random.split());
@@ -85,7 +83,6 @@ final class LoadShard {
                 .count();
         copy.pendingCount = tracker.getPool().getUsedCount();
         copy.remainingPreloadCount = preloader.getRemainingCount();
-        copy.busyNanos = context.environment.getBusyNanos();
         return copy;
     }
 

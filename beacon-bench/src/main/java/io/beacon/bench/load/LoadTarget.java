@@ -38,7 +38,7 @@ public record LoadTarget(Catalog catalog, ApiKeys apiKeys, int firstSessionId) {
             throw new IllegalArgumentException("the cluster has none of the gateways " + indexes
                     + " of the session group " + session.group().name);
         }
-        // Pairs and threads are assigned round robin too; the second term keeps a gateway from getting only some of
+        // Pairs are assigned round robin too; the second term keeps a gateway from getting only some of
         // them.
         int index = session.index();
         Collections.rotate(addresses, index + Integer.bitCount(index / addresses.size()));

@@ -101,7 +101,7 @@ public record Report(
             String subject,
             @Nullable String error) {}
 
-    /** The load generator's own behavior after the warm-up. */
+    /** The load generator's own behavior after the warm-up. utilization is that of its busiest thread. */
     public record Generator(
             int threadCount,
             double utilization,

@@ -93,7 +93,7 @@ public final class ReportText {
                 report.connectionLossCount());
         Report.Generator generator = report.generator();
         appendLine(
-                "Load generator: %d threads, %.0f%% busy; send lag p99 %s ms, %s ms in the worst second; %d garbage collections%n",
+                "Load generator: %d threads, the busiest at %.0f%%; send lag p99 %s ms, %s ms in the worst second; %d garbage collections%n",
                 generator.threadCount(),
                 100 * generator.utilization(),
                 formatMillis(generator.sendLagP99Ms()),

@@ -8,10 +8,12 @@ import io.beacon.bench.scenario.Scenario;
 import io.beacon.coordinator.admin.AdminClient;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /** Takes a generator whose clients have started through login, preload, warm-up, load and drain. */
 final class LoadDriver {
@@ -153,6 +155,7 @@ final class LoadDriver {
             throws InterruptedException {
         long firstCollectionCount = sumCollectors(GarbageCollectorMXBean::getCollectionCount);
         long firstCollectionMillis = sumCollectors(GarbageCollectorMXBean::getCollectionTime);
+        List<Long> firstBusyNanos = generator.listBusyNanos();
         double stepSeconds = Math.ceil(scenario.durationSeconds / 20);
         LoadCounters previous = first;
         for (double seconds = stepSeconds; seconds <= scenario.durationSeconds; seconds += stepSeconds) {
@@ -172,10 +175,14 @@ final class LoadDriver {
             previous = counters;
         }
         clock.sleepUntil(scenario.durationSeconds);
-        long busyNanos = generator.sumCounters().busyNanos - first.busyNanos;
+        List<Long> lastBusyNanos = generator.listBusyNanos();
+        long maxBusyNanos = IntStream.range(0, threadCount)
+                .mapToLong(index -> lastBusyNanos.get(index) - firstBusyNanos.get(index))
+                .max()
+                .orElseThrow();
         return new RunRecord.GeneratorUsage(
                 threadCount,
-                busyNanos / 1e9 / clock.getSeconds() / threadCount,
+                maxBusyNanos / 1e9 / clock.getSeconds(),
                 sumCollectors(GarbageCollectorMXBean::getCollectionCount) - firstCollectionCount,
                 sumCollectors(GarbageCollectorMXBean::getCollectionTime) - firstCollectionMillis);
     }

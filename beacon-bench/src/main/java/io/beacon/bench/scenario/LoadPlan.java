@@ -3,11 +3,15 @@ package io.beacon.bench.scenario;
 import io.beacon.cluster.PairDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.DoubleUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A scenario resolved against a cluster's pairs: the rate of each pair, and the pairs and weight of each session. It is
@@ -74,21 +78,54 @@ public final class LoadPlan {
 
     /** Returns the highest total rate, without microbursts. */
     public double getPeakPerSecond() {
-        int stepCount = 1000;
-        double peak = 0;
-        for (int step = 0; step <= stepCount; step++) {
-            double seconds = scenario.durationSeconds * step / stepCount;
-            peak = Math.max(
-                    peak,
-                    pairs.stream()
-                            .mapToDouble(pair -> pair.getMeanPerSecondAt(seconds))
-                            .sum());
+        return findPeak(seconds -> pairs.stream()
+                .mapToDouble(pair -> pair.getMeanPerSecondAt(seconds))
+                .sum());
+    }
+
+    /**
+     * Divides the sessions into shards of about equal peak rate: the busiest remaining session goes to the least loaded
+     * shard. Round robin would overload the thread that gets the head of a skewed group.
+     */
+    public List<List<SessionPlan>> divideSessions(int shardCount) {
+        double[] pairPeaks = pairs.stream()
+                .mapToDouble(pair -> findPeak(pair::getMeanPerSecondAt))
+                .toArray();
+        // The 1 stands for an idle session's heartbeats.
+        double[] sessionPeaks = sessions.stream()
+                .mapToDouble(session -> 1
+                        + session.pairIndexes().stream()
+                                .mapToDouble(index -> getShare(session, index) * pairPeaks[index])
+                                .sum())
+                .toArray();
+        List<SessionPlan> busiestFirst = new ArrayList<>(sessions);
+        busiestFirst.sort(Comparator.comparingDouble(session -> -sessionPeaks[session.index()]));
+        List<List<SessionPlan>> shards = Stream.<List<SessionPlan>>generate(ArrayList::new)
+                .limit(shardCount)
+                .toList();
+        double[] shardPeaks = new double[shardCount];
+        for (SessionPlan session : busiestFirst) {
+            int leastLoaded = 0;
+            for (int index = 1; index < shardCount; index++) {
+                leastLoaded = shardPeaks[index] < shardPeaks[leastLoaded] ? index : leastLoaded;
+            }
+            shards.get(leastLoaded).add(session);
+            shardPeaks[leastLoaded] += sessionPeaks[session.index()];
         }
-        return peak;
+        return shards;
     }
 
     public long getPreloadOrderCount() {
         return pairs.stream().mapToLong(PairPlan::preloadOrderCount).sum();
+    }
+
+    private double findPeak(DoubleUnaryOperator rateAtSeconds) {
+        int stepCount = 1000;
+        return IntStream.rangeClosed(0, stepCount)
+                .mapToDouble(step -> scenario.durationSeconds * step / stepCount)
+                .map(rateAtSeconds)
+                .max()
+                .orElseThrow();
     }
 
     /** Returns count Zipf weights whose mean is 1. */

@@ -42,6 +42,15 @@ class ScenarioTest {
     }
 
     @Test
+    void givesADominantSessionItsOwnShard() {
+        List<List<SessionPlan>> shards = createPlan("sessions: [{count: 1, weight: 100}, {count: 30, skew: 0}]")
+                .divideSessions(4);
+        assertThat(shards).extracting(List::size).containsExactly(1, 10, 10, 10);
+        assertThat(shards.stream().flatMap(List::stream).map(SessionPlan::index))
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
     void demoIsReducedOnlyOnASmallMachine() {
         DemoScenario small = DemoScenario.createForMachine(2, 8192);
         DemoScenario full = DemoScenario.createForMachine(64, 131_072);
