@@ -80,7 +80,7 @@ final class ArchiveRepair {
         long segmentId = suspectIds.first();
         long newestId = storage.getNewestArchiveId();
         AtomicReference<@Nullable Plan> result = new AtomicReference<>();
-        BackgroundJobs.Job job = () -> {
+        BackgroundJobs.Job job = stepBytes -> {
             result.set(planRepair(new ArchiveReader(files), segmentId, newestId));
             return true;
         };

@@ -39,13 +39,13 @@ final class ArchiveWriter implements BackgroundJobs.Job {
     }
 
     @Override
-    public boolean runStep() throws IOException {
+    public boolean runStep(int stepBytes) throws IOException {
         String path = JournalFiles.getArchivePath(content.segmentId());
         String temporaryPath = path + ".tmp";
         try {
             boolean complete;
             try (DiskFile file = files.disk().openFile(temporaryPath)) {
-                complete = writeBlocks(file);
+                complete = writeBlocks(file, stepBytes);
                 if (complete) {
                     writeStateAndIndex(file);
                 }
@@ -68,8 +68,8 @@ final class ArchiveWriter implements BackgroundJobs.Job {
     }
 
     /** Returns whether all blocks are written. */
-    private boolean writeBlocks(DiskFile file) throws IOException {
-        long stepEnd = position + settings.backgroundStepBytes();
+    private boolean writeBlocks(DiskFile file, int stepBytes) throws IOException {
+        long stepEnd = position + stepBytes;
         for (; pairIndex < content.pairs().size(); pairIndex++, sliceIndex = 0) {
             ArchiveContent.PairEntries pair = content.pairs().get(pairIndex);
             PairBlocks written = pairs.computeIfAbsent(

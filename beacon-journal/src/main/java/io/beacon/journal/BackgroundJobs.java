@@ -15,14 +15,21 @@ import org.slf4j.LoggerFactory;
  */
 final class BackgroundJobs {
     interface Job {
-        /** Runs on the worker and returns whether the job is complete. It must be repeatable after an exception. */
-        boolean runStep() throws IOException;
+        /**
+         * Runs on the worker, writes about stepBytes and returns whether the job is complete. It must be repeatable
+         * after an exception.
+         */
+        boolean runStep(int stepBytes) throws IOException;
     }
 
     static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundJobs.class);
 
+    /** With steps of one size, slow syncs would limit the throughput of the journal. */
+    private static final int OVERDUE_STEP_FACTOR = 8;
+
     private final Environment environment;
+    private final int pacedStepBytes;
     private final String name;
     private final Worker worker;
     private final long pauseNanos;
@@ -31,6 +38,7 @@ final class BackgroundJobs {
     BackgroundJobs(Environment environment, String name, JournalSettings settings) {
         this.environment = environment;
         this.name = name;
+        pacedStepBytes = settings.backgroundStepBytes();
         worker = environment.createWorker(name);
         pauseNanos = TimeUnit.MICROSECONDS.toNanos(settings.backgroundPauseMicros());
     }
@@ -41,10 +49,11 @@ final class BackgroundJobs {
         return failureMessage;
     }
 
-    /** The pauses are omitted while isOverdue holds. */
+    /** While isOverdue holds, steps are larger and the pauses are omitted. */
     void startJob(Job job, BooleanSupplier isOverdue, Runnable onComplete) {
         boolean[] complete = {false};
-        worker.submit(() -> complete[0] = job.runStep(), failure -> {
+        int stepBytes = isOverdue.getAsBoolean() ? OVERDUE_STEP_FACTOR * pacedStepBytes : pacedStepBytes;
+        worker.submit(() -> complete[0] = job.runStep(stepBytes), failure -> {
             Runnable nextStep = () -> startJob(job, isOverdue, onComplete);
             if (failure != null) {
                 JournalFiles.stopOnSyncFailure(failure);

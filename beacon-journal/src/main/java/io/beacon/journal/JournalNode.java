@@ -38,7 +38,7 @@ public final class JournalNode {
         JournalFiles files = new JournalFiles(environment.getDisk(), member.index());
         long startTime = environment.getEpochNanos();
         AtomicReference<StorageLoader.Result> loaded = new AtomicReference<>();
-        BackgroundJobs.Job loadJob = () -> {
+        BackgroundJobs.Job loadJob = stepBytes -> {
             loaded.set(new StorageLoader(files, settings, startTime).loadState());
             return true;
         };

@@ -32,7 +32,7 @@ public record JournalSettings(
         requireRange("initialSegmentBytes", initialSegmentBytes, 256, segmentBytes);
         requireRange("maxUnarchivedBytes", maxUnarchivedBytes, 2L * segmentBytes, 1 << 30);
         requireRange("maxBatchBytes", maxBatchBytes, 1, 1 << 28);
-        requireRange("backgroundStepBytes", backgroundStepBytes, 64, 1 << 28);
+        requireRange("backgroundStepBytes", backgroundStepBytes, 64, 1 << 26);
         requireRange("backgroundPauseMicros", backgroundPauseMicros, 0, 1_000_000);
         requireRange("blockEntryCount", blockEntryCount, 1, 1 << 16);
         requireRange("readEntryCount", readEntryCount, 1, 1 << 16);

@@ -51,10 +51,7 @@ final class SegmentPreparer {
         long salt = environment.getRandom().nextLong() | 1;
         Segment segment = new Segment(files, nextSegmentId++, salt, nextSizeBytes, sourcePath);
         nextSizeBytes = Math.min(settings.segmentBytes(), 2 * nextSizeBytes);
-        jobs.startJob(
-                () -> segment.prepareStep(zeros, settings.backgroundStepBytes()),
-                isOverdue,
-                () -> onPrepared.accept(segment));
+        jobs.startJob(stepBytes -> segment.prepareStep(zeros, stepBytes), isOverdue, () -> onPrepared.accept(segment));
     }
 
     /** Reuses or deletes the file of a segment that is durable in the archive. */
@@ -68,7 +65,7 @@ final class SegmentPreparer {
     }
 
     void deleteFile(String path) {
-        BackgroundJobs.Job job = () -> {
+        BackgroundJobs.Job job = stepBytes -> {
             files.disk().deleteFile(path);
             return true;
         };

@@ -108,7 +108,7 @@ final class StorageLoader {
         ArchiveWriter writer = new ArchiveWriter(files, settings, content);
         boolean complete = false;
         while (!complete) {
-            complete = writer.runStep();
+            complete = writer.runStep(Integer.MAX_VALUE);
         }
         state.releaseArchivedEntries(content);
     }
