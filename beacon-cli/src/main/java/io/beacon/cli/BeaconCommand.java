@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
             AccountCommand.class,
             VerifyCommand.class,
             ReplayCommand.class,
+            SimulateCommand.class,
         })
 final class BeaconCommand {
     @Option(

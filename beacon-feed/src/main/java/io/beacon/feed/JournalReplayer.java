@@ -67,6 +67,11 @@ final class JournalReplayer {
 
     /** Applies one slice of the entries up to lastEntrySequence. Returns false if none was available. */
     boolean replaySlice(long lastEntrySequence) {
+        return replaySlice(lastEntrySequence, WORK_BUDGET);
+    }
+
+    /** One unit of maxWorkBudget yields at most two outcomes. */
+    boolean replaySlice(long lastEntrySequence, long maxWorkBudget) {
         long sequence = entries.getFirstSequence();
         long lastSequence = Math.min(lastEntrySequence, entries.getNextSequence() - 1);
         if (sequence > lastSequence) {
@@ -74,7 +79,11 @@ final class JournalReplayer {
         }
         int entryCount = entries.getContiguousCount(sequence, lastSequence);
         int appliedCount = state.applyEntries(
-                entries.getBuffer(sequence), entries.getOffset(sequence), entryCount, WORK_BUDGET, outcomes);
+                entries.getBuffer(sequence),
+                entries.getOffset(sequence),
+                entryCount,
+                (int) Math.min(WORK_BUDGET, maxWorkBudget),
+                outcomes);
         entries.removeBefore(sequence + appliedCount);
         updateFlowControl();
         while (outcomes.getRecordCount() > 0) {

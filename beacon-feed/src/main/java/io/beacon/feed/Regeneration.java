@@ -30,6 +30,7 @@ final class Regeneration {
     private long neededSequence;
 
     private long targetSequence;
+    private long requestedSequence;
     private boolean progressed = true;
 
     Regeneration(OutcomeStore store, int pairId, int readAheadCount) {
@@ -72,6 +73,11 @@ final class Regeneration {
                 && replayer.getState().getOutcomeSequence() >= (log.isBacklogged() ? neededSequence : targetSequence);
     }
 
+    /** Returns whether a reader waits for an outcome that this replay has not produced yet. */
+    boolean isAwaited() {
+        return replayer == null || replayer.getState().getOutcomeSequence() < requestedSequence;
+    }
+
     /** Returns whether sequence is ahead of this replay, and so near that a newer checkpoint would gain little. */
     boolean canReach(long sequence) {
         return replayer != null
@@ -81,6 +87,7 @@ final class Regeneration {
 
     /** Makes the replay produce the missing outcome sequence, and those that its reader will need next. */
     void extendTarget(long sequence, ReadPattern pattern) {
+        requestedSequence = Math.max(requestedSequence, sequence);
         long lastMissingSequence = Math.min(index.getMissingEnd(sequence) - 1, index.getLastSequence());
         neededSequence = Math.max(neededSequence, sequence);
         targetSequence = Math.max(targetSequence, Math.min(lastMissingSequence, sequence + readAheadCount));
@@ -88,8 +95,8 @@ final class Regeneration {
     }
 
     /** Returns false if there was nothing to do. */
-    boolean replaySlice() {
-        if (replayer == null || isIdle() || !replayer.replaySlice(Long.MAX_VALUE)) {
+    boolean replaySlice(long maxWorkBudget) {
+        if (replayer == null || isIdle() || !replayer.replaySlice(Long.MAX_VALUE, maxWorkBudget)) {
             return false;
         }
         progressed = true;

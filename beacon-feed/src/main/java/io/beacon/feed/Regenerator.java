@@ -52,7 +52,7 @@ final class Regenerator {
             Regeneration regeneration = regenerations.get(i);
             if (regeneration.getPairId() == pair.pairId()) {
                 if (regeneration.canReach(sequence)) {
-                    hasNewRequest |= regeneration.isIdle();
+                    hasNewRequest |= !regeneration.isAwaited();
                     regeneration.extendTarget(sequence, pattern);
                     return;
                 }
@@ -85,11 +85,15 @@ final class Regenerator {
     /** Returns true if it did work. */
     boolean poll() {
         hasNewRequest = false;
+        // A slice must fit in the free half of the write queue, whose overflow would suspend all writes.
+        long maxWorkBudget = Math.max(1, (long) settings.blockOutcomeCount() * settings.maxPendingBlockCount() / 8);
         boolean idle = true;
         for (int i = 0; i < regenerations.size(); i++) {
             nextIndex = (nextIndex + 1) % regenerations.size();
             Regeneration regeneration = regenerations.get(nextIndex);
-            if (regeneration.replaySlice()) {
+            // Outcomes that are read ahead and not written would leave the cache before their reader arrives.
+            if ((regeneration.isAwaited() || !store.getLog().isSuspended())
+                    && regeneration.replaySlice(maxWorkBudget)) {
                 return true;
             }
             idle &= regeneration.isIdle();

@@ -29,6 +29,16 @@ public final class JournalClient {
         readers = new ReaderChannel(environment, replicas, settings.readEntryCount());
     }
 
+    /** Tests the writers' links with a round trip, because an idle link may be half-open. */
+    public void probeWriterLinks(int pairId) {
+        writers.probeLinks(pairId);
+    }
+
+    /** Returns whether two replicas are connected, and have answered or reconnected since the last probe. */
+    public boolean isQuorumReachable() {
+        return writers.isQuorumReachable();
+    }
+
     /**
      * Fences in a term above minimumEpoch's and above any promise seen, adopts the best log and appends EPOCH_START. It
      * retries until that entry commits or the writer is closed. The listener then receives onStart and onCommit, and

@@ -1,5 +1,6 @@
 package io.beacon.journal;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
@@ -10,6 +11,7 @@ import io.beacon.protocol.codec.JournalAcksDecoder;
 import io.beacon.protocol.codec.JournalAppendRefusedDecoder;
 import io.beacon.protocol.codec.JournalFenceGrantedDecoder;
 import io.beacon.protocol.codec.JournalPromiseConflictDecoder;
+import io.beacon.protocol.codec.JournalReadEncoder;
 import io.beacon.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +49,7 @@ final class WriterChannel implements ReplicaLinks.Listener {
     private final Long2ObjectHashMap<Endpoint> endpointsByOwnerId = new Long2ObjectHashMap<>();
     private final List<EpochWriter> blockedWriters = new ArrayList<>();
     private final List<EpochWriter> notifyingWriters = new ArrayList<>();
+    private final boolean[] awaitingAnswer = new boolean[Catalog.JOURNAL_GROUP_SIZE];
     private final Runnable noticeTask = this::sendCommitNotices;
 
     WriterChannel(Environment environment, List<Member> replicas, JournalClientSettings settings) {
@@ -73,6 +76,29 @@ final class WriterChannel implements ReplicaLinks.Listener {
 
     ReplicaLinks getLinks() {
         return links;
+    }
+
+    /** Sends a status request on each link, which counts as reachable again once it is answered. */
+    void probeLinks(int pairId) {
+        for (int index = 0; index < Catalog.JOURNAL_GROUP_SIZE; index++) {
+            awaitingAnswer[index] = true;
+            message.beginMessage(new JournalReadEncoder())
+                    .requestId(0)
+                    .pairId(pairId)
+                    .maxEntryCount(0)
+                    .firstSequence(1)
+                    .targetSequence(0)
+                    .targetEpoch(0);
+            links.sendMessage(index, message);
+        }
+    }
+
+    boolean isQuorumReachable() {
+        int connectedCount = 0;
+        for (int index = 0; index < Catalog.JOURNAL_GROUP_SIZE; index++) {
+            connectedCount += links.isConnected(index) && !awaitingAnswer[index] ? 1 : 0;
+        }
+        return connectedCount > Catalog.JOURNAL_GROUP_SIZE / 2;
     }
 
     RecordQueue.ChunkPool getPool() {
@@ -111,11 +137,13 @@ final class WriterChannel implements ReplicaLinks.Listener {
 
     @Override
     public void onLinkChange(int replicaIndex) {
+        awaitingAnswer[replicaIndex] = false;
         copyEndpoints().forEach(endpoint -> endpoint.onLinkChange(replicaIndex));
     }
 
     @Override
     public void onFrame(int replicaIndex, DirectBuffer buffer, int offset, int length) {
+        awaitingAnswer[replicaIndex] = false;
         switch (Messages.getTemplateId(buffer, offset)) {
             case JournalAcksDecoder.TEMPLATE_ID -> onAcks(replicaIndex, buffer, offset, length);
             case JournalAppendRefusedDecoder.TEMPLATE_ID -> {

@@ -5,6 +5,7 @@ import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.journal.JournalClient;
+import io.beacon.journal.JournalClientSettings;
 import io.beacon.matching.PageAllocator;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.RecordQueue;
@@ -50,6 +51,7 @@ final class PartitionContext {
             Catalog catalog,
             Member member,
             PartitionSettings settings,
+            JournalClientSettings journalSettings,
             MigrationObserver observer,
             CoordinatorClient.Listener coordinatorListener) {
         this.environment = environment;
@@ -70,7 +72,7 @@ final class PartitionContext {
         checkpoints = new CheckpointClient(environment, catalog, allocator);
         coordinators = new CoordinatorClient(environment, catalog, member, incarnation, coordinatorListener);
         for (int group = 0; group < catalog.getJournalGroupCount(); group++) {
-            journals.add(new JournalClient(environment, catalog, group));
+            journals.add(new JournalClient(environment, catalog, group, journalSettings));
         }
     }
 

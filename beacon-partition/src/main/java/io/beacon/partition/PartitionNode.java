@@ -3,6 +3,7 @@ package io.beacon.partition;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
+import io.beacon.journal.JournalClientSettings;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import org.agrona.DirectBuffer;
@@ -34,8 +35,19 @@ public final class PartitionNode {
             Member member,
             PartitionSettings settings,
             MigrationObserver observer) {
+        this(environment, catalog, member, settings, JournalClientSettings.createDefault(), observer);
+    }
+
+    public PartitionNode(
+            Environment environment,
+            Catalog catalog,
+            Member member,
+            PartitionSettings settings,
+            JournalClientSettings journalSettings,
+            MigrationObserver observer) {
         this.member = member;
-        context = new PartitionContext(environment, catalog, member, settings, observer, new CoordinatorEvents());
+        context = new PartitionContext(
+                environment, catalog, member, settings, journalSettings, observer, new CoordinatorEvents());
         requests = new CoordinatorRequests(context);
         loadReporter = new LoadReporter(context);
     }
@@ -46,6 +58,26 @@ public final class PartitionNode {
         environment.addPoller(this::runRound);
         environment.scheduleRepeating(TICK_NANOS, this::onTick);
         onTick();
+    }
+
+    /** Returns the entries in memory, which is 0 when every pair is idle. */
+    public long getQueuedEntryCount() {
+        long entryCount = 0;
+        for (HostedPair pair : context.pairs.getPairs()) {
+            PairReplica replica = pair.getReplica();
+            entryCount += replica == null ? 0 : replica.entries.getRecordCount();
+        }
+        return entryCount;
+    }
+
+    /** Returns the memory in use that belongs to no loaded pair, which is 0 outside snapshots and loads. */
+    public long getTransientBytes() {
+        long byteCount = context.allocator.getUsedBytes();
+        for (HostedPair pair : context.pairs.getPairs()) {
+            PairReplica replica = pair.getReplica();
+            byteCount -= replica == null ? 0 : replica.state.getSizeBytes();
+        }
+        return byteCount;
     }
 
     private boolean runRound() {

@@ -60,6 +60,7 @@ final class TargetMigration implements ConnectionHandler {
 
     void start() {
         pair.attachMigration(this);
+        context.getJournal(pair.definition).probeWriterLinks(pair.getPairId());
         context.memory.refill();
         acceptIfReady();
     }
@@ -97,6 +98,7 @@ final class TargetMigration implements ConnectionHandler {
     void reportReachedProbe() {
         PairReplica replica = pair.getReplica();
         if (awaitedProbeSequence >= 0
+                && canAppend()
                 && replica != null
                 && replica.state.getAppliedSequence() >= awaitedProbeSequence) {
             awaitedProbeSequence = -1;
@@ -173,13 +175,18 @@ final class TargetMigration implements ConnectionHandler {
         }
     }
 
+    /** One replica suffices to catch up, but after a cutover without two the pair would stall until the source's timeout. */
+    private boolean canAppend() {
+        return context.getJournal(pair.definition).isQuorumReachable();
+    }
+
     private void sendProgress() {
         PairReplica replica = pair.getReplica();
         context.message
                 .beginMessage(progressEncoder)
                 .stepCount(stepCount)
                 .appliedSequence(replica == null ? -1 : replica.state.getAppliedSequence())
-                .probeSequence(replica == null ? -1 : replica.getReachedProbeSequence())
+                .probeSequence(replica == null || !canAppend() ? -1 : replica.getReachedProbeSequence())
                 .probeHash(replica == null ? 0 : replica.getProbeHash());
         context.sendMessage(connection);
     }

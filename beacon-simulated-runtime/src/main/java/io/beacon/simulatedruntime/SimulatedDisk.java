@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A host's file system and its faults. Processes use it through their environment's {@link Disk}. */
@@ -49,6 +50,7 @@ public final class SimulatedDisk {
     private long totalSyncNanos;
     private boolean failNextSync;
     private @Nullable Runnable pendingFault;
+    private @Nullable Consumer<byte[]> syncObserver;
     private int remainingOperationCount;
 
     SimulatedDisk(SplittableRandom random) {
@@ -109,6 +111,12 @@ public final class SimulatedDisk {
         failNextSync = true;
     }
 
+    /** Cancels a sync error, kill or power loss that waits for a later disk operation. */
+    public void cancelPendingFaults() {
+        failNextSync = false;
+        pendingFault = null;
+    }
+
     /** A write that would make the files exceed this size throws. {@link #getUsedBytes} makes the disk full. */
     public void setCapacityBytes(long bytes) {
         capacityBytes = bytes;
@@ -122,6 +130,11 @@ public final class SimulatedDisk {
     public void setSyncLatencyNanos(long minNanos, long maxNanos) {
         minSyncNanos = minNanos;
         maxSyncNanos = maxNanos;
+    }
+
+    /** The observer receives, at each successful file sync, the bytes from the first to the last sector it writes. */
+    public void setSyncObserver(Consumer<byte[]> observer) {
+        syncObserver = observer;
     }
 
     long getFreeBytes() {
@@ -192,6 +205,9 @@ public final class SimulatedDisk {
             failNextSync = false;
             file.discardDirtyFlags();
             throw new IOException("Input/output error");
+        }
+        if (syncObserver != null) {
+            syncObserver.accept(file.copyDirtyRange());
         }
         file.sync();
     }

@@ -131,6 +131,8 @@ final class SimulatedEnvironment implements Environment {
     }
 
     private void runCallback(Runnable callback) {
+        SimulatedProcess caller = world.runningProcess;
+        world.runningProcess = process;
         try {
             callback.run();
         } catch (RuntimeException | Error e) {
@@ -139,13 +141,15 @@ final class SimulatedEnvironment implements Environment {
                 world.recordFailure(process, e);
                 process.kill();
             }
+        } finally {
+            world.runningProcess = caller;
         }
     }
 
     private void requestRound() {
         if (!roundScheduled && process.isAlive()) {
             roundScheduled = true;
-            long roundNanos = world.random.nextLong(MIN_ROUND_NANOS, MAX_ROUND_NANOS);
+            long roundNanos = world.random.nextLong(MIN_ROUND_NANOS, MAX_ROUND_NANOS) + process.getRoundDelayNanos();
             busyNanos += roundNanos;
             world.schedule(roundNanos, () -> runOrDefer(this::runRound));
         }

@@ -59,6 +59,13 @@ final class SimulatedFile {
         }
     }
 
+    byte[] copyDirtyRange() {
+        int firstIndex = Math.max(dirtySectors.nextSetBit(0), 0);
+        ByteBuffer range = ByteBuffer.allocate((dirtySectors.length() - firstIndex) * SECTOR_LENGTH);
+        read(range, (long) firstIndex * SECTOR_LENGTH);
+        return range.array();
+    }
+
     void sync() {
         dirtySectors.stream().forEach(index -> durableSectors[index] = cachedSectors[index]);
         dirtySectors.clear();

@@ -12,6 +12,7 @@ public final class SimulatedProcess {
     private final List<SimulatedEnvironment> environments = new ArrayList<>();
     private boolean alive = true;
     private boolean paused;
+    private long roundDelayNanos;
 
     SimulatedProcess(SimulatedWorld world, SimulatedHost host) {
         this.world = world;
@@ -46,6 +47,15 @@ public final class SimulatedProcess {
 
     public boolean isPaused() {
         return paused;
+    }
+
+    /** Lengthens every round of pollers, as a shortage of CPU time does. */
+    public void setRoundDelayNanos(long delayNanos) {
+        roundDelayNanos = delayNanos;
+    }
+
+    long getRoundDelayNanos() {
+        return roundDelayNanos;
     }
 
     /** Has the effect of SIGKILL: peers see their connections close, and unsynced writes stay in the page cache. */

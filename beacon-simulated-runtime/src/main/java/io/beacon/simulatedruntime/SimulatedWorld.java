@@ -23,6 +23,9 @@ public final class SimulatedWorld {
     final EventQueue events = new EventQueue();
     final SplittableRandom random;
 
+    @Nullable
+    SimulatedProcess runningProcess;
+
     private final long seed;
     private final RandomGenerator scenarioRandom;
     private final SimulatedNetwork network;
@@ -52,6 +55,11 @@ public final class SimulatedWorld {
 
     public SimulatedNetwork getNetwork() {
         return network;
+    }
+
+    /** Returns the process whose callback is running, or null. */
+    public @Nullable SimulatedProcess getRunningProcess() {
+        return runningProcess;
     }
 
     /** Returns the time that every environment's monotonic clock shows. */

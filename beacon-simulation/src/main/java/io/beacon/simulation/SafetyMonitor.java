@@ -1,0 +1,171 @@
+package io.beacon.simulation;
+
+import io.beacon.cluster.Role;
+import io.beacon.protocol.Epochs;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.EpochEntryDecoder;
+import io.beacon.protocol.codec.ExecutionReportDecoder;
+import io.beacon.protocol.codec.JournalAppendDecoder;
+import io.beacon.protocol.codec.MigrationDiscardDecoder;
+import io.beacon.protocol.codec.OutcomeBatchDecoder;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.StreamOutcomesDecoder;
+import io.beacon.simulatedruntime.FrameObserver;
+import io.beacon.simulatedruntime.SimulatedProcess;
+import io.beacon.simulatedruntime.SimulatedWorld;
+import java.util.Arrays;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Checks every frame at the moment when it is sent, whether or not it arrives. */
+final class SafetyMonitor implements FrameObserver {
+    private static final int QUORUM_SIZE = 2;
+
+    private static final class PairRecord {
+        final Long2ObjectHashMap<byte[]> outcomes = new Long2ObjectHashMap<>();
+        final Long2ObjectHashMap<SimulatedProcess> ownersByEpoch = new Long2ObjectHashMap<>();
+        final Long2LongHashMap sealSequencesByEpoch = new Long2LongHashMap(Long.MAX_VALUE);
+        final Long2LongHashMap chainEndsBySessionId = new Long2LongHashMap(0);
+        long lastOutcomeSequence;
+    }
+
+    final DurabilityOracle durability = new DurabilityOracle();
+
+    private final SimulatedWorld world;
+    private final Int2ObjectHashMap<PairRecord> pairs = new Int2ObjectHashMap<>();
+    private final JournalAppendDecoder append = new JournalAppendDecoder();
+    private final EpochEntryDecoder epochEntry = new EpochEntryDecoder();
+    private final OutcomeBatchDecoder batch = new OutcomeBatchDecoder();
+    private final ExecutionReportDecoder report = new ExecutionReportDecoder();
+    private final StreamOutcomesDecoder stream = new StreamOutcomesDecoder();
+    private final OutcomeDecoder batchOutcome = new OutcomeDecoder();
+    private final byte[] outcomeBytes = new byte[Records.OUTCOME_LENGTH];
+    private long traceHash;
+
+    SafetyMonitor(SimulatedWorld world) {
+        this.world = world;
+    }
+
+    /** Returns a hash of the time and content of every frame so far. */
+    long getTraceHash() {
+        return traceHash;
+    }
+
+    /** Returns the highest outcome sequence that any node has sent. */
+    long getLastOutcomeSequence(int pairId) {
+        return getPair(pairId).lastOutcomeSequence;
+    }
+
+    /** Returns the highest outcome sequence that any node has sent of those that a session's client receives. */
+    long getChainEnd(int pairId, int sessionId) {
+        return getPair(pairId).chainEndsBySessionId.get(sessionId);
+    }
+
+    @Override
+    public void onFrame(
+            SimulatedProcess sender, SimulatedProcess receiver, DirectBuffer buffer, int offset, int length) {
+        traceHash = Fingerprints.hashBytes(
+                Fingerprints.hashLong(traceHash, world.getMonotonicNanos()), buffer, offset, length);
+        switch (Messages.getTemplateId(buffer, offset)) {
+            case JournalAppendDecoder.TEMPLATE_ID -> checkAppend(sender, buffer, offset, length);
+            case OutcomeBatchDecoder.TEMPLATE_ID -> checkOutcomeBatch(sender, buffer, offset, length);
+            case ExecutionReportDecoder.TEMPLATE_ID -> {
+                Messages.wrapMessage(report, buffer, offset);
+                checkOutcome(sender, report.pairId(), report.outcome());
+            }
+            case StreamOutcomesDecoder.TEMPLATE_ID -> {
+                int pairId = Messages.wrapMessage(stream, buffer, offset).pairId();
+                for (StreamOutcomesDecoder.OutcomesDecoder element : stream.outcomes()) {
+                    checkOutcome(sender, pairId, element.outcome());
+                }
+            }
+            case MigrationDiscardDecoder.TEMPLATE_ID ->
+                throw new Violation(
+                        "state hashes differ: source=" + sender.getHost().getName() + ", target="
+                                + receiver.getHost().getName());
+            default -> {}
+        }
+    }
+
+    private void checkAppend(SimulatedProcess sender, DirectBuffer buffer, int offset, int length) {
+        int pairId = Messages.wrapMessage(append, buffer, offset).pairId();
+        long epoch = append.epoch();
+        checkOwner(sender, pairId, epoch);
+        Long2LongHashMap sealSequences = getPair(pairId).sealSequencesByEpoch;
+        long sequence = append.previousSequence();
+        for (int index = Messages.getPayloadOffset(buffer, offset);
+                index < offset + length;
+                index += Records.ENTRY_LENGTH) {
+            durability.recordAppend(pairId, ++sequence, buffer, index);
+            if (sequence > sealSequences.get(epoch)) {
+                throw new Violation(
+                        "append after the seal: " + describeEpoch(pairId, epoch) + ", sequence=" + sequence);
+            }
+            if (epochEntry.wrap(buffer, index).entryType() == EntryType.SEAL
+                    && epochEntry.epoch() == Epochs.getNextHandoffEpoch(epoch)) {
+                sealSequences.put(epoch, sequence);
+            }
+        }
+    }
+
+    private void checkOutcomeBatch(SimulatedProcess sender, DirectBuffer buffer, int offset, int length) {
+        int pairId = Messages.wrapMessage(batch, buffer, offset).pairId();
+        if (sender.getHost().getName().startsWith(Role.PARTITION.getLabel())) {
+            checkOwner(sender, pairId, batch.epoch());
+        }
+        for (int index = Messages.getPayloadOffset(buffer, offset);
+                index < offset + length;
+                index += Records.OUTCOME_LENGTH) {
+            checkOutcome(sender, pairId, batchOutcome.wrap(buffer, index));
+        }
+    }
+
+    private void checkOwner(SimulatedProcess sender, int pairId, long epoch) {
+        SimulatedProcess owner = getPair(pairId).ownersByEpoch.putIfAbsent(epoch, sender);
+        if (owner != null && owner != sender) {
+            throw new Violation("two owners in one epoch: " + describeEpoch(pairId, epoch) + ", firstHost="
+                    + owner.getHost().getName() + ", secondHost="
+                    + sender.getHost().getName());
+        }
+    }
+
+    private void checkOutcome(SimulatedProcess sender, int pairId, OutcomeDecoder outcome) {
+        PairRecord pair = getPair(pairId);
+        outcome.buffer().getBytes(outcome.offset(), outcomeBytes);
+        byte[] earlier = pair.outcomes.get(outcome.sequence());
+        if (earlier != null) {
+            if (!Arrays.equals(earlier, outcomeBytes)) {
+                throw new Violation("outcome changed: pairId=" + pairId + ", sender="
+                        + sender.getHost().getName() + "\n  earlier: "
+                        + new OutcomeDecoder().wrap(new UnsafeBuffer(earlier), 0) + "\n  now:     " + outcome);
+            }
+            return;
+        }
+        int copyCount = durability.countDurableCopies(pairId, outcome.entrySequence(), outcome.timestampNanos());
+        if (copyCount < QUORUM_SIZE) {
+            throw new Violation("outcome sent before its entry was durable: pairId=" + pairId + ", entrySequence="
+                    + outcome.entrySequence() + ", durableCopyCount=" + copyCount + ", sender="
+                    + sender.getHost().getName());
+        }
+        pair.outcomes.put(outcome.sequence(), outcomeBytes.clone());
+        pair.lastOutcomeSequence = Math.max(pair.lastOutcomeSequence, outcome.sequence());
+        if (outcome.outcomeType() != OutcomeType.CONTROL && outcome.outcomeType() != OutcomeType.SESSION_SUPERSEDED) {
+            pair.chainEndsBySessionId.put(
+                    outcome.sessionId(), Math.max(getChainEnd(pairId, outcome.sessionId()), outcome.sequence()));
+        }
+    }
+
+    private PairRecord getPair(int pairId) {
+        return pairs.computeIfAbsent(pairId, key -> new PairRecord());
+    }
+
+    private static String describeEpoch(int pairId, long epoch) {
+        return "pairId=" + pairId + ", epoch=" + Epochs.formatEpoch(epoch);
+    }
+}

@@ -1,0 +1,139 @@
+package io.beacon.simulation;
+
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.AdminService;
+import io.beacon.coordinator.admin.ClusterStatus;
+import io.beacon.history.VerificationResult;
+import io.beacon.simulatedruntime.SimulatedProcess;
+import io.beacon.simulatedruntime.SimulatedWorld;
+import java.io.UncheckedIOException;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of a whole cluster on the calling thread. Everything that happens follows from the seed. */
+public final class Simulation {
+    private static final Logger LOG = LoggerFactory.getLogger(Simulation.class);
+
+    /** Shorter than the client's progress timeout, so that a stall which only that timeout ends is a violation. */
+    private static final long LIVENESS_TIMEOUT_NANOS = 9 * Choices.SECOND;
+
+    private static final long POLL_INTERVAL_NANOS = 20 * Choices.MILLISECOND;
+
+    /**
+     * What one seed found.
+     *
+     * @param violation the first failed check, or null if the seed passed
+     * @param traceHash covers the time and content of every frame
+     */
+    public record Result(
+            long seed, @Nullable Throwable violation, long traceHash, long simulatedNanos, Coverage coverage) {}
+
+    final SimulatedWorld world;
+    final Choices choices;
+    final Coverage coverage = new Coverage();
+    final SafetyMonitor monitor;
+    final SimulatedCluster cluster;
+    final Workload workload;
+    final FaultInjector injector;
+
+    private final long seed;
+    private final long startNanos;
+
+    public Simulation(long seed) {
+        this(seed, ClusterPlan::createRandom);
+    }
+
+    Simulation(long seed, Function<Choices, ClusterPlan> planner) {
+        this.seed = seed;
+        world = new SimulatedWorld(seed);
+        startNanos = world.getMonotonicNanos();
+        choices = new Choices(world.getRandom());
+        monitor = new SafetyMonitor(world);
+        long sessionTimeoutNanos = choices.pickInt(300, 1500) * Choices.MILLISECOND;
+        cluster = new SimulatedCluster(world, planner.apply(choices), sessionTimeoutNanos, monitor.durability);
+        workload = new Workload(cluster, choices);
+        injector = new FaultInjector(cluster, choices);
+        world.getNetwork().addSendObserver(monitor);
+        world.getNetwork().addSendObserver(new CoverageObserver(coverage));
+        world.expectFailures(Simulation::isSyncFailure);
+    }
+
+    /** Logs every frame when it is delivered, except heartbeats and load reports. */
+    public void enableFrameLog() {
+        world.getNetwork().addDeliveryObserver(new FrameLog());
+    }
+
+    /** Returns the simulated time and the host that is running, as the prefix of a log line. */
+    public String formatLogPrefix() {
+        SimulatedProcess process = world.getRunningProcess();
+        return String.format(
+                Locale.ROOT,
+                "%10.6f %-14s",
+                (world.getMonotonicNanos() - startNanos) / 1e9,
+                process == null ? "-" : process.getHost().getName());
+    }
+
+    /** Runs the seed's load and faults, and then checks recovery and the history. Call it once. */
+    public Result runSeed() {
+        Throwable violation = null;
+        try {
+            LOG.info("seed={}, {}", seed, cluster.plan);
+            new RandomScenario(this).runScenario();
+            VerificationResult.Counts counts = verifyRecovery().counts();
+            coverage.countEvents("total commands", counts.sentCommandCount());
+            coverage.countEvents("total trades", counts.tradeCount());
+            coverage.countEvents("total logins", counts.loginCount());
+            coverage.countEvents("total epochs", counts.epochCount());
+            coverage.countEvents("total resent entries filtered", counts.duplicateEntryCount());
+        } catch (AssertionError | RuntimeException e) {
+            violation = e.getCause() instanceof Violation ? e.getCause() : e;
+        }
+        coverage.countEvents("total simulated events", world.getEventCount());
+        return new Result(seed, violation, monitor.getTraceHash(), world.getMonotonicNanos() - startNanos, coverage);
+    }
+
+    /** Requires that all faults have stopped. */
+    VerificationResult verifyRecovery() {
+        return new RecoveryCheck(this).verifyRecovery();
+    }
+
+    void waitUntilReady() {
+        waitUntil("a ready cluster", this::findClusterProblem);
+    }
+
+    @Nullable
+    String findClusterProblem() {
+        ClusterStatus status = cluster.callAdmin(AdminService::getStatus);
+        if (status == null) {
+            return "there is no leader";
+        }
+        return status.ready() ? null : status.problems().toString();
+    }
+
+    /** Runs until findProblem returns null. */
+    void waitUntil(String goal, Supplier<@Nullable String> findProblem) {
+        waitUntil(goal, POLL_INTERVAL_NANOS, findProblem);
+    }
+
+    void waitUntil(String goal, long intervalNanos, Supplier<@Nullable String> findProblem) {
+        LOG.info("waiting for {}", goal);
+        long deadlineNanos = world.getMonotonicNanos() + LIVENESS_TIMEOUT_NANOS;
+        for (String problem = findProblem.get(); problem != null; problem = findProblem.get()) {
+            if (world.getMonotonicNanos() > deadlineNanos) {
+                throw new Violation("timeout while waiting for " + goal + ": " + problem);
+            }
+            world.runFor(intervalNanos);
+        }
+    }
+
+    /** A journal replica stops after a failed sync. No other exception may escape a node. */
+    private static boolean isSyncFailure(SimulatedWorld.Failure failure) {
+        return failure.process().getHost().getName().startsWith(Role.JOURNAL.getLabel())
+                && failure.cause() instanceof UncheckedIOException exception
+                && String.valueOf(exception.getCause()).contains("sync failed");
+    }
+}

@@ -1,0 +1,233 @@
+package io.beacon.simulation;
+
+import io.beacon.client.ClientContext;
+import io.beacon.client.ClientSession;
+import io.beacon.client.ClientSettings;
+import io.beacon.client.SessionListener;
+import io.beacon.cluster.ApiKeys;
+import io.beacon.history.HistoryWriter;
+import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.ExecutionReportDecoder;
+import io.beacon.protocol.codec.LoginAcceptedDecoder;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.RefusalDecoder;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+import io.beacon.runtime.Address;
+import io.beacon.simulatedruntime.SimulatedProcess;
+import io.beacon.simulatedruntime.SimulatedWorld;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One client process with one {@link ClientSession}. It records everything that it sends and receives. */
+final class Trader implements SessionListener {
+    private static final Logger LOG = LoggerFactory.getLogger(Trader.class);
+
+    /** The fields of any command; those that its message lacks have the encoded value 0. */
+    record Command(
+            int pairId,
+            EntryType type,
+            Side side,
+            OrderType orderType,
+            SelfTradePrevention selfTradePrevention,
+            long clientOrderId,
+            long price,
+            long quantity,
+            long newClientOrderId) {
+
+        static Command createWithoutOrder(int pairId, EntryType type, Side side, long clientOrderId) {
+            return new Command(
+                    pairId, type, side, OrderType.NONE, SelfTradePrevention.CANCEL_TAKER, clientOrderId, 0, 0, 0);
+        }
+    }
+
+    final ApiKeys.Identity identity;
+    final SimulatedProcess process;
+    final ClientSession session;
+
+    private final SimulatedWorld world;
+    private final HistoryWriter history;
+    private final int clientId;
+    private boolean keyShared;
+    private long ackCount;
+    private long openOrderReportCount;
+    private long longestResultNanos;
+    private int connectionLossCount;
+
+    Trader(
+            SimulatedCluster cluster,
+            HistoryWriter history,
+            int clientId,
+            ApiKeys.Identity identity,
+            boolean cancelOnDisconnect,
+            List<Address> gateways) {
+        this.history = history;
+        this.clientId = clientId;
+        this.identity = identity;
+        world = cluster.world;
+        process = world.startProcess("trader-" + clientId, environment -> {});
+        ClientContext context = new ClientContext(process.getEnvironment(), ClientSettings.createDefault());
+        session = new ClientSession(context, gateways, cluster.apiKeys.createKey(identity), cancelOnDisconnect, this);
+        process.execute(session::start);
+    }
+
+    /** Declares that another client uses or has used the key, whose login may supersede this one. */
+    void markKeyShared() {
+        keyShared = true;
+    }
+
+    boolean canSend() {
+        return process.isAlive() && !process.isPaused() && session.canSend();
+    }
+
+    /** Discards the command if the session cannot send. */
+    void sendCommand(Command command) {
+        process.execute(() -> {
+            if (session.canSend()) {
+                long nowNanos = getNanos();
+                history.recordCommand(
+                        clientId,
+                        nowNanos,
+                        nowNanos,
+                        encodeCommand(command, nowNanos),
+                        command.pairId(),
+                        command.type(),
+                        command.side(),
+                        command.orderType(),
+                        command.selfTradePrevention(),
+                        command.clientOrderId(),
+                        command.price(),
+                        command.quantity(),
+                        command.newClientOrderId());
+            }
+        });
+    }
+
+    /** Ends the process, with its unresolved commands and cursors. */
+    void stopProcess(boolean losePower) {
+        if (process.isAlive()) {
+            history.recordStateLoss(clientId, getNanos());
+            if (losePower) {
+                process.getHost().losePower();
+            }
+            process.kill();
+        }
+    }
+
+    String getName() {
+        return process.getHost().getName();
+    }
+
+    long getAckCount() {
+        return ackCount;
+    }
+
+    long getOpenOrderReportCount() {
+        return openOrderReportCount;
+    }
+
+    long getLongestResultNanos() {
+        return longestResultNanos;
+    }
+
+    int getConnectionLossCount() {
+        return connectionLossCount;
+    }
+
+    @Override
+    public void onLogin(LoginAcceptedDecoder login) {
+        LOG.info("logged in: sessionId={}, generation={}", login.sessionId(), login.generation());
+        for (LoginAcceptedDecoder.CursorsDecoder cursor : login.cursors()) {
+            history.recordLoginCursor(clientId, getNanos(), cursor.pairId(), cursor.sequence());
+        }
+        history.recordLoginAccepted(
+                clientId,
+                getNanos(),
+                login.sessionId(),
+                login.accountId(),
+                login.generation(),
+                login.firstRequestSequence());
+    }
+
+    @Override
+    public void onAck(long sentNanos, ExecutionReportDecoder report) {
+        ackCount++;
+        longestResultNanos = Math.max(longestResultNanos, getNanos() - sentNanos);
+        onOrderReport(report);
+    }
+
+    @Override
+    public void onOrderReport(ExecutionReportDecoder report) {
+        OutcomeDecoder outcome = report.outcome();
+        if (outcome.outcomeType() == OutcomeType.OPEN_ORDER) {
+            openOrderReportCount++;
+        }
+        history.recordReport(
+                clientId,
+                getNanos(),
+                report.pairId(),
+                report.partitionId(),
+                report.epoch(),
+                outcome.buffer(),
+                outcome.offset());
+    }
+
+    @Override
+    public void onRefusal(long sentNanos, RefusalDecoder refusal) {
+        longestResultNanos = Math.max(longestResultNanos, getNanos() - sentNanos);
+        history.recordRefusal(clientId, getNanos(), refusal.requestSequence(), refusal.reason());
+    }
+
+    @Override
+    public void onConnectionLost(String cause) {
+        LOG.info("connection lost: {}", cause);
+        connectionLossCount++;
+        history.recordDisconnect(clientId, getNanos(), null);
+    }
+
+    @Override
+    public void onProtocolViolation(String description) {
+        throw new Violation("protocol violation: " + description + ", client=" + getName());
+    }
+
+    @Override
+    public void onTerminated(DisconnectReason reason, String text) {
+        if (reason != DisconnectReason.SUPERSEDED || !keyShared) {
+            throw new Violation("session terminated: client=" + getName() + ", reason=" + reason + ", text=" + text);
+        }
+        LOG.info("superseded: sessionId={}", identity.sessionId());
+        stopProcess(false);
+    }
+
+    private long encodeCommand(Command command, long tag) {
+        int pairId = command.pairId();
+        long clientOrderId = command.clientOrderId();
+        return switch (command.type()) {
+            case NEW_ORDER ->
+                session.sendNewOrder(
+                        pairId,
+                        command.side(),
+                        command.orderType(),
+                        command.selfTradePrevention(),
+                        clientOrderId,
+                        command.price(),
+                        command.quantity(),
+                        tag);
+            case CANCEL -> session.sendCancel(pairId, clientOrderId, tag);
+            case REPLACE ->
+                session.sendReplace(
+                        pairId, clientOrderId, command.newClientOrderId(), command.price(), command.quantity(), tag);
+            case MASS_CANCEL -> session.sendMassCancel(pairId, command.side(), tag);
+            case LIST_ORDERS -> session.sendListOrders(pairId, clientOrderId, tag);
+            default -> throw new IllegalArgumentException("not a client command: type=" + command.type());
+        };
+    }
+
+    private long getNanos() {
+        return world.getMonotonicNanos();
+    }
+}

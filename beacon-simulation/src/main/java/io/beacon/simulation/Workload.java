@@ -1,0 +1,207 @@
+package io.beacon.simulation;
+
+import io.beacon.client.ClientContext;
+import io.beacon.client.ClientSettings;
+import io.beacon.client.OutcomeSubscriber;
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
+import io.beacon.history.HistoryWriter;
+import io.beacon.history.MemoryHistory;
+import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.runtime.Address;
+import io.beacon.simulatedruntime.SimulatedWorld;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The traders and outcome subscribers of one simulation, and the history of what they saw. */
+final class Workload {
+    private static final Logger LOG = LoggerFactory.getLogger(Workload.class);
+    private static final int FIRST_SUBSCRIBER_ID = 1_000_000;
+    private static final ApiKeys.Identity PRIVILEGED_IDENTITY = new ApiKeys.Identity(999, 999, true);
+
+    final MemoryHistory history = new MemoryHistory();
+    final List<ApiKeys.Identity> identities = new ArrayList<>();
+
+    private final SimulatedCluster cluster;
+    private final SimulatedWorld world;
+    private final Choices choices;
+    private final CommandGenerator commands;
+    private final HistoryWriter writer = history.createWriter();
+    private final List<Integer> pairIds;
+    private final List<Trader> traders = new ArrayList<>();
+    private final List<Subscriber> subscribers = new ArrayList<>();
+    private final Set<Integer> cancelOnDisconnectAccountIds = new TreeSet<>();
+    private int clientCount;
+    private boolean sending;
+
+    private record Subscriber(int pairId, OutcomeSubscriber client) {}
+
+    Workload(SimulatedCluster cluster, Choices choices) {
+        this.cluster = cluster;
+        this.choices = choices;
+        world = cluster.world;
+        commands = new CommandGenerator(choices);
+        pairIds = cluster.catalog.getTradingPairs().stream()
+                .map(PairDefinition::pairId)
+                .toList();
+    }
+
+    /** Starts one trader per key. Keys may share an account; all logins of an account agree on cancel-on-disconnect. */
+    void startTraders(int keyCount, int cancelOnDisconnectPercent) {
+        int accountId = 0;
+        for (int sessionId = 1; sessionId <= keyCount; sessionId++) {
+            if (sessionId <= 2 || choices.drawPercent(60)) {
+                accountId++;
+                if (choices.drawPercent(cancelOnDisconnectPercent)) {
+                    cancelOnDisconnectAccountIds.add(accountId);
+                }
+            }
+            identities.add(new ApiKeys.Identity(sessionId, accountId, false));
+        }
+        identities.forEach(this::startTrader);
+    }
+
+    /** Starts a client without state. It supersedes any other client with the key. */
+    Trader startTrader(ApiKeys.Identity identity) {
+        List<Address> gateways = new ArrayList<>();
+        cluster.catalog.getMembers(Role.GATEWAY).forEach(member -> gateways.add(member.getClientAddress()));
+        Collections.rotate(gateways, choices.drawInt(0, gateways.size() - 1));
+        Trader started = new Trader(
+                cluster,
+                writer,
+                ++clientCount,
+                identity,
+                cancelOnDisconnectAccountIds.contains(identity.accountId()),
+                gateways);
+        LOG.info("started {}: sessionId={}", started.getName(), identity.sessionId());
+        for (Trader other : traders) {
+            if (other.identity.equals(identity)) {
+                other.markKeyShared();
+                started.markKeyShared();
+            }
+        }
+        traders.add(started);
+        return started;
+    }
+
+    /** Subscribes to a pair's outcomes from the first, on a new host. */
+    void startSubscriber(int pairId) {
+        int subscriberId = FIRST_SUBSCRIBER_ID + subscribers.size();
+        List<Address> feeds = new ArrayList<>();
+        cluster.catalog.getFeeds(pairId).forEach(member -> feeds.add(member.getClientAddress()));
+        Collections.rotate(feeds, choices.drawInt(0, feeds.size() - 1));
+        world.startProcess("subscriber-" + subscribers.size(), environment -> {
+            ClientContext context = new ClientContext(environment, ClientSettings.createDefault());
+            OutcomeSubscriber client = new OutcomeSubscriber(
+                    context, feeds, createPrivilegedKey(), pairId, 1, new StreamRecorder(subscriberId));
+            subscribers.add(new Subscriber(pairId, client));
+            client.start();
+        });
+    }
+
+    String createPrivilegedKey() {
+        return cluster.apiKeys.createKey(PRIVILEGED_IDENTITY);
+    }
+
+    /** Sends bursts of commands at random times until {@link #stopSending}. */
+    void startSending(int commandsPerSecond) {
+        sending = true;
+        sendPeriodically(pairIds, commandsPerSecond, Long.MAX_VALUE);
+    }
+
+    /** Adds load on one pair. */
+    void startSurge(int pairId, int commandsPerSecond, long durationNanos) {
+        sendPeriodically(List.of(pairId), commandsPerSecond, world.getMonotonicNanos() + durationNanos);
+    }
+
+    void stopSending() {
+        sending = false;
+    }
+
+    /** Sends commands at once from a random trader. */
+    void sendBurst(List<Integer> targetPairIds, int commandCount) {
+        List<Trader> ready = traders.stream().filter(Trader::canSend).toList();
+        if (!ready.isEmpty()) {
+            Trader trader = choices.pickElement(ready);
+            for (int count = 0; count < commandCount; count++) {
+                trader.sendCommand(
+                        commands.drawCommand(trader.identity.accountId(), choices.pickElement(targetPairIds)));
+            }
+        }
+    }
+
+    List<Integer> getPairIds() {
+        return pairIds;
+    }
+
+    List<Trader> getLiveTraders() {
+        return traders.stream().filter(trader -> trader.process.isAlive()).toList();
+    }
+
+    Set<Integer> getCancelOnDisconnectAccountIds() {
+        return cancelOnDisconnectAccountIds;
+    }
+
+    /** Returns a description of a subscriber that has not received a pair's last outcome, or null. */
+    @Nullable
+    String findLaggingSubscriber(IntToLongFunction lastSequenceByPairId) {
+        String description = null;
+        for (Subscriber subscriber : subscribers) {
+            long lastSequence = lastSequenceByPairId.applyAsLong(subscriber.pairId());
+            subscriber.client().requireSequence(lastSequence);
+            if (subscriber.client().getNextSequence() <= lastSequence) {
+                description = "a subscriber lags: pairId=" + subscriber.pairId() + ", nextSequence="
+                        + subscriber.client().getNextSequence() + ", lastSequence=" + lastSequence;
+            }
+        }
+        return description;
+    }
+
+    private void sendPeriodically(List<Integer> targetPairIds, int commandsPerSecond, long endNanos) {
+        if (sending && world.getMonotonicNanos() < endNanos) {
+            int commandCount = choices.drawPercent(5) ? choices.drawInt(8, 40) : choices.drawInt(1, 4);
+            sendBurst(targetPairIds, commandCount);
+            long delayNanos = choices.random().nextLong(2 * Choices.SECOND * commandCount / commandsPerSecond);
+            world.schedule(delayNanos, () -> sendPeriodically(targetPairIds, commandsPerSecond, endNanos));
+        }
+    }
+
+    private final class StreamRecorder implements OutcomeSubscriber.Listener {
+        private final int subscriberId;
+
+        StreamRecorder(int subscriberId) {
+            this.subscriberId = subscriberId;
+        }
+
+        @Override
+        public void onOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome) {
+            writer.recordStreamOutcome(
+                    subscriberId,
+                    world.getMonotonicNanos(),
+                    pairId,
+                    partitionId,
+                    epoch,
+                    outcome.buffer(),
+                    outcome.offset());
+        }
+
+        @Override
+        public void onProtocolViolation(String description) {
+            throw new Violation("protocol violation: " + description);
+        }
+
+        @Override
+        public void onTerminated(DisconnectReason reason, String text) {
+            throw new Violation("subscription terminated: reason=" + reason + ", text=" + text);
+        }
+    }
+}
