@@ -75,7 +75,7 @@ final class BenchCommand implements Callable<Integer> {
         Scenario scenario = Scenario.readFile(scenarioFile);
         scenario.scaleLoad(loadScale);
         Report report = runScenario(scenario, options, spec.commandLine().getOut());
-        return report.verification().isPassed() ? ExitCode.OK : ExitCode.SOFTWARE;
+        return report.isPassed() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
     static long createSeed() {

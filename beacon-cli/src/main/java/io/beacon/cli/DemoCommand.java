@@ -47,7 +47,7 @@ final class DemoCommand implements Callable<Integer> {
         }
         BenchOptions options = new BenchOptions("demo", outputDirectory, BenchCommand.createSeed(), true, null, false);
         Report report = BenchCommand.runScenario(demo.scenario(), options, output);
-        if (!report.verification().isPassed()) {
+        if (!report.isPassed()) {
             return ExitCode.SOFTWARE;
         }
         new OutputDirectory(outputDirectory).deleteHistory();

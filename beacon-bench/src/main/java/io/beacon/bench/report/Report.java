@@ -140,6 +140,10 @@ public record Report(
         }
     }
 
+    public boolean isPassed() {
+        return violationCount == 0 && unresolvedCommandCount == 0;
+    }
+
     public void writeFile(Path file) throws IOException {
         JsonMapper.builder()
                 .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

@@ -44,8 +44,13 @@ public final class ReportBuilder {
         statistics.recordSample(sample);
     }
 
+    /** On a cluster that is not attached, a command in the stream that no session of the run sent is a violation. */
     public Report buildReport(
-            String scenarioName, boolean migrationEnabled, Catalog catalog, VerificationResult verification) {
+            String scenarioName,
+            boolean migrationEnabled,
+            boolean attached,
+            Catalog catalog,
+            VerificationResult verification) {
         LatencyDistribution total = statistics.all.latencies.mergeBuckets(seconds -> true);
         return new Report(
                 scenarioName,
@@ -54,7 +59,8 @@ public final class ReportBuilder {
                 plan.getScenario().getLoadScale(),
                 plan.getScenario().getLoadScale() < 1,
                 durationSeconds,
-                verification.violationCount(),
+                verification.violationCount()
+                        + (attached ? 0 : verification.counts().foreignCommandCount()),
                 verification.counts().unresolvedCommandCount(),
                 total.getCount() - total.getInfiniteCount(),
                 statistics.rejectedCount,

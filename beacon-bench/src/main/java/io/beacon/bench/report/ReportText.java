@@ -18,7 +18,11 @@ public final class ReportText {
         if (report.reduced()) {
             formatter.appendLine("REDUCED RUN: rates and preloads are %s times the scenario's%n", report.scale());
         }
-        return formatter.text.append(report.verification().formatText()).toString();
+        formatter.text.append(report.verification().formatText());
+        if (report.violationCount() > report.verification().violationCount()) {
+            formatter.appendLine("FAILED: the streams of a new cluster hold commands that no session of the run sent");
+        }
+        return formatter.text.toString();
     }
 
     private void appendMigration(Report.Migration migration) {

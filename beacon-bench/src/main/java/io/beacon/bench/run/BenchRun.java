@@ -52,7 +52,12 @@ public final class BenchRun {
         VerificationResult verification = HistoryVerifier.verifyDirectory(output.getHistoryDirectory());
         ReportBuilder builder = new ReportBuilder(plan, run);
         SampleFile.readSamples(output.getSampleDirectory(), builder::recordSample);
-        Report report = builder.buildReport(options.scenarioName(), options.migrationEnabled(), catalog, verification);
+        Report report = builder.buildReport(
+                options.scenarioName(),
+                options.migrationEnabled(),
+                options.attachedClusterFile() != null,
+                catalog,
+                verification);
         report.writeFile(output.getReportFile());
         OutputDirectory.deleteRecursively(output.getSampleDirectory());
         return report;

@@ -178,6 +178,7 @@ class ReportBuilderTest {
                 List.of());
         ReportBuilder builder = new ReportBuilder(plan, run);
         SampleFile.readSamples(directory, builder::recordSample);
-        return builder.buildReport("test", true, TestPlans.CATALOG, HistoryVerifier.verifyHistory(new MemoryHistory()));
+        return builder.buildReport(
+                "test", true, false, TestPlans.CATALOG, HistoryVerifier.verifyHistory(new MemoryHistory()));
     }
 }
