@@ -42,7 +42,7 @@ public record FeedSettings(
     }
 
     public static FeedSettings createDefault() {
-        return new FeedSettings(512, 1000, 1024, 1024, 128 << 20, 64, 1L << 30, 512 << 10, 4, 1 << 20, 8192);
+        return new FeedSettings(512, 1000, 1024, 2048, 128 << 20, 64, 1L << 30, 512 << 10, 4, 1 << 20, 8192);
     }
 
     private static void checkRange(String name, long value, long min, long max) {

@@ -30,7 +30,7 @@ final class SegmentLog {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
     private static final int BATCH_COUNT = 4;
     private static final int MAX_BATCH_BLOCK_COUNT = 16;
-    /** After a failure nothing is written for this long; it also separates two warnings about a slow disk. */
+    /** After a failure nothing is written for this long. */
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Environment environment;
@@ -46,6 +46,7 @@ final class SegmentLog {
     private final ArrayDeque<Long> segmentNumbers = new ArrayDeque<>();
     private @Nullable SegmentWriter writer;
     private boolean suspended;
+    private boolean overflowed;
 
     SegmentLog(Environment environment, FeedSettings settings, Listener listener) {
         this.environment = environment;
@@ -87,11 +88,13 @@ final class SegmentLog {
     }
 
     void writeBlock(Block block) {
-        if (!suspended && queuedBlocks.size() >= settings.maxPendingBlockCount()) {
+        if (!overflowed && queuedBlocks.size() >= settings.maxPendingBlockCount()) {
             LOG.warn("disk is behind, skipping writes: pendingBlockCount={}", queuedBlocks.size());
-            suspendWrites();
+            overflowed = true;
         }
-        if (suspended) {
+        // Skipping until the queue is half empty leaves one gap per pair instead of many.
+        overflowed &= queuedBlocks.size() > settings.maxPendingBlockCount() / 2;
+        if (suspended || overflowed) {
             listener.onBlockReleased(block);
         } else {
             queuedBlocks.add(block);

@@ -59,13 +59,15 @@ final class ChunkAssembler {
         }
     }
 
-    /** Acknowledges the fragments added so far, if there are new ones. */
+    /**
+     * Acknowledges the fragments added so far, if there are new ones. The ack leaves after the current round of pollers:
+     * flushing it now would let the sender refill the socket and keep this thread in its read loop for milliseconds.
+     */
     void sendAck(Connection connection) {
         if (acknowledgedBytes != receivedBytes) {
             acknowledgedBytes = receivedBytes;
             message.beginMessage(ackEncoder).receivedBytes(receivedBytes);
             connection.send(message.getBuffer(), message.getLength());
-            connection.flush();
         }
     }
 }

@@ -1,0 +1,184 @@
+package io.beacon.feed;
+
+import static io.beacon.protocol.Records.ENTRY_LENGTH;
+import static io.beacon.protocol.Records.OUTCOME_LENGTH;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
+import io.beacon.matching.PageAllocator;
+import io.beacon.matching.PairState;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.codec.OutcomeBatchEncoder;
+import io.beacon.protocol.codec.OutcomeEncoder;
+import io.beacon.protocol.codec.RouteEncoder;
+import io.beacon.protocol.codec.SubscribeDecoder;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.ConnectionKind;
+import io.beacon.runtime.FileDisk;
+import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.NettyEnvironment;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Factory;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Compares block encodings, then offers a real feed a fixed rate on 400 pairs and counts what reaches its disk.
+ * Arguments: an empty directory, and outcomes per second.
+ */
+public final class FeedBenchmark {
+    private static final int PAIR_COUNT = 400;
+    private static final int SAMPLE_COUNT = 1 << 18;
+    private static final int BATCH_COUNT = 16;
+    private static final int SECONDS = 8;
+
+    private final UnsafeBuffer samples = createSamples();
+    private final MessageBuffer message = new MessageBuffer();
+    private final OutcomeBatchEncoder batch = new OutcomeBatchEncoder();
+    private final OutcomeEncoder outcome = new OutcomeEncoder();
+    private final int[] subscriptionIds = new int[PAIR_COUNT];
+    private Connection feed;
+    private int subscriptionCount;
+    private long startNanos;
+    private long batchIndex;
+
+    private FeedBenchmark() {}
+
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+        FeedBenchmark benchmark = new FeedBenchmark();
+        benchmark.compareEncodings();
+        benchmark.runFeed(Path.of(arguments[0]), Long.parseLong(arguments[1]));
+    }
+
+    /** Returns the matcher's outcomes for cancel-heavy flow from 6,000 sessions. */
+    private static UnsafeBuffer createSamples() {
+        RecordQueue outcomes = new RecordQueue(new RecordQueue.ChunkPool(OUTCOME_LENGTH, 12), 1);
+        UnsafeBuffer entries = new OrderFlow(1, 6000).createEntries(SAMPLE_COUNT);
+        UnsafeBuffer samples = new UnsafeBuffer(new byte[SAMPLE_COUNT * OUTCOME_LENGTH]);
+        try (PairState state = new PairState(1, new PageAllocator())) {
+            for (int i = 0; i < SAMPLE_COUNT; i++) {
+                state.applyEntries(entries, i * ENTRY_LENGTH, 1, Integer.MAX_VALUE, outcomes);
+                samples.putBytes(
+                        i * OUTCOME_LENGTH, outcomes.getBuffer(i + 1), outcomes.getOffset(i + 1), OUTCOME_LENGTH);
+            }
+        }
+        return samples;
+    }
+
+    private void compareEncodings() {
+        Block block = new Block(FeedSettings.createDefault().blockOutcomeCount());
+        block.outcomeCount = FeedSettings.createDefault().blockOutcomeCount();
+        ExpandableArrayBuffer encoded = new ExpandableArrayBuffer(1 << 20);
+        LZ4Compressor lz4 = LZ4Factory.fastestInstance().fastCompressor();
+        ColumnCodec columns = new ColumnCodec();
+        BlockCodec blocks = new BlockCodec();
+        measureEncoding("lz4", block, () -> lz4.compress(block.outcomes.byteArray(), encoded.byteArray()));
+        measureEncoding("columns", block, () -> columns.encodeColumns(block.outcomes, block.outcomeCount, encoded));
+        measureEncoding("columns+lz4", block, () -> blocks.encodeBlock(block, encoded, 0));
+    }
+
+    private void measureEncoding(String name, Block block, IntSupplier encoder) {
+        long bytes = 0;
+        long nanos = 0;
+        for (int pass = 0; pass < 8; pass++) {
+            bytes = 0;
+            nanos = System.nanoTime();
+            for (int offset = 0; offset < samples.capacity(); offset += block.outcomes.capacity()) {
+                block.outcomes.putBytes(0, samples, offset, block.outcomes.capacity());
+                bytes += encoder.getAsInt();
+            }
+            nanos = System.nanoTime() - nanos;
+        }
+        System.out.printf(
+                "%s: %.1f bytes and %d ns per outcome%n", name, (double) bytes / SAMPLE_COUNT, nanos / SAMPLE_COUNT);
+    }
+
+    private void runFeed(Path directory, long outcomesPerSecond) throws IOException, InterruptedException {
+        int port = FreePorts.findRange(2 * Member.PORT_COUNT);
+        Member partitionMember = new Member(Role.PARTITION, 0, "127.0.0.1", port, false);
+        Member feedMember = new Member(Role.FEED, 0, "127.0.0.1", port + Member.PORT_COUNT, false);
+        List<PairDefinition> pairs = IntStream.range(0, PAIR_COUNT)
+                .mapToObj(pairId -> PairDefinition.createDefault(pairId, "PAIR-" + pairId, 0, 0))
+                .toList();
+        Catalog catalog = new Catalog(0, List.of(partitionMember, feedMember), pairs, 1, List.of(), List.of());
+        try (FileDisk disk = FileDisk.open(directory)) {
+            try (NettyEnvironment partition = NettyEnvironment.start("partition");
+                    NettyEnvironment node = NettyEnvironment.start("feed", disk)) {
+                partition.execute(() -> {
+                    partition.listen(
+                            partitionMember.getInternalAddress(), ConnectionKind.INTERNAL, () -> this::onFrame);
+                    partition.scheduleRepeating(1_000_000, () -> sendDueBatches(outcomesPerSecond));
+                });
+                node.execute(() -> new FeedNode(
+                                node, catalog, feedMember, FeedFixture.API_KEYS, FeedSettings.createDefault())
+                        .start());
+                Thread.sleep((SECONDS + 3) * 1000L);
+                System.out.printf(
+                        "event loop busy: %d%% of %d s%n",
+                        node.call(node::getBusyNanos).join() / SECONDS / 10_000_000, SECONDS);
+            }
+            long storedCount = 0;
+            long storedBytes = 0;
+            for (long segmentNumber : SegmentFiles.listSegments(disk)) {
+                for (BlockLocation location : SegmentFiles.readLocations(disk, segmentNumber)) {
+                    storedCount += location.outcomeCount();
+                    storedBytes += location.length();
+                }
+                SegmentFiles.deleteSegment(disk, segmentNumber);
+            }
+            System.out.printf(
+                    "offered=%d sent=%d stored=%d storedMB=%d%n",
+                    outcomesPerSecond * SECONDS, batchIndex * BATCH_COUNT, storedCount, storedBytes / 1_000_000);
+        }
+    }
+
+    private void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+        feed = connection;
+        if (Messages.getTemplateId(buffer, offset) == SubscribeDecoder.TEMPLATE_ID) {
+            SubscribeDecoder request = Messages.wrapMessage(new SubscribeDecoder(), buffer, offset);
+            subscriptionIds[request.pairId()] = request.subscriptionId();
+            subscriptionCount++;
+            startNanos = System.nanoTime();
+            return;
+        }
+        for (int pairId = 0; pairId < PAIR_COUNT; pairId++) {
+            message.beginMessage(new RouteEncoder())
+                    .pairId(pairId)
+                    .partitionId(0)
+                    .epoch(1);
+            connection.send(message.getBuffer(), message.getLength());
+        }
+    }
+
+    private void sendDueBatches(long outcomesPerSecond) {
+        double seconds = Math.min(SECONDS, (System.nanoTime() - startNanos) / 1e9);
+        while (subscriptionCount == PAIR_COUNT
+                && batchIndex * BATCH_COUNT < seconds * outcomesPerSecond
+                && feed.getQueuedBytes() < 8 << 20) {
+            int pairId = (int) (batchIndex % PAIR_COUNT);
+            long cursor = batchIndex++ / PAIR_COUNT * BATCH_COUNT;
+            int offset = (int) (cursor % SAMPLE_COUNT) * OUTCOME_LENGTH;
+            for (int i = 0; i < BATCH_COUNT; i++) {
+                outcome.wrap(samples, offset + i * OUTCOME_LENGTH).sequence(cursor + i + 1);
+            }
+            message.beginMessage(batch)
+                    .pairId(pairId)
+                    .subscriptionId(subscriptionIds[pairId])
+                    .partitionId(0)
+                    .epoch(1)
+                    .previousCursor(cursor)
+                    .cursor(cursor + BATCH_COUNT);
+            feed.send(message.getBuffer(), message.getLength(), samples, offset, BATCH_COUNT * OUTCOME_LENGTH);
+        }
+    }
+}
