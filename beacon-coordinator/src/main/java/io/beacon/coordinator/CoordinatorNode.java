@@ -29,6 +29,7 @@ public final class CoordinatorNode {
     private final CoordinatorContext context;
     private final NodeConnections connections;
     private final AdminService admin;
+    private final LeaderIsolation isolation;
     private @Nullable Leader leader;
     private boolean roundScheduled;
 
@@ -44,6 +45,7 @@ public final class CoordinatorNode {
         context = new CoordinatorContext(environment, catalog, member, settings);
         connections = new NodeConnections(context, () -> leader != null, this::scheduleRound);
         admin = new AdminService(context, apiKeys, () -> leader);
+        isolation = new LeaderIsolation(context);
     }
 
     public void start() {
@@ -77,6 +79,11 @@ public final class CoordinatorNode {
 
     private void runRound() {
         context.failures.updateTimeouts();
+        if (isolation.checkIsolation(leader != null)) {
+            LOG.warn("resigning because no partition is heard: coordinator={}", context.member.getName());
+            store.resignLeadership();
+            isolation.startTerm();
+        }
         if (leader != null) {
             leader.reconcileCluster();
         }
@@ -86,6 +93,7 @@ public final class CoordinatorNode {
         @Override
         public void onLeadershipAcquired(Map<String, String> records) {
             LOG.info("became the leader: coordinator={}", context.member.getName());
+            isolation.startTerm();
             leader = new Leader(context, store, records, connections::distributeCatalog);
             runRound();
         }

@@ -100,6 +100,11 @@ final class FailureDetector {
         return firstContactNanos;
     }
 
+    /** Returns when a partition was last heard, or {@link RunClock#NEVER}. */
+    long getContactNanos() {
+        return contactNanos;
+    }
+
     boolean isRunning(NodeView node) {
         if (node.connection == null) {
             return false;

@@ -20,7 +20,7 @@ final class PairView {
 
     PairView(PairDefinition definition, PolicySettings settings) {
         this.definition = definition;
-        surge = new SurgeDetector(settings);
+        surge = new SurgeDetector(settings, definition.isTradingPair());
     }
 
     int getId() {

@@ -42,6 +42,14 @@ class AutomaticMigrationTest {
     }
 
     @Test
+    void shouldKeepTheSparesFreeDuringALoginStorm() {
+        cluster.getLog(0).commandsPerSecond = 30_000;
+        cluster.runMillis(2_000);
+
+        assertThat(cluster.getMigrations()).isEmpty();
+    }
+
+    @Test
     void shouldMoveNothingWhileThePolicyIsOffAlsoUnderANewLeader() {
         cluster.completeRequest(admin -> admin.setPolicyEnabled(false));
         cluster.getLog(1).commandsPerSecond = 200_000;

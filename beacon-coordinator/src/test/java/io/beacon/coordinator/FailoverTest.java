@@ -161,6 +161,18 @@ class FailoverTest {
     }
 
     @Test
+    void shouldReplaceALeaderThatReachesTheStoreButNoPartition() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(8);
+        String isolatedLeader = cluster.findLeaderName();
+        cluster.world.getNetwork().isolate(isolatedLeader);
+        cluster.getProcess("partition-0").kill();
+        cluster.runMillis(1_500);
+
+        assertThat(cluster.findLeaderName()).isNotEqualTo(isolatedLeader);
+        assertThat(cluster.getOwnerIds(1, 2, 3)).containsOnly(1, 2);
+    }
+
+    @Test
     void shouldRecoverAnOwnerThatDiedWhileAllCoordinatorsWereDown() {
         ScriptedCluster cluster = ScriptedCluster.startCluster(9);
         cluster.restartMembers(Role.COORDINATOR);

@@ -50,6 +50,7 @@ public final class SurgeDetector {
     private static final double DOMINANT_LOAD = 0.3;
 
     private final PolicySettings settings;
+    private final boolean canSurge;
     private final long confirmationNanos;
     private final MovingAverage rate = new MovingAverage();
     private final MovingAverage addedOrderRate = new MovingAverage();
@@ -68,8 +69,10 @@ public final class SurgeDetector {
     private int calmBucketCount;
     private long coolNanos;
 
-    public SurgeDetector(PolicySettings settings) {
+    /** Without canSurge it only measures. A login storm is over before the session registry could use a spare. */
+    public SurgeDetector(PolicySettings settings, boolean canSurge) {
         this.settings = settings;
+        this.canSurge = canSurge;
         confirmationNanos = MILLISECONDS.toNanos(settings.confirmationMillis());
     }
 
@@ -172,7 +175,7 @@ public final class SurgeDetector {
     }
 
     private void markHot(double newCalmRate) {
-        hot = true;
+        hot = canSurge;
         calmRate = newCalmRate;
         calmBucketCount = 0;
         coolNanos = 0;

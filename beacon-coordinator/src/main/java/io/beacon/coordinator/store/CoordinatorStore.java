@@ -15,6 +15,9 @@ public interface CoordinatorStore {
     /** Joins the election, and joins it again after each loss. */
     void start(Listener listener);
 
+    /** Lets another candidate lead, if there is one. {@link Listener#onLeadershipLost} follows. */
+    void resignLeadership();
+
     /**
      * Replaces a record. Writes apply in order. Either onWritten runs or leadership is lost, in which case the write
      * may or may not have been applied.

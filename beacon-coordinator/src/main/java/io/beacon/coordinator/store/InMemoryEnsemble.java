@@ -98,6 +98,13 @@ public final class InMemoryEnsemble {
             }
         }
 
+        @Override
+        public void resignLeadership() {
+            if (leader == this && available && !disconnectedEnvironments.contains(environment)) {
+                expireLeaderSession();
+            }
+        }
+
         private void pollEnsemble(Listener listener) {
             long nowNanos = environment.getMonotonicNanos();
             if (leader != null && nowNanos - leader.contactNanos > sessionTimeoutNanos) {

@@ -94,6 +94,14 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
         }
     }
 
+    @Override
+    public void resignLeadership() {
+        Candidacy candidacy = announced;
+        if (candidacy != null) {
+            storeThread.execute(() -> candidacy.leaveElection("the coordinator resigned"));
+        }
+    }
+
     /** Ends the session, so that another coordinator becomes the leader without waiting for the timeout. */
     @Override
     public void close() {

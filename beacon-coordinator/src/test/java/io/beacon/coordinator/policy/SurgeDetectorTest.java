@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SurgeDetectorTest {
     private static final long INTERVAL_MILLIS = 25;
 
-    private final SurgeDetector detector = new SurgeDetector(PolicySettings.createDefault());
+    private final SurgeDetector detector = new SurgeDetector(PolicySettings.createDefault(), true);
     private long nowMillis;
     private long firstHotMillis = -1;
     private double addedOrderFraction;

@@ -1,0 +1,43 @@
+package io.beacon.coordinator;
+
+import io.beacon.cluster.Role;
+
+/**
+ * Decides when a leader that hears no partition resigns. It may be cut off from them while it still reaches ZooKeeper,
+ * and would then keep the other coordinators from ordering takeovers for as long as the cut lasts.
+ */
+final class LeaderIsolation {
+    /** If the partitions are down, no coordinator hears any, so the leader must change less and less often. */
+    private static final int MAX_DOUBLING_COUNT = 5;
+    /** Partitions start more slowly than coordinators. */
+    private static final int STARTUP_DOUBLING_COUNT = 4;
+
+    private final CoordinatorContext context;
+    private long termStartNanos;
+    private int doublingCount = STARTUP_DOUBLING_COUNT;
+
+    LeaderIsolation(CoordinatorContext context) {
+        this.context = context;
+    }
+
+    void startTerm() {
+        termStartNanos = context.clock.getNanos();
+    }
+
+    /** Call in each round. Returns true if this coordinator is the leader and should resign. */
+    boolean checkIsolation(boolean leading) {
+        long contactNanos = context.failures.getContactNanos();
+        long timeoutMillis = 2 * context.settings.heartbeatTimeoutMillis();
+        if (!context.clock.hasElapsed(contactNanos, timeoutMillis)) {
+            doublingCount = 0;
+            return false;
+        }
+        if (!leading
+                || !context.clock.hasElapsed(Math.max(contactNanos, termStartNanos), timeoutMillis << doublingCount)
+                || context.fileCatalog.getMembers(Role.COORDINATOR).size() == 1) {
+            return false;
+        }
+        doublingCount = Math.min(doublingCount + 1, MAX_DOUBLING_COUNT);
+        return true;
+    }
+}
