@@ -42,6 +42,28 @@ class ScenarioTest {
     }
 
     @Test
+    void scalesRatesAndPreloads() {
+        Scenario scenario = Scenario.readFile(SCENARIO_DIRECTORY.resolve("slice.yaml"));
+        scenario.scaleLoad(0.1);
+        LoadPlan plan = planScenario(scenario);
+        assertThat(plan.getPeakPerSecond()).isCloseTo(31_700, within(1e-6));
+        assertThat(plan.getPreloadOrderCount()).isEqualTo(210_000 + 39 * 500);
+    }
+
+    @Test
+    void crashHasEachFaultOfEachPartyInEachPhase() {
+        List<Fault> faults = Scenario.readFile(SCENARIO_DIRECTORY.resolve("crash.yaml")).faults;
+        for (Fault.Victim role : List.of(Fault.Victim.COORDINATOR, Fault.Victim.SOURCE, Fault.Victim.TARGET)) {
+            for (Fault.Action action : List.of(Fault.Action.KILL, Fault.Action.PAUSE, Fault.Action.PARTITION)) {
+                assertThat(faults.stream()
+                                .filter(fault -> fault.role == role && fault.action == action)
+                                .map(fault -> fault.afterSeal ? "after_seal" : fault.phase.getLabel()))
+                        .contains("prepare", "snapshot", "catch_up", "cutover", "after_seal", "completed");
+            }
+        }
+    }
+
+    @Test
     void givesADominantSessionItsOwnShard() {
         List<List<SessionPlan>> shards = createPlan("sessions: [{count: 1, weight: 100}, {count: 30, skew: 0}]")
                 .divideSessions(4);
@@ -113,6 +135,10 @@ class ScenarioTest {
                     flows: [{pairs: 5}]                         | "5" matches none
                     surges: [{at_seconds: 31, per_second: 10}]  | surges[0].at_seconds
                     faults: [{role: source}]                    | faults[0].phase is required
+                    faults: [{phase: snapshot, after_seal: true}] | after_seal requires the phase cutover
+                    faults: [{role: feed, disk: wiped}]         | faults[0].disk requires the action restart
+                    faults: [{role: zookeeper, action: partition}] | cannot be a network cut
+                    load_scale: 0.5                             | load_scale
                     events: [{action: reconnect, group: x}]     | names no session group
                     sessions: [{count: 1, pairs_per_session: 1}]| no session trades the pair PAIR-2
                     """)
