@@ -146,6 +146,9 @@
     <data name="detail" id="6" type="varString"/>
   </sbe:message>
 
+  <!-- Coordinator to a partition, which returns it at once. A coordinator has at most one outstanding per connection. -->
+  <sbe:message name="Ping" id="124"/>
+
   <!-- Coordinator to a node whose catalogVersion is old. -->
   <sbe:message name="CatalogUpdate" id="121">
     <data name="json" id="1" type="varString"/>

@@ -6,6 +6,7 @@ import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.CatalogUpdateDecoder;
 import io.beacon.protocol.codec.CatalogUpdateEncoder;
 import io.beacon.protocol.codec.NodeHeartbeatEncoder;
+import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
@@ -53,6 +54,7 @@ public final class CoordinatorClient {
     private final List<Link> links = new ArrayList<>();
     private final MessageBuffer message = new MessageBuffer();
     private final NodeHeartbeatEncoder heartbeat = new NodeHeartbeatEncoder();
+    private final PingEncoder ping = new PingEncoder();
     private Catalog catalog;
 
     public CoordinatorClient(
@@ -141,6 +143,9 @@ public final class CoordinatorClient {
                 String json = Messages.wrapMessage(new CatalogUpdateDecoder(), buffer, offset)
                         .json();
                 onCatalogUpdate(connection, Json.parseJson(json, Catalog.class));
+            } else if (Messages.getTemplateId(buffer, offset) == PingEncoder.TEMPLATE_ID) {
+                message.beginMessage(ping);
+                connection.send(message.getBuffer(), message.getLength());
             } else {
                 listener.onMessage(buffer, offset, length);
             }

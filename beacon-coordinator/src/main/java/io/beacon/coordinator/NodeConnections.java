@@ -11,6 +11,7 @@ import io.beacon.protocol.codec.CatalogUpdateEncoder;
 import io.beacon.protocol.codec.MigrationStatusDecoder;
 import io.beacon.protocol.codec.NodeHeartbeatDecoder;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
+import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class NodeConnections {
     private static final Logger LOG = LoggerFactory.getLogger(NodeConnections.class);
     private static final long CATALOG_REQUEST_INTERVAL_MILLIS = 100;
+    private static final long PING_INTERVAL_MILLIS = 100;
 
     private final CoordinatorContext context;
     private final BooleanSupplier leading;
@@ -35,6 +37,7 @@ final class NodeConnections {
     private final PartitionLoadDecoder load = new PartitionLoadDecoder();
     private final MigrationStatusDecoder migrationStatus = new MigrationStatusDecoder();
     private final MessageBuffer catalogMessage = new MessageBuffer();
+    private final MessageBuffer pingMessage = new MessageBuffer();
     /** Each member's open connections. A gateway has one per shard. */
     private final Map<NodeView, List<Handler>> handlersByMember = new LinkedHashMap<>();
 
@@ -47,6 +50,7 @@ final class NodeConnections {
         this.context = context;
         this.leading = leading;
         this.onChange = onChange;
+        pingMessage.beginMessage(new PingEncoder());
     }
 
     ConnectionHandler createHandler() {
@@ -76,6 +80,8 @@ final class NodeConnections {
         private long sentCatalogVersion;
         private @Nullable String notReadyReason;
         private boolean unknownMemberLogged;
+        private long pingNanos = RunClock.NEVER;
+        private boolean pingOutstanding;
 
         Handler(long connectionNumber) {
             this.connectionNumber = connectionNumber;
@@ -103,6 +109,7 @@ final class NodeConnections {
                             .json();
                     context.adoptCatalog(Json.parseJson(json, Catalog.class));
                 }
+                case PingEncoder.TEMPLATE_ID -> pingOutstanding = false;
                 default -> {} // From a newer version.
             }
         }
@@ -161,6 +168,15 @@ final class NodeConnections {
             // Followers serve a restarted node too, so that it learns of revoked keys while there is no leader.
             if (catalogVersion == 0 || leading.getAsBoolean()) {
                 sendCatalogIfNewer();
+            }
+            if (sender instanceof PartitionView && context.clock.hasElapsed(pingNanos, PING_INTERVAL_MILLIS)) {
+                if (pingOutstanding) {
+                    // A partition that sends but does not receive gets no commands either, so it counts as silent.
+                    return;
+                }
+                pingNanos = context.clock.getNanos();
+                pingOutstanding = true;
+                connection.send(pingMessage.getBuffer(), pingMessage.getLength());
             }
             if (sender.connection == null || connectionNumber >= sender.connectionNumber) {
                 updateMember(sender, connection);

@@ -161,6 +161,29 @@ class FailoverTest {
     }
 
     @Test
+    void shouldReplaceAnOwnerThatSendsButDoesNotReceive() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(8);
+        for (int index = 0; index < 3; index++) {
+            cluster.world.getNetwork().cutOneWay("coordinator-" + index, "partition-0");
+        }
+        cluster.runMillis(750);
+
+        assertThat(cluster.getOwnerIds(1, 2, 3)).containsOnly(1, 2);
+    }
+
+    @Test
+    void shouldReplaceALeaderWhoseOrdersDoNotArrive() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(8);
+        for (Member partition : cluster.fileCatalog.getMembers(Role.PARTITION)) {
+            cluster.world.getNetwork().cutOneWay(cluster.findLeaderName(), partition.host());
+        }
+        cluster.getProcess("partition-0").kill();
+        cluster.runMillis(1_700);
+
+        assertThat(cluster.getOwnerIds(1, 2, 3)).containsOnly(1, 2);
+    }
+
+    @Test
     void shouldReplaceALeaderThatReachesTheStoreButNoPartition() {
         ScriptedCluster cluster = ScriptedCluster.startCluster(8);
         String isolatedLeader = cluster.findLeaderName();
