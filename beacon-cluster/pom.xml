@@ -10,6 +10,10 @@
   <description>Cluster description, API keys and the links that several roles share.</description>
   <dependencies>
     <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.beacon</groupId>
       <artifactId>beacon-protocol</artifactId>
     </dependency>

@@ -35,7 +35,7 @@ final class AdminOptions {
     int runCommand(ToIntFunction<AdminClient> command) {
         ClusterFile file = cluster.readFile();
         try {
-            return command.applyAsInt(new AdminClient(file.getCatalog(), file.readSecret()));
+            return command.applyAsInt(new AdminClient(file));
         } catch (AdminException e) {
             if (json) {
                 printResult(new ErrorResponse(e.getKind(), e.getMessage()), ErrorResponse::message);

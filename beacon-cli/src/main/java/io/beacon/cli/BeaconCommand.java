@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
             PartitionCommand.class,
             PolicyCommand.class,
             KeyCommand.class,
+            TlsCommand.class,
             AccountCommand.class,
             VerifyCommand.class,
             ReplayCommand.class,

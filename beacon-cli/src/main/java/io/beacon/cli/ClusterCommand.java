@@ -46,7 +46,7 @@ final class ClusterCommand {
                     .printf(
                             "Started %d of %d processes. Logs: %s%n",
                             started.size(), file.getCatalog().members().size(), cluster.getLogDirectory());
-            AdminClient admin = new AdminClient(file.getCatalog(), file.readSecret());
+            AdminClient admin = new AdminClient(file);
             cluster.awaitReady(() -> getNotReadyReason(admin), Duration.ofSeconds(timeoutSeconds));
             cluster.detach();
         }
@@ -68,9 +68,7 @@ final class ClusterCommand {
             runningCount += pid < 0 ? 0 : 1;
             getOutput().printf(rowFormat, member.getName(), member.getInternalAddress(), pid < 0 ? "stopped" : pid);
         }
-        String reason = runningCount == 0
-                ? "the cluster is stopped"
-                : getNotReadyReason(new AdminClient(file.getCatalog(), file.readSecret()));
+        String reason = runningCount == 0 ? "the cluster is stopped" : getNotReadyReason(new AdminClient(file));
         getOutput()
                 .printf(
                         "%d of %d processes are running. %s%n",

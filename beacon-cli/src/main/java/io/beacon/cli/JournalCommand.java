@@ -106,6 +106,7 @@ final class JournalCommand {
             LostReplicaDeclaration declaration = new LostReplicaDeclaration(lostMember, acceptDataLoss);
             boolean accepted = true;
             try (NettyEnvironment environment = NettyEnvironment.start("declare-lost")) {
+                environment.setSecurity(file.createClientSecurity());
                 for (Member member :
                         file.getCatalog().getJournalGroup(lostMember.index() / Catalog.JOURNAL_GROUP_SIZE)) {
                     if (!member.equals(lostMember)) {

@@ -1,7 +1,6 @@
 package io.beacon.cli;
 
 import io.beacon.cluster.ApiKeys;
-import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.coordinator.admin.AdminClient;
@@ -52,7 +51,7 @@ final class ReplayCommand implements Callable<Integer> {
         ClusterFile file = cluster.readFile();
         PairDefinition pair = findPair(file);
         String apiKey = new ApiKeys(file.readSecret()).createKey(REPLAY_IDENTITY);
-        ReplayResult result = runCheck(file.getCatalog(), pair, apiKey);
+        ReplayResult result = runCheck(file, pair, apiKey);
         printResult(spec.commandLine().getOut(), pair, result);
         return result.failure() == null ? ExitCode.OK : ExitCode.SOFTWARE;
     }
@@ -64,7 +63,7 @@ final class ReplayCommand implements Callable<Integer> {
                 return pair;
             }
         }
-        return new AdminClient(file.getCatalog(), file.readSecret())
+        return new AdminClient(file)
                 .getStatus().pairs().stream()
                         .filter(pair -> isNamed(pair.pairId(), pair.symbol()))
                         .map(pair -> PairDefinition.createDefault(pair.pairId(), pair.symbol(), pair.journalGroup(), 0))
@@ -76,11 +75,13 @@ final class ReplayCommand implements Callable<Integer> {
         return pairName.equals(symbol) || pairName.equals(Integer.toString(pairId));
     }
 
-    private ReplayResult runCheck(Catalog catalog, PairDefinition pair, String apiKey) {
+    private ReplayResult runCheck(ClusterFile file, PairDefinition pair, String apiKey) {
         CompletableFuture<ReplayResult> result = new CompletableFuture<>();
         try (NettyEnvironment environment = NettyEnvironment.start("replay")) {
-            environment.execute(() ->
-                    new ReplayCheck(environment, catalog, pair, apiKey, timeoutSeconds, result::complete).start());
+            environment.setSecurity(file.createClientSecurity());
+            environment.execute(() -> new ReplayCheck(
+                            environment, file.getCatalog(), pair, apiKey, timeoutSeconds, result::complete)
+                    .start());
             // The environment terminates first only with an exception, which join throws.
             CompletableFuture.anyOf(result, environment.getTermination()).join();
             return result.join();

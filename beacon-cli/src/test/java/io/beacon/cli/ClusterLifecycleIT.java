@@ -97,7 +97,7 @@ class ClusterLifecycleIT {
     void shouldBecomeReadyAfterPauseResumeAndRestart() {
         createCluster("");
         cluster.start();
-        AdminClient admin = new AdminClient(file.getCatalog(), file.readSecret());
+        AdminClient admin = new AdminClient(file);
         cluster.awaitReady(() -> ClusterCommand.getNotReadyReason(admin), READY_TIMEOUT);
 
         Member gateway = file.getMember("gateway-0");

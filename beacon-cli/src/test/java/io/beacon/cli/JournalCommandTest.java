@@ -89,6 +89,7 @@ class JournalCommandTest {
     private void startReplica(int index) {
         Member member = file.getMember("journal-" + index);
         NettyEnvironment environment = NettyEnvironment.start(member.getName(), file.getDataDirectory(member));
+        environment.setSecurity(file.createNodeSecurity(member));
         JournalNode node = new JournalNode(environment, file.getCatalog(), member, JournalSettings.createSmall());
         environment.execute(node::start);
         replicas.put(index, new RunningReplica(environment, node));

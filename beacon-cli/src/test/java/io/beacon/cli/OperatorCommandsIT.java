@@ -48,7 +48,7 @@ class OperatorCommandsIT {
         assertThat(runCommand(4, "status")).contains("unreachable");
         try (LocalCluster cluster = new LocalCluster(file)) {
             cluster.start();
-            AdminClient admin = new AdminClient(file.getCatalog(), file.readSecret());
+            AdminClient admin = new AdminClient(file);
             admin.waitUntilReady(READY_TIMEOUT);
             runCommand(0, "policy off");
             assertThat(runCommand(0, "status")).startsWith("Ready.").contains("Automatic migration is off");

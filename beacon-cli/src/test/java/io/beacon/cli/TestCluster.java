@@ -23,7 +23,7 @@ final class TestCluster implements AutoCloseable {
     TestCluster(String yaml, Path directory) {
         file = ClusterFile.createTemporary(yaml, directory);
         processes = new LocalCluster(file);
-        admin = new AdminClient(file.getCatalog(), file.readSecret());
+        admin = new AdminClient(file);
     }
 
     /** Starts the members that are not running, and waits until the cluster is ready. */

@@ -3,6 +3,7 @@ package io.beacon.client;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.NettyEnvironment;
+import io.beacon.runtime.NetworkSecurity;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -35,6 +36,7 @@ public final class BeaconClient implements AutoCloseable {
         this.gateways = gateways;
         this.options = options;
         environment = NettyEnvironment.start("beacon-client");
+        environment.setSecurity(new NetworkSecurity(null, null, options.tls(), false));
         // Any task makes the environment run its pollers.
         queue = new CommandQueue(options, () -> environment.execute(() -> {}));
         driver = new SessionDriver(environment, gateways, apiKey, options, queue, listener);
@@ -96,8 +98,8 @@ public final class BeaconClient implements AutoCloseable {
             throw new ClientException(
                     Objects.requireNonNullElse(e.getCause(), e).getMessage() + "; gateways=" + gateways);
         } catch (TimeoutException e) {
-            throw new ClientException(
-                    "no answer within connectTimeout=" + options.connectTimeout() + ": gateways=" + gateways);
+            throw new ClientException("no answer within connectTimeout=" + options.connectTimeout() + ": gateways="
+                    + gateways + driver.describeHandshakeFailure());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new ClientException("interrupted while waiting for gateways=" + gateways);

@@ -13,6 +13,7 @@ import io.beacon.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The codecs and the timer that all sessions and subscribers of one environment share, so that one thread can run
@@ -37,6 +38,9 @@ public final class ClientContext {
     final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
     final ExecutionReportDecoder executionReport = new ExecutionReportDecoder();
     final RefusalDecoder refusal = new RefusalDecoder();
+
+    /** The latest failure of a TLS handshake. Any thread may read it. */
+    volatile @Nullable String lastHandshakeFailure;
 
     private final List<FailoverLink> links = new ArrayList<>();
     private final Runnable sliceTask = this::runSlice;

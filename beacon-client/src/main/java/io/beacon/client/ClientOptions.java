@@ -1,6 +1,9 @@
 package io.beacon.client;
 
+import io.beacon.runtime.ClientTls;
 import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The options of a {@link BeaconClient}.
@@ -9,13 +12,15 @@ import java.time.Duration;
  * @param connectTimeout time for the first login
  * @param sendTimeout time that a command may wait in the client, for a login or behind other commands
  * @param maxQueuedCount commands that may wait in the client
+ * @param tls the trusted CAs, or null for plaintext to any address
  */
 public record ClientOptions(
         boolean cancelOnDisconnect,
         Duration connectTimeout,
         Duration sendTimeout,
         int maxQueuedCount,
-        ClientSettings settings) {
+        ClientSettings settings,
+        @Nullable ClientTls tls) {
     public ClientOptions {
         if (connectTimeout.toMillis() < 1 || sendTimeout.toMillis() < 1 || maxQueuedCount < 1) {
             throw new IllegalArgumentException("options must be positive: connectTimeout=" + connectTimeout
@@ -25,18 +30,39 @@ public record ClientOptions(
 
     public static ClientOptions createDefault() {
         return new ClientOptions(
-                false, Duration.ofSeconds(30), Duration.ofSeconds(5), 65_536, ClientSettings.createDefault());
+                false,
+                Duration.ofSeconds(30),
+                Duration.ofSeconds(5),
+                65_536,
+                ClientSettings.createDefault(),
+                ClientTls.createDefault());
     }
 
     public ClientOptions withCancelOnDisconnect(boolean enabled) {
-        return new ClientOptions(enabled, connectTimeout, sendTimeout, maxQueuedCount, settings);
+        return new ClientOptions(enabled, connectTimeout, sendTimeout, maxQueuedCount, settings, tls);
     }
 
     public ClientOptions withConnectTimeout(Duration timeout) {
-        return new ClientOptions(cancelOnDisconnect, timeout, sendTimeout, maxQueuedCount, settings);
+        return new ClientOptions(cancelOnDisconnect, timeout, sendTimeout, maxQueuedCount, settings, tls);
+    }
+
+    /** Uses TLS to every gateway, for example with {@link ClientTls#trustAuthorities}. */
+    public ClientOptions withTls(ClientTls newTls) {
+        return new ClientOptions(
+                cancelOnDisconnect,
+                connectTimeout,
+                sendTimeout,
+                maxQueuedCount,
+                settings,
+                Objects.requireNonNull(newTls, "newTls"));
+    }
+
+    /** Sends the API key and all orders unencrypted, and does not authenticate the gateway. */
+    public ClientOptions withPlaintextOnTrustedNetwork() {
+        return new ClientOptions(cancelOnDisconnect, connectTimeout, sendTimeout, maxQueuedCount, settings, null);
     }
 
     public ClientOptions withSendTimeout(Duration timeout) {
-        return new ClientOptions(cancelOnDisconnect, connectTimeout, timeout, maxQueuedCount, settings);
+        return new ClientOptions(cancelOnDisconnect, connectTimeout, timeout, maxQueuedCount, settings, tls);
     }
 }

@@ -8,6 +8,7 @@ import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
@@ -37,9 +38,12 @@ final class FailoverLink {
 
     private static final long MIN_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    private static final int MAX_TIMEOUT_DOUBLING_COUNT = 4;
+
     private final ClientContext context;
     private final List<Address> addresses;
     private final Owner owner;
+    private final List<Address> rejectingAddresses = new ArrayList<>();
     private @Nullable Attempt attempt;
     private @Nullable Connection connection;
     private int addressIndex;
@@ -48,6 +52,10 @@ final class FailoverLink {
     private int millisSinceSend;
     private int stalledMillis;
     private int unansweredMillis;
+    /** Consecutive attempts that timed out. Each doubles the timeout, because a busy server is slow to complete TLS. */
+    private int attemptTimeoutCount;
+
+    private boolean everAnswered;
     private boolean awaitingAnswer;
     private boolean readPaused;
     private boolean started;
@@ -146,7 +154,10 @@ final class FailoverLink {
             failOver("no result from " + getAddress() + " for " + stalledMillis + " ms");
         } else if (awaitingAnswer) {
             unansweredMillis += ClientContext.TICK_MILLIS;
-            if (unansweredMillis >= settings.heartbeatTimeoutMillis()) {
+            if (unansweredMillis >= settings.heartbeatTimeoutMillis() << attemptTimeoutCount) {
+                if (connection == null) {
+                    attemptTimeoutCount = Math.min(attemptTimeoutCount + 1, MAX_TIMEOUT_DOUBLING_COUNT);
+                }
                 failOver("no frame from " + getAddress() + " for " + silentMillis + " ms");
             }
         } else if (silentMillis >= (waiting ? settings.waitingHeartbeatMillis() : settings.idleHeartbeatMillis())) {
@@ -191,6 +202,8 @@ final class FailoverLink {
 
     /** The events of one connection. Those of an abandoned attempt are ignored. */
     private final class Attempt implements ConnectionHandler {
+        private final Address address = getAddress();
+
         @Override
         public void onOpen(Connection opened) {
             if (attempt != this) {
@@ -198,6 +211,7 @@ final class FailoverLink {
                 return;
             }
             connection = opened;
+            attemptTimeoutCount = 0;
             recordAnswer();
             owner.onConnected();
         }
@@ -208,6 +222,7 @@ final class FailoverLink {
                 return;
             }
             recordAnswer();
+            everAnswered = true;
             int templateId = Messages.getTemplateId(buffer, offset);
             if (templateId == DisconnectDecoder.TEMPLATE_ID) {
                 DisconnectDecoder disconnect = Messages.wrapMessage(new DisconnectDecoder(), buffer, offset);
@@ -224,6 +239,19 @@ final class FailoverLink {
         public void onClose(Connection source) {
             if (attempt == this) {
                 failOver("the connection to " + getAddress() + " closed");
+            }
+        }
+
+        /** A link that has worked keeps trying, because an operator can replace the servers' certificate. */
+        @Override
+        public void onHandshakeFailed(String cause, boolean permanent) {
+            String description = address + ": " + cause;
+            context.lastHandshakeFailure = description;
+            if (permanent && !closed && !everAnswered && !rejectingAddresses.contains(address)) {
+                rejectingAddresses.add(address);
+                if (rejectingAddresses.containsAll(addresses)) {
+                    owner.onDisconnectMessage(DisconnectReason.AUTHENTICATION_FAILED, false, description);
+                }
             }
         }
 

@@ -3,11 +3,14 @@ package io.beacon.client;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.runtime.Address;
+import io.beacon.runtime.ClientTls;
 import io.beacon.runtime.NettyEnvironment;
+import io.beacon.runtime.NetworkSecurity;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,17 +26,24 @@ public final class FeedClient implements AutoCloseable {
     private final NettyEnvironment environment;
     private final ClientContext context;
 
+    /** Uses {@link ClientTls#createDefault}. */
+    public FeedClient(List<Address> feeds, String apiKey) {
+        this(feeds, apiKey, ClientTls.createDefault());
+    }
+
     /**
      * @param feeds the client addresses of the cluster's feeds; one that does not store a pair is skipped
      * @param apiKey a privileged key
+     * @param tls the trusted CAs, or null for plaintext on a trusted network
      */
-    public FeedClient(List<Address> feeds, String apiKey) {
+    public FeedClient(List<Address> feeds, String apiKey, @Nullable ClientTls tls) {
         if (feeds.isEmpty()) {
             throw new IllegalArgumentException("feeds is empty");
         }
         this.feeds = List.copyOf(feeds);
         this.apiKey = Objects.requireNonNull(apiKey, "apiKey");
         environment = NettyEnvironment.start("beacon-feed-client");
+        environment.setSecurity(new NetworkSecurity(null, null, tls, false));
         context = new ClientContext(environment, ClientSettings.createDefault());
     }
 

@@ -26,6 +26,7 @@ final class SessionDriver implements SessionListener {
     private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final NettyEnvironment environment;
+    private final ClientContext context;
     private final CommandQueue queue;
     private final Consumer<Report> listener;
     private final ClientSession session;
@@ -46,8 +47,14 @@ final class SessionDriver implements SessionListener {
         this.environment = environment;
         this.queue = queue;
         this.listener = listener;
-        ClientContext context = new ClientContext(environment, options.settings());
+        context = new ClientContext(environment, options.settings());
         session = new ClientSession(context, gateways, apiKey, options.cancelOnDisconnect(), this);
+    }
+
+    /** Returns a suffix for an error message, which is empty unless a TLS handshake failed. Callable from any thread. */
+    String describeHandshakeFailure() {
+        String failure = context.lastHandshakeFailure;
+        return failure == null ? "" : ", lastHandshakeFailure=" + failure;
     }
 
     void start() {

@@ -2,13 +2,12 @@ package io.beacon.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.security.GeneralSecurityException;
+import io.beacon.runtime.Hmac;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,18 +18,12 @@ public final class ApiKeys {
     /** What a key proves. One key is one session; a privileged key may read the complete outcome stream. */
     public record Identity(int sessionId, int accountId, boolean privileged) {}
 
-    private static final String ALGORITHM = "HmacSHA256";
     private static final Pattern KEY = Pattern.compile("bk1\\.([1-9]\\d{0,8})\\.([1-9]\\d{0,8})\\.([tp])\\.[\\w-]{43}");
 
     private final Mac mac;
 
     public ApiKeys(byte[] clusterSecret) {
-        try {
-            mac = Mac.getInstance(ALGORITHM);
-            mac.init(new SecretKeySpec(clusterSecret, ALGORITHM));
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("cannot initialize " + ALGORITHM, e);
-        }
+        mac = Hmac.createMac(clusterSecret);
     }
 
     /** sessionId and accountId range from 1 to 999,999,999. */

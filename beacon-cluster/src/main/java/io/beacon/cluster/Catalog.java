@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pairs every log, including the session registry
  * @param feedCopyCount how many feed nodes store each pair
+ * @param sessionIdLimit exceeds the session identifier of every key that a coordinator has created
  */
 public record Catalog(
         long version,
@@ -17,8 +18,29 @@ public record Catalog(
         List<PairDefinition> pairs,
         int feedCopyCount,
         List<Integer> revokedSessionIds,
-        List<Integer> disabledAccountIds) {
+        List<Integer> disabledAccountIds,
+        int sessionIdLimit) {
     public static final int JOURNAL_GROUP_SIZE = 3;
+
+    /** Creates the catalog of a cluster that has created no key. */
+    public Catalog(
+            long version,
+            List<Member> members,
+            List<PairDefinition> pairs,
+            int feedCopyCount,
+            List<Integer> revokedSessionIds,
+            List<Integer> disabledAccountIds) {
+        this(version, members, pairs, feedCopyCount, revokedSessionIds, disabledAccountIds, 0);
+    }
+
+    public Catalog withLayout(List<Member> newMembers, List<PairDefinition> newPairs, int newFeedCopyCount) {
+        return new Catalog(
+                version, newMembers, newPairs, newFeedCopyCount, revokedSessionIds, disabledAccountIds, sessionIdLimit);
+    }
+
+    public Catalog withSessionIdLimit(int limit) {
+        return new Catalog(version, members, pairs, feedCopyCount, revokedSessionIds, disabledAccountIds, limit);
+    }
 
     /** Returns the members of a role, in index order. */
     public List<Member> getMembers(Role role) {

@@ -24,8 +24,18 @@ final class ClusterDocument {
         public @Nullable Integer maxRestingOrderCount;
     }
 
+    static final class TlsSection {
+        public boolean enabled;
+        public boolean betweenNodes;
+        public @Nullable String certificateFile;
+        public String keyFile = "tls/key.pem";
+        public @Nullable String caFile;
+    }
+
     public String dataDirectory = "data";
     public @Nullable String secretFile;
+    public TlsSection tls = new TlsSection();
+    public boolean allowPlaintextOnTrustedNetwork;
     public String host = FreePorts.LOOPBACK_HOST;
     public int basePort = 10_000;
 

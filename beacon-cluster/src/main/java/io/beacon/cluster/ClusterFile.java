@@ -4,11 +4,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.beacon.runtime.Address;
 import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.LinkKey;
+import io.beacon.runtime.NetworkSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +22,7 @@ import java.util.stream.Stream;
 public final class ClusterFile {
     public static final String CHECKPOINT_SECTION = "checkpoint";
 
+    private static final Duration TEMPORARY_CERTIFICATE_VALIDITY = Duration.ofDays(365);
     private static final String ALL_PROCESSES_SECTION = "all";
     private static final List<String> SETTINGS_SECTIONS = listSections(CHECKPOINT_SECTION)
             .filter(section -> !section.equals(Role.ZOOKEEPER.getLabel()))
@@ -29,6 +34,7 @@ public final class ClusterFile {
     private final String sourceName;
     private final ClusterDocument document;
     private final Catalog catalog;
+    private final ClusterTls tls;
 
     private ClusterFile(Path path, JsonNode content, String sourceName) {
         this.path = path.toAbsolutePath().normalize();
@@ -40,10 +46,8 @@ public final class ClusterFile {
         for (Role role : Role.values()) {
             getProcessSettings(role);
         }
-        if (document.secretFile == null
-                && catalog.members().stream().map(Member::host).distinct().count() > 1) {
-            throw new ConfigurationException(sourceName, "secret_file", "required when members are on several hosts");
-        }
+        tls = new ClusterTls(document.tls, this.path, sourceName);
+        catalog.members().forEach(member -> requireProtection(member.getInternalAddress()));
     }
 
     public static ClusterFile readFile(Path file) {
@@ -52,7 +56,8 @@ public final class ClusterFile {
 
     /**
      * Writes directory/cluster.yaml from content, with free loopback ports for the members that it gives as counts, and
-     * returns that file. The data directory is directory/data unless content names another.
+     * returns that file. The data directory is directory/data unless content names another. If content enables TLS and
+     * names no certificate, one is created.
      */
     public static ClusterFile createTemporary(JsonNode content, String sourceName, Path directory) {
         ClusterDocument document = YamlFiles.convertNode(content, ClusterDocument.class, sourceName);
@@ -70,6 +75,9 @@ public final class ClusterFile {
         try {
             Files.createDirectories(directory);
             YamlFiles.writeFile(file.path, resolved);
+            if (document.tls.enabled && document.tls.certificateFile == null) {
+                file.tls.createCertificate(file.listHosts(), TEMPORARY_CERTIFICATE_VALIDITY);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write the cluster file: path=" + file.path + ", cause=" + e, e);
         }
@@ -122,6 +130,29 @@ public final class ClusterFile {
         }
     }
 
+    public ClusterTls getTls() {
+        return tls;
+    }
+
+    /** Returns the distinct hosts of the members. */
+    public List<String> listHosts() {
+        return catalog.members().stream().map(Member::host).distinct().toList();
+    }
+
+    /** Returns what a command needs to connect to the nodes' internal and client ports. It reads no private key. */
+    public NetworkSecurity createClientSecurity() {
+        return new NetworkSecurity(new LinkKey(readSecret()), null, tls.createClientTls(), document.tls.betweenNodes);
+    }
+
+    /** Returns what a node needs. A role that has no TLS port reads no TLS file. */
+    public NetworkSecurity createNodeSecurity(Member member) {
+        LinkKey linkKey = new LinkKey(readSecret());
+        return tls.isUsedBy(member.role())
+                ? new NetworkSecurity(
+                        linkKey, tls.createServerTls(member), tls.createClientTls(), document.tls.betweenNodes)
+                : new NetworkSecurity(linkKey, null, null, false);
+    }
+
     /** Returns defaults with the values of settings.section, where section is a role's label or "checkpoint". */
     public <T extends Record> T getSettings(String section, T defaults) {
         return applySection("settings", document.settings, section, defaults);
@@ -131,6 +162,23 @@ public final class ClusterFile {
         ProcessSettings common =
                 applySection("processes", document.processes, ALL_PROCESSES_SECTION, ProcessSettings.createDefault());
         return applySection("processes", document.processes, role.getLabel(), common);
+    }
+
+    private void requireProtection(Address address) {
+        if (FreePorts.isLoopback(address)) {
+            return;
+        }
+        String cause = "required because " + address.host() + " is not a loopback address";
+        if (document.secretFile == null) {
+            throw new ConfigurationException(sourceName, "secret_file", cause);
+        }
+        if (!document.tls.enabled && !document.allowPlaintextOnTrustedNetwork) {
+            throw new ConfigurationException(
+                    sourceName,
+                    "tls.enabled",
+                    cause + ", so API keys and the admin token would cross the network in"
+                            + " plaintext; enable it and run 'beacon tls create', or set allow_plaintext_on_trusted_network: true");
+        }
     }
 
     private <T extends Record> T applySection(String key, Map<String, JsonNode> sections, String section, T defaults) {

@@ -122,13 +122,7 @@ public final class CoordinatorClient {
                 .map(member ->
                         Objects.requireNonNullElse(fileCatalog.findMember(member.role(), member.index()), member))
                 .toList();
-        return new Catalog(
-                received.version(),
-                members,
-                received.pairs(),
-                received.feedCopyCount(),
-                received.revokedSessionIds(),
-                received.disabledAccountIds());
+        return received.withLayout(members, received.pairs(), received.feedCopyCount());
     }
 
     private final class Events implements ConnectionHandler {

@@ -48,6 +48,7 @@ class ClusterFileTest {
     void shouldReadExplicitMembersAndPairsWithAnyLineEnding() throws IOException {
         String text = """
                 secret_file: secret
+                tls: {enabled: true}
                 gateways: [first.example:7000, second.example]
                 pairs:
                   - {symbol: BTC-USD, partition: 1, tick_size: 0.50, max_quantity: 1_000_000}
@@ -67,7 +68,7 @@ class ClusterFileTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            gatways: 2                                   | gatways: unknown key; expected one of [base_port,
+            gatways: 2                                   | gatways: unknown key; expected one of [allow_plaintext_on_trusted_network,
             gateways:                                    | gateways: the key has no value
             gateways: many                               | gateways: expected a count or a list, found "many"
             gateways: 0                                  | gateways: expected 1 to 1000, found 0
@@ -77,7 +78,11 @@ class ClusterFileTest {
             base_port: 99999999999                       | base_port: Numeric value (99999999999) out of range
             gateways: ["127.0.0.1:10403"]                | gateways[0]: gateway-0 at 127.0.0.1:10403 overlaps feed-0
             gateways: ["127.0.0.1:70000"]                | gateways[0]: port: expected 1 to 65528, found 70000
-            gateways: [other.example]                    | secret_file: required when members are on several hosts
+            gateways: [other.example]                    | secret_file: required because other.example is not a loopback
+            host: 192.0.2.1                              | secret_file: required because 192.0.2.1 is not a loopback
+            {host: 192.0.2.1, secret_file: secret}       | tls.enabled: required because 192.0.2.1 is not a loopback
+            tls: {between_nodes: true}                   | tls.enabled: must be true
+            tls: {certificate_file: server.pem}          | tls.enabled: must be true
             pairs: [{symbol: A}, {symbol: A}]            | pairs[1].symbol: another pair is called A
             pairs: [{partition: 2}]                      | pairs[0].partition: expected 0 to 1, found 2
             pairs: [{tick_size: 0}]                      | pairs[0]: expected a positive tick_size

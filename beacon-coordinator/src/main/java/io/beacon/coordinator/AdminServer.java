@@ -8,6 +8,7 @@ import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
 import io.beacon.coordinator.admin.AdminMessages.ErrorResponse;
 import io.beacon.runtime.Address;
+import io.beacon.runtime.ServerTls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -43,7 +44,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves the admin API over HTTP on its own thread, which also authenticates requests and formats responses. It does not support
+ * Serves the admin API over HTTP or HTTPS on its own thread, which also authenticates requests and formats responses. It does not support
  * pipelining: a connection with a second request in progress is closed.
  */
 final class AdminServer implements AutoCloseable {
@@ -57,7 +58,8 @@ final class AdminServer implements AutoCloseable {
     private final Executor environmentThread;
     private final byte[] expectedAuthorization;
 
-    AdminServer(Address address, String token, AdminService admin, Executor environmentThread) {
+    AdminServer(
+            Address address, @Nullable ServerTls tls, String token, AdminService admin, Executor environmentThread) {
         this.admin = admin;
         this.environmentThread = environmentThread;
         expectedAuthorization = ("Bearer " + token).getBytes(UTF_8);
@@ -75,6 +77,9 @@ final class AdminServer implements AutoCloseable {
                                         new HttpServerKeepAliveHandler(),
                                         new HttpObjectAggregator(MAX_BODY_BYTES),
                                         new RequestHandler());
+                        if (tls != null) {
+                            tls.addHandlers(channel.pipeline());
+                        }
                     }
                 })
                 .bind(address.host(), address.port())

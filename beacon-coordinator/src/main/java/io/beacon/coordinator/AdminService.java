@@ -167,15 +167,18 @@ public final class AdminService {
     public CompletableFuture<CreatedKey> createKey(int accountId, boolean privileged) {
         Leader leader = requireLeader();
         requireIdentifier("accountId", accountId);
-        int sessionId = leader.control.allocateSessionId(context.clock.getEpochNanos());
+        int sessionId =
+                leader.control.allocateSessionId(context.clock.getEpochNanos(), leader.catalogs.getMinSessionId());
         if (sessionId > ControlState.MAX_ID) {
             throw createConflict("no session identifier is left: maxSessionId=" + ControlState.MAX_ID);
         }
         CompletableFuture<CreatedKey> result = leader.requests.addRequest(STORE);
         LOG.info("creating a key: sessionId={}, accountId={}, privileged={}", sessionId, accountId, privileged);
         String key = apiKeys.createKey(new ApiKeys.Identity(sessionId, accountId, privileged));
-        leader.control.record.writeDocument(
-                () -> result.complete(new CreatedKey(key, sessionId, accountId, privileged)));
+        leader.catalogs.reserveSessionId(
+                sessionId,
+                () -> leader.control.record.writeDocument(
+                        () -> result.complete(new CreatedKey(key, sessionId, accountId, privileged))));
         return result;
     }
 

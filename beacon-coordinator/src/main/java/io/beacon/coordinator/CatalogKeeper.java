@@ -17,6 +17,8 @@ import org.slf4j.LoggerFactory;
 final class CatalogKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogKeeper.class);
     private static final String KEY = "catalog";
+    /** Every catalog version goes to every node, so one version covers many keys. */
+    private static final int SESSION_ID_BLOCK_SIZE = 1_000;
 
     private final CoordinatorContext context;
     private final ControlState control;
@@ -26,6 +28,9 @@ final class CatalogKeeper {
     private Catalog latest;
 
     private List<String> conflicts = List.of();
+    /** The sessionIdLimit that this leader last set. Identifiers below any other limit may be in use. */
+    private int ownSessionIdLimit;
+
     private boolean merged;
     private boolean synchronizedOnce;
 
@@ -118,6 +123,24 @@ final class CatalogKeeper {
         storeChange(latest.members(), latest.pairs(), latest.revokedSessionIds(), accountIds, onStored);
     }
 
+    /** Returns the lowest session identifier that no other leader can have used, also after a restore of the store. */
+    int getMinSessionId() {
+        return latest.sessionIdLimit() == ownSessionIdLimit ? 0 : latest.sessionIdLimit();
+    }
+
+    /** Runs onStored once a stored and distributed catalog has a sessionIdLimit above sessionId. */
+    void reserveSessionId(int sessionId, Runnable onStored) {
+        if (sessionId < context.view.getCatalog().sessionIdLimit()) {
+            onStored.run();
+            return;
+        }
+        if (sessionId >= latest.sessionIdLimit()) {
+            ownSessionIdLimit = sessionId + SESSION_ID_BLOCK_SIZE;
+            latest = latest.withSessionIdLimit(ownSessionIdLimit);
+        }
+        storeCatalog(latest, onStored);
+    }
+
     private void storeCatalog(Catalog catalog, Runnable onStored) {
         latest = catalog;
         storeChange(
@@ -136,8 +159,14 @@ final class CatalogKeeper {
             Runnable onStored) {
         // Versions follow the wall clock, so that a restored store cannot give two catalogs the same version.
         long version = Math.max(latest.version() + 1, context.clock.getEpochNanos() / 1_000_000);
-        Catalog catalog =
-                new Catalog(version, members, pairs, latest.feedCopyCount(), revokedSessionIds, disabledAccountIds);
+        Catalog catalog = new Catalog(
+                version,
+                members,
+                pairs,
+                latest.feedCopyCount(),
+                revokedSessionIds,
+                disabledAccountIds,
+                latest.sessionIdLimit());
         latest = catalog;
         record.writeDocument(() -> {
             context.adoptCatalog(catalog);

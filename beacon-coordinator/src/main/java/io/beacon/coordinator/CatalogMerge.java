@@ -49,14 +49,7 @@ record CatalogMerge(Catalog catalog, List<String> conflicts) {
             }
         }
         return new CatalogMerge(
-                new Catalog(
-                        stored.version(),
-                        members,
-                        List.copyOf(pairs.values()),
-                        file.feedCopyCount(),
-                        stored.revokedSessionIds(),
-                        stored.disabledAccountIds()),
-                conflicts);
+                stored.withLayout(members, List.copyOf(pairs.values()), file.feedCopyCount()), conflicts);
     }
 
     private static List<String> findSymbolConflict(Catalog stored, PairDefinition filePair) {

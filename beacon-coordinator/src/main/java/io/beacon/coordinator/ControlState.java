@@ -47,10 +47,12 @@ final class ControlState {
     }
 
     /**
-     * Returns an unused identifier, or one above {@link #MAX_ID} if none is left. A lower bound that follows the wall
-     * clock keeps identifiers unique after the store is restored from an old copy, unless they had run ahead of it.
+     * Returns an unused identifier, or one above {@link #MAX_ID} if none is left. minSessionId keeps identifiers unique
+     * after the store is restored from an old copy. A second lower bound, which follows the wall clock, covers the loss
+     * of the nodes' catalogs too, unless the identifiers had run ahead of it.
      */
-    int allocateSessionId(long epochNanos) {
+    int allocateSessionId(long epochNanos, int minSessionId) {
+        nextSessionId = Math.max(nextSessionId, minSessionId);
         long clockId =
                 FIRST_SESSION_ID + (epochNanos / 1_000_000_000 - SESSION_ID_ORIGIN_SECONDS) / SECONDS_PER_SESSION_ID;
         int sessionId = clockId > MAX_ID ? nextSessionId : (int) Math.max(nextSessionId, clockId);

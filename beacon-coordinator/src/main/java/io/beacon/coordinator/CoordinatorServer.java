@@ -5,9 +5,12 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.coordinator.admin.AdminTokens;
 import io.beacon.coordinator.store.EmbeddedZooKeeper;
+import io.beacon.coordinator.store.ZooKeeperCredentials;
 import io.beacon.coordinator.store.ZooKeeperStore;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.ServerTls;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** A production coordinator: a {@link CoordinatorNode} with ZooKeeper and the admin API's HTTP server. */
 public final class CoordinatorServer implements AutoCloseable {
@@ -26,6 +29,7 @@ public final class CoordinatorServer implements AutoCloseable {
             Catalog catalog,
             Member member,
             byte[] clusterSecret,
+            @Nullable ServerTls tls,
             CoordinatorSettings settings) {
         String connectString = settings.zookeeperConnectString().isEmpty()
                 ? EmbeddedZooKeeper.getConnectString(catalog)
@@ -38,12 +42,18 @@ public final class CoordinatorServer implements AutoCloseable {
                 environmentThread,
                 member.getName(),
                 connectString,
+                new ZooKeeperCredentials(
+                        clusterSecret, !settings.zookeeperConnectString().isEmpty()),
                 settings.zookeeperRootPath(),
                 settings.zookeeperSessionTimeoutMillis());
         CoordinatorNode node =
                 new CoordinatorNode(environment, catalog, member, new ApiKeys(clusterSecret), store, settings);
         AdminServer adminServer = new AdminServer(
-                member.getHttpAddress(), AdminTokens.createToken(clusterSecret), node.getAdmin(), environmentThread);
+                member.getHttpAddress(),
+                tls,
+                AdminTokens.createToken(clusterSecret),
+                node.getAdmin(),
+                environmentThread);
         node.start();
         return new CoordinatorServer(store, adminServer);
     }

@@ -111,13 +111,14 @@ class CoordinatorServerTest {
         }
         catalog = new Catalog(0, members, List.of(PairDefinition.createSessionRegistry(0)), 1, List.of(), List.of());
         startMembers();
-        return new AdminClient(catalog, SECRET, Duration.ofSeconds(60));
+        return new AdminClient(catalog, SECRET, null, Duration.ofSeconds(60));
     }
 
     private void startMembers() throws IOException {
         for (Member member : catalog.getMembers(Role.ZOOKEEPER)) {
             running.put(
-                    member.getName(), EmbeddedZooKeeper.start(catalog, member, directory.resolve(member.getName())));
+                    member.getName(),
+                    EmbeddedZooKeeper.start(catalog, member, directory.resolve(member.getName()), SECRET));
         }
         for (Member member : catalog.getMembers(Role.COORDINATOR)) {
             NettyEnvironment environment = NettyEnvironment.start(member.getName());
@@ -128,6 +129,7 @@ class CoordinatorServerTest {
                             catalog,
                             member,
                             SECRET,
+                            null,
                             CoordinatorSettings.createDefault()))
                     .join();
             running.put(member.getName(), () -> {

@@ -9,6 +9,7 @@ import io.beacon.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ public final class FeedNode {
     private final Member member;
     private final ApiKeys apiKeys;
     private final FeedSettings settings;
+    private Consumer<Catalog> catalogListener = catalog -> {};
     private @Nullable Services services;
 
     public FeedNode(Environment environment, Catalog catalog, Member member, ApiKeys apiKeys, FeedSettings settings) {
@@ -41,6 +43,11 @@ public final class FeedNode {
             services = new Services(store, coordinators.getCatalog());
             coordinators.sendHeartbeat();
         });
+    }
+
+    /** Sets the receiver of each catalog that a coordinator sends. */
+    public void setCatalogListener(Consumer<Catalog> listener) {
+        catalogListener = listener;
     }
 
     /** Returns the highest outcome sequence that this feed can serve for a pair, or 0. */
@@ -87,6 +94,7 @@ public final class FeedNode {
     private final class CoordinatorEvents implements CoordinatorClient.Listener {
         @Override
         public void onCatalog(Catalog catalog) {
+            catalogListener.accept(catalog);
             if (services != null) {
                 services.streams.updateCatalog(catalog);
                 services.subscribers.disconnectRevokedKeys();

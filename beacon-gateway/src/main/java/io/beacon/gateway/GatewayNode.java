@@ -7,6 +7,7 @@ import io.beacon.cluster.Member;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,7 @@ public final class GatewayNode {
     private final SessionManager sessionManager;
     private final BinaryAdapter binaryAdapter;
     private volatile Catalog newestCatalog;
+    private Consumer<Catalog> catalogListener = catalog -> {};
 
     /** Creates the only shard of a gateway. */
     public GatewayNode(
@@ -90,6 +92,7 @@ public final class GatewayNode {
             @Override
             public void onCatalog(Catalog catalog) {
                 updateCatalog(catalog);
+                catalogListener.accept(catalog);
             }
 
             @Override
@@ -107,6 +110,11 @@ public final class GatewayNode {
     /** Returns the newest catalog that this shard has received. Any thread may call it. */
     public Catalog getCatalog() {
         return newestCatalog;
+    }
+
+    /** Sets the receiver of each catalog that a coordinator sends. */
+    public void setCatalogListener(Consumer<Catalog> listener) {
+        catalogListener = listener;
     }
 
     public int getGatewayId() {

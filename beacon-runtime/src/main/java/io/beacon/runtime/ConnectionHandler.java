@@ -13,4 +13,11 @@ public interface ConnectionHandler {
     default void onClose(Connection connection) {}
 
     default void onConnectFailed() {}
+
+    /**
+     * Precedes onConnectFailed or onClose of an outgoing connection if TLS or link authentication failed.
+     *
+     * @param permanent whether another attempt will fail too, unless a certificate or the configuration changes
+     */
+    default void onHandshakeFailed(String cause, boolean permanent) {}
 }

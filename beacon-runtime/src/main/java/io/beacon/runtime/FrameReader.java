@@ -34,7 +34,17 @@ final class FrameReader {
     }
 
     void readBytes(UnsafeBuffer input, int length) {
-        int offset = 0;
+        readBytes(input, 0, length);
+    }
+
+    /** Returns whether the input after the last complete frame equals expected. */
+    boolean endsWithPartial(byte[] expected) {
+        return Arrays.equals(partialBytes, 0, partialLength, expected, 0, expected.length);
+    }
+
+    /** Reads the first length bytes of input, except those before start. */
+    void readBytes(UnsafeBuffer input, int start, int length) {
+        int offset = start;
         while (partialLength > 0 && offset < length) {
             int missingLength = partialLength < PREFIX_LENGTH
                     ? PREFIX_LENGTH - partialLength

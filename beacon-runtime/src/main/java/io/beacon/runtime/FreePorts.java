@@ -1,6 +1,8 @@
 package io.beacon.runtime;
 
+import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
@@ -29,6 +31,12 @@ public final class FreePorts {
             }
         }
         throw new IllegalStateException("no free port range: portCount=" + portCount);
+    }
+
+    /** Returns whether the host is "localhost" or a loopback IP address. It resolves no name. */
+    public static boolean isLoopback(Address address) {
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
+        return literal == null ? address.host().equalsIgnoreCase("localhost") : literal.isLoopbackAddress();
     }
 
     /** Returns whether this machine can listen on the address now. */

@@ -1,9 +1,12 @@
 package io.beacon.runtime;
 
 import io.beacon.runtime.BufferPool.PooledBuffer;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -26,6 +29,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private final FrameReader reader;
     private final FrameWriter writer;
     private @Nullable ConnectionHandler handler;
+    /** Null once it is complete. Until then the connection has no handler. */
+    private @Nullable ConnectionSetup setup;
+
     private boolean open;
     private boolean dirty;
     private boolean queuedBytesObserved;
@@ -34,10 +40,15 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private int silentIntervalCount;
 
     NettyConnection(
-            NettyNetwork network, Channel channel, ConnectionKind kind, Supplier<ConnectionHandler> handlerFactory) {
+            NettyNetwork network,
+            Channel channel,
+            ConnectionKind kind,
+            ConnectionSetup setup,
+            Supplier<ConnectionHandler> handlerFactory) {
         this.network = network;
         this.channel = channel;
         this.kind = kind;
+        this.setup = setup;
         this.handlerFactory = handlerFactory;
         reader = new FrameReader(kind, this);
         writer = new FrameWriter(channel, network.outputPools, this::requestFlush);
@@ -101,28 +112,33 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
         network.loop.markBusy();
         open = true;
-        if (kind == ConnectionKind.INTERNAL) {
-            network.internalConnections.add(this);
+        if (setup != null) {
+            setup.onConnected();
+            createHandlerAfterSetup();
         }
-        try {
-            handler = handlerFactory.get();
-        } catch (RuntimeException | Error e) {
-            network.loop.fail(e);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (setup != null && event instanceof SslHandshakeCompletionEvent handshake) {
+            if (handshake.isSuccess()) {
+                setup.onTlsEstablished();
+                createHandlerAfterSetup();
+            } else {
+                setup.onException(handshake.cause());
+            }
         }
-        callHandler(opened -> opened.onOpen(this));
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        PooledBuffer input = (PooledBuffer) message;
+        ByteBuf input = (ByteBuf) message;
         silentIntervalCount = 0;
         try {
-            if (open && network.loop.isRunning()) {
-                if (kind == ConnectionKind.CLIENT_STREAM) {
-                    onFrame(input.view, 0, input.writerIndex());
-                } else {
-                    reader.readBytes(input.view, input.writerIndex());
-                }
+            if (input instanceof PooledBuffer pooled) {
+                readInput(pooled);
+            } else {
+                readDecryptedInput(input);
             }
         } catch (RuntimeException | Error e) {
             handleException(e);
@@ -154,12 +170,25 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         open = false;
         writer.discardBuffer();
         network.internalConnections.remove(this);
+        if (setup != null) {
+            setup.onClosed();
+        } else if (reader.endsWithPartial(TlsProtocol.PLAINTEXT_ALERT)) {
+            callHandler(opened -> opened.onHandshakeFailed("the server requires TLS", true));
+        }
         callHandler(opened -> opened.onClose(this));
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (cause instanceof IOException) {
+        if (setup != null) {
+            setup.onException(cause);
+        } else if (cause instanceof DecoderException) {
+            LOG.info(
+                    "closing connection: remoteAddress={}, cause={}",
+                    channel.remoteAddress(),
+                    TlsProtocol.describeFailure(cause));
+            channel.close();
+        } else if (cause instanceof IOException) {
             LOG.debug("connection failed: remoteAddress={}, cause={}", channel.remoteAddress(), cause.toString());
             channel.close();
         } else {
@@ -189,6 +218,52 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             requestFlush();
         }
         sentInInterval = false;
+    }
+
+    private void createHandlerAfterSetup() {
+        if (setup == null || !setup.isComplete() || !open || !network.loop.isRunning()) {
+            return;
+        }
+        setup.cancelTimeout();
+        setup = null;
+        if (kind == ConnectionKind.INTERNAL) {
+            network.internalConnections.add(this);
+        }
+        try {
+            handler = handlerFactory.get();
+        } catch (RuntimeException | Error e) {
+            network.loop.fail(e);
+        }
+        callHandler(opened -> opened.onOpen(this));
+    }
+
+    private void readInput(PooledBuffer input) {
+        int offset = 0;
+        int length = input.writerIndex();
+        if (setup != null) {
+            offset = setup.readBytes(input.view, length);
+            createHandlerAfterSetup();
+        }
+        if (offset < length && open && network.loop.isRunning()) {
+            if (kind == ConnectionKind.CLIENT_STREAM) {
+                onFrame(input.view, 0, length);
+            } else {
+                reader.readBytes(input.view, offset, length);
+            }
+        }
+    }
+
+    /** The TLS handler returns heap buffers; the copy keeps every frame in direct memory, as without TLS. */
+    private void readDecryptedInput(ByteBuf input) {
+        PooledBuffer copy = network.plaintextPool.acquire();
+        try {
+            while (input.isReadable()) {
+                copy.clear().writeBytes(input, Math.min(input.readableBytes(), copy.capacity()));
+                readInput(copy);
+            }
+        } finally {
+            copy.release();
+        }
     }
 
     private void requestFlush() {

@@ -78,6 +78,11 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
         loop.setSpinNanos(spinNanos);
     }
 
+    /** Applies to the connections that are opened or accepted later. Callable from any thread. */
+    public void setSecurity(NetworkSecurity security) {
+        network.setSecurity(security);
+    }
+
     /** Lets initializer add handlers before the last one of each later outgoing channel, before it connects. */
     public void setOutgoingChannelInitializer(BiConsumer<Address, Channel> initializer) {
         loop.requireOwnThread();

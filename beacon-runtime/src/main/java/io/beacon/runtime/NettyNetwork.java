@@ -41,10 +41,15 @@ final class NettyNetwork {
 
     final Set<NettyConnection> internalConnections = new LinkedHashSet<>();
 
+    final HandshakeLog handshakeLog = new HandshakeLog();
+    /** Holds decrypted input while it is split into frames. */
+    final BufferPool plaintextPool = new BufferPool(32 << 10, 0);
+
     private final ArrayDeque<NettyConnection> dirtyConnections = new ArrayDeque<>();
     private final RecvByteBufAllocator internalReadAllocator = new ReadAllocator(256 << 10, 16);
     private final RecvByteBufAllocator clientReadAllocator = new ReadAllocator(32 << 10, 1);
     private final Supplier<Worker> resolverFactory;
+    private volatile NetworkSecurity security = NetworkSecurity.NONE;
     private @Nullable Worker resolver;
     private BiConsumer<Address, Channel> outgoingChannelInitializer = (address, channel) -> {};
 
@@ -57,6 +62,10 @@ final class NettyNetwork {
         outgoingChannelInitializer = initializer;
     }
 
+    void setSecurity(NetworkSecurity security) {
+        this.security = security;
+    }
+
     void startKeepalives() {
         loop.scheduleRepeating(
                 TransportTimeouts.KEEPALIVE_INTERVAL_NANOS,
@@ -67,7 +76,7 @@ final class NettyNetwork {
         loop.requireOwnThread();
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
         if (literal != null) {
-            loop.execute(() -> connectResolved(new InetSocketAddress(literal, address.port()), kind, handler));
+            loop.execute(() -> connectResolved(address, new InetSocketAddress(literal, address.port()), kind, handler));
             return;
         }
         if (resolver == null) {
@@ -76,14 +85,21 @@ final class NettyNetwork {
         AtomicReference<InetSocketAddress> resolved = new AtomicReference<>();
         resolver.submit(
                 () -> resolved.set(new InetSocketAddress(address.host(), address.port())),
-                failure -> connectResolved(resolved.get(), kind, handler));
+                failure -> connectResolved(address, resolved.get(), kind, handler));
     }
 
     /** Takes over an accepted channel. Callable from any thread. */
-    void adoptChannel(Channel channel, ConnectionKind kind, Supplier<ConnectionHandler> handlerFactory) {
+    void adoptChannel(
+            Channel channel, Address listenAddress, ConnectionKind kind, Supplier<ConnectionHandler> handlerFactory) {
         loop.execute(() -> {
             try {
-                registerChannel(channel, kind, handlerFactory);
+                ServerTls tls = security.allowsTls(kind) ? security.serverTls() : null;
+                if (tls != null) {
+                    tls.addHandlers(channel.pipeline());
+                }
+                ConnectionSetup setup =
+                        new ConnectionSetup(this, channel, listenAddress, null, tls != null, getLinkKey(kind));
+                registerChannel(channel, kind, setup, handlerFactory);
             } catch (ChannelException e) {
                 LOG.debug("accepted connection is unusable: cause={}", e.toString());
                 channel.unsafe().closeForcibly();
@@ -104,7 +120,17 @@ final class NettyNetwork {
         return hasDrained;
     }
 
-    private void connectResolved(@Nullable InetSocketAddress address, ConnectionKind kind, ConnectionHandler handler) {
+    private @Nullable LinkKey getLinkKey(ConnectionKind kind) {
+        return kind == ConnectionKind.INTERNAL ? security.linkKey() : null;
+    }
+
+    private @Nullable ClientTls getClientTls(Address server, ConnectionKind kind) {
+        ClientTls tls = security.clientTls();
+        return tls != null && security.allowsTls(kind) && tls.appliesTo(server) ? tls : null;
+    }
+
+    private void connectResolved(
+            Address server, @Nullable InetSocketAddress address, ConnectionKind kind, ConnectionHandler handler) {
         Channel channel = address == null || address.isUnresolved() ? null : createChannel();
         if (address == null || channel == null) {
             loop.execute(handler::onConnectFailed);
@@ -112,9 +138,14 @@ final class NettyNetwork {
         }
         channel.config()
                 .setConnectTimeoutMillis((int) TimeUnit.NANOSECONDS.toMillis(TransportTimeouts.CONNECT_TIMEOUT_NANOS));
-        ChannelFuture registration = registerChannel(channel, kind, () -> handler);
+        ClientTls tls = getClientTls(server, kind);
+        ConnectionSetup setup = new ConnectionSetup(this, channel, server, handler, tls != null, getLinkKey(kind));
+        ChannelFuture registration = registerChannel(channel, kind, setup, () -> handler);
         if (registration.isSuccess()) {
-            outgoingChannelInitializer.accept(new Address(address.getHostString(), address.getPort()), channel);
+            outgoingChannelInitializer.accept(server, channel);
+            if (tls != null) {
+                tls.addHandler(channel.pipeline(), server);
+            }
         }
         (registration.isSuccess() ? channel.connect(address) : registration).addListener(result -> {
             if (!result.isSuccess()) {
@@ -134,11 +165,11 @@ final class NettyNetwork {
     }
 
     private ChannelFuture registerChannel(
-            Channel channel, ConnectionKind kind, Supplier<ConnectionHandler> handlerFactory) {
+            Channel channel, ConnectionKind kind, ConnectionSetup setup, Supplier<ConnectionHandler> handlerFactory) {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config()
                 .setRecvByteBufAllocator(kind == ConnectionKind.INTERNAL ? internalReadAllocator : clientReadAllocator);
-        channel.pipeline().addLast(new NettyConnection(this, channel, kind, handlerFactory));
+        channel.pipeline().addLast(new NettyConnection(this, channel, kind, setup, handlerFactory));
         return loop.register(channel);
     }
 

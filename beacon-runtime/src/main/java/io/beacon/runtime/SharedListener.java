@@ -65,7 +65,7 @@ final class SharedListener extends ChannelInboundHandlerAdapter {
             nextShareIndex %= shares.size();
             share = shares.get(nextShareIndex++);
         }
-        share.network().adoptChannel((Channel) accepted, share.kind(), share.handlerFactory());
+        share.network().adoptChannel((Channel) accepted, address, share.kind(), share.handlerFactory());
     }
 
     /** Accepting fails when the process has no file descriptor left; retrying at once would spin. */

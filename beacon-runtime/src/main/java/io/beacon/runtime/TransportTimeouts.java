@@ -13,5 +13,8 @@ public final class TransportTimeouts {
     /** An internal connection closes after this long without input, not counting time in which it did not read. */
     public static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** Bounds a TLS handshake and the link authentication after it. Without TLS, the silence timeout does. */
+    public static final long TLS_HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private TransportTimeouts() {}
 }

@@ -71,6 +71,7 @@ public final class LoadGenerator implements AutoCloseable {
             HistoryWriter writer = history.createWriter();
             recorders.add(startThread(
                     "stream-" + index,
+                    target,
                     environment -> new StreamRecorder(
                             environment, target, plan.getSessions().size(), pairIds, writer)));
         }
@@ -82,6 +83,7 @@ public final class LoadGenerator implements AutoCloseable {
             sampleFiles.add(samples);
             shards.add(startThread(
                     "load-" + shardIndex,
+                    target,
                     environment -> new LoadShard(
                             environment, plan, target, shardIndex, shardCount, writer, samples::appendSample)));
         }
@@ -155,8 +157,9 @@ public final class LoadGenerator implements AutoCloseable {
         }
     }
 
-    private <T> Hosted<T> startThread(String threadName, Function<NettyEnvironment, T> factory) {
+    private <T> Hosted<T> startThread(String threadName, LoadTarget target, Function<NettyEnvironment, T> factory) {
         NettyEnvironment environment = NettyEnvironment.start(threadName);
+        environment.setSecurity(target.security());
         environments.add(environment);
         Supplier<T> supplier = () -> factory.apply(environment);
         return new Hosted<>(environment, environment.call(supplier).join());

@@ -6,6 +6,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.runtime.Address;
+import io.beacon.runtime.NetworkSecurity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,7 +16,12 @@ import java.util.List;
  *
  * @param firstSessionId the session and account identifier of the session with index 0; the subscribers' is one lower
  */
-public record LoadTarget(Catalog catalog, ApiKeys apiKeys, int firstSessionId) {
+public record LoadTarget(Catalog catalog, ApiKeys apiKeys, int firstSessionId, NetworkSecurity security) {
+    /** For a cluster without TLS. */
+    public LoadTarget(Catalog catalog, ApiKeys apiKeys, int firstSessionId) {
+        this(catalog, apiKeys, firstSessionId, NetworkSecurity.NONE);
+    }
+
     String createSessionKey(SessionPlan session) {
         return apiKeys.createKey(
                 new ApiKeys.Identity(firstSessionId + session.index(), firstSessionId + session.accountIndex(), false));

@@ -25,10 +25,10 @@ final class BenchCluster implements AutoCloseable {
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration ATTACH_TIMEOUT = Duration.ofSeconds(10);
 
-    /** Far above the identifiers that the coordinator assigns. */
-    private static final int FIRST_SESSION_ID = 500_000_001;
+    /** All blocks end below 500,000,000, where the identifiers that the coordinator assigns start. */
+    private static final int FIRST_SESSION_ID = 100_000_001;
 
-    private static final int SESSION_ID_BLOCK_COUNT = 499;
+    private static final int SESSION_ID_BLOCK_COUNT = 399;
 
     private final BenchOptions options;
     private final ClusterFile file;
@@ -91,7 +91,7 @@ final class BenchCluster implements AutoCloseable {
         if (!isAttached()) {
             processes.start();
         }
-        AdminClient client = new AdminClient(getCatalog(), file.readSecret());
+        AdminClient client = new AdminClient(file);
         processes.awaitReady(() -> getNotReadyReason(client), isAttached() ? ATTACH_TIMEOUT : READY_TIMEOUT);
         synchronized (this) {
             policyEnabledBefore = client.getStatus().policyEnabled();
@@ -105,7 +105,10 @@ final class BenchCluster implements AutoCloseable {
     LoadTarget createLoadTarget() {
         int block = isAttached() ? ThreadLocalRandom.current().nextInt(1, SESSION_ID_BLOCK_COUNT) : 0;
         return new LoadTarget(
-                getCatalog(), new ApiKeys(file.readSecret()), FIRST_SESSION_ID + block * Scenario.MAX_SESSION_COUNT);
+                getCatalog(),
+                new ApiKeys(file.readSecret()),
+                FIRST_SESSION_ID + block * Scenario.MAX_SESSION_COUNT,
+                file.createClientSecurity());
     }
 
     @Override

@@ -23,6 +23,7 @@ final class CoordinatorRole implements NodeRole {
                         context.getCatalog(),
                         context.getMember(),
                         context.readSecret(),
+                        context.getSecurity().serverTls(),
                         settings));
     }
 }

@@ -20,7 +20,6 @@ import java.util.List;
  */
 final class DataLayout {
     private static final String FILE_NAME = ".layout";
-    private static final String TEMPORARY_FILE_NAME = ".layout.tmp";
 
     private DataLayout() {}
 
@@ -41,14 +40,20 @@ final class DataLayout {
             }
         }
         if (actual.size() > expected.size()) {
-            try (DiskFile temporary = disk.openFile(TEMPORARY_FILE_NAME)) {
-                temporary.truncate(0);
-                temporary.write(ByteBuffer.wrap((String.join("\n", actual) + "\n").getBytes(UTF_8)), 0);
-                temporary.sync();
-            }
-            disk.renameFile(TEMPORARY_FILE_NAME, FILE_NAME);
-            disk.syncDirectory("");
+            replaceFile(disk, FILE_NAME, String.join("\n", actual) + "\n");
         }
+    }
+
+    /** Atomically and durably replaces a file in the root of disk. */
+    static void replaceFile(Disk disk, String fileName, String content) throws IOException {
+        String temporaryName = fileName + ".tmp";
+        try (DiskFile temporary = disk.openFile(temporaryName)) {
+            temporary.truncate(0);
+            temporary.write(ByteBuffer.wrap(content.getBytes(UTF_8)), 0);
+            temporary.sync();
+        }
+        disk.renameFile(temporaryName, fileName);
+        disk.syncDirectory("");
     }
 
     private static String describePair(PairDefinition pair) {

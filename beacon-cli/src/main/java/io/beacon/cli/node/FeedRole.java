@@ -15,8 +15,11 @@ final class FeedRole implements NodeRole {
 
     @Override
     public void start(NodeContext context) {
-        context.startEnvironment("feed", environment -> new FeedNode(
-                        environment, context.getCatalog(), context.getMember(), context.createApiKeys(), settings)
-                .start());
+        context.startEnvironment("feed", environment -> {
+            FeedNode node = new FeedNode(
+                    environment, context.getCatalog(), context.getMember(), context.createApiKeys(), settings);
+            node.setCatalogListener(StoredCatalog.createWriter(environment));
+            node.start();
+        });
     }
 }

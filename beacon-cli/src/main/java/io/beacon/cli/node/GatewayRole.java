@@ -23,14 +23,19 @@ final class GatewayRole implements NodeRole {
     }
 
     private void startShard(NodeContext context, int shardIndex, long incarnation) {
-        context.startEnvironment("gateway-shard-" + shardIndex, environment -> new GatewayNode(
-                        environment,
-                        context.getCatalog(),
-                        context.getMember(),
-                        context.createApiKeys(),
-                        settings,
-                        shardIndex,
-                        incarnation)
-                .start());
+        context.startEnvironment("gateway-shard-" + shardIndex, environment -> {
+            GatewayNode node = new GatewayNode(
+                    environment,
+                    context.getCatalog(),
+                    context.getMember(),
+                    context.createApiKeys(),
+                    settings,
+                    shardIndex,
+                    incarnation);
+            if (shardIndex == 0) {
+                node.setCatalogListener(StoredCatalog.createWriter(environment));
+            }
+            node.start();
+        });
     }
 }

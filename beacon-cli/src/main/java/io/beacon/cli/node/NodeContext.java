@@ -8,6 +8,7 @@ import io.beacon.launcher.PidFile;
 import io.beacon.partition.MigrationObserver;
 import io.beacon.runtime.FileDisk;
 import io.beacon.runtime.NettyEnvironment;
+import io.beacon.runtime.NetworkSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -25,13 +26,17 @@ public final class NodeContext {
     private final Member member;
     private final FileDisk disk;
     private final NodeHooks hooks;
+    private final NetworkSecurity security;
+    private final Catalog catalog;
     private final CompletableFuture<String> failureMessage = new CompletableFuture<>();
 
-    private NodeContext(ClusterFile file, Member member, FileDisk disk, NodeHooks hooks) {
+    private NodeContext(ClusterFile file, Member member, FileDisk disk, NodeHooks hooks) throws IOException {
         this.file = file;
         this.member = member;
         this.disk = disk;
         this.hooks = hooks;
+        security = file.createNodeSecurity(member);
+        catalog = StoredCatalog.readCatalog(getDataDirectory(), file.getCatalog());
     }
 
     /** Locks the member's data directory for the life of this process. */
@@ -55,8 +60,13 @@ public final class NodeContext {
         return new IllegalStateException(failureMessage.join());
     }
 
+    /** Returns the cluster file's catalog, combined with the one that the member has stored, if any. */
     Catalog getCatalog() {
-        return file.getCatalog();
+        return catalog;
+    }
+
+    NetworkSecurity getSecurity() {
+        return security;
     }
 
     Member getMember() {
@@ -82,6 +92,7 @@ public final class NodeContext {
     /** Starts a supervised event loop on the member's disk, and runs main on it. */
     void startEnvironment(String threadName, Consumer<NettyEnvironment> main) {
         NettyEnvironment environment = NettyEnvironment.start(threadName, disk);
+        environment.setSecurity(security);
         environment.setSpinNanos(TimeUnit.MICROSECONDS.toNanos(
                 file.getProcessSettings(member.role()).spinMicros()));
         supervise(threadName, environment.getTermination());

@@ -20,10 +20,11 @@ public interface NodeRole {
         };
     }
 
-    /** Throws ConfigurationException if a node of any role would reject its settings. */
+    /** Throws ConfigurationException if any node would reject its settings, the secret or the certificate. */
     static void validateSettings(ClusterFile file) {
         for (Role role : Role.values()) {
             createRole(file, role);
         }
+        file.getCatalog().members().forEach(file::createNodeSecurity);
     }
 }

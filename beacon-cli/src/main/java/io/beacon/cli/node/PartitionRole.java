@@ -21,6 +21,7 @@ final class PartitionRole implements NodeRole {
         if (settings.warmUpMillis() > 0) {
             PartitionWarmUp.runWarmUp(
                     context.getMember(),
+                    context.getSecurity(),
                     context.getDataDirectory().resolve("warm-up"),
                     settings,
                     Duration.ofMillis(settings.warmUpMillis()));

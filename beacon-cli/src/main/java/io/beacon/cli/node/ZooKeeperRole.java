@@ -10,7 +10,8 @@ final class ZooKeeperRole implements NodeRole {
         EmbeddedZooKeeper server = EmbeddedZooKeeper.start(
                 context.getCatalog(),
                 context.getMember(),
-                context.getDataDirectory().resolve("zookeeper"));
+                context.getDataDirectory().resolve("zookeeper"),
+                context.readSecret());
         context.supervise("zookeeper-main", server.getTermination());
     }
 }

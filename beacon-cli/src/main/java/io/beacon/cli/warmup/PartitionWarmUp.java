@@ -13,6 +13,7 @@ import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.FileDisk;
 import io.beacon.runtime.FreePorts;
 import io.beacon.runtime.NettyEnvironment;
+import io.beacon.runtime.NetworkSecurity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Loads and compiles a partition's code before it joins the cluster, so that an idle spare can take a surge at once. It
  * runs a throwaway cluster inside this process, on the member's own ports and on loopback: two real partitions migrate a
- * pair back and forth under load, over real sockets, so that the compiler sees the same classes as in production.
+ * pair back and forth under load, over real sockets with the same authentication and TLS, so that the compiler sees the same classes as in production.
  */
 public final class PartitionWarmUp {
     /** The log omits events of threads with this prefix. */
@@ -44,13 +45,19 @@ public final class PartitionWarmUp {
     private final List<NettyEnvironment> environments = new ArrayList<>();
     private final List<FileDisk> disks = new ArrayList<>();
 
-    private PartitionWarmUp() {}
+    private final NetworkSecurity security;
+
+    private PartitionWarmUp(NetworkSecurity security) {
+        this.security = security;
+    }
 
     /** Blocks for duration. directory is deleted before and after. A failure is logged: it costs only latency. */
-    public static void runWarmUp(Member member, Path directory, PartitionSettings settings, Duration duration)
+    public static void runWarmUp(
+            Member member, NetworkSecurity security, Path directory, PartitionSettings settings, Duration duration)
             throws IOException {
         deleteDirectory(directory);
-        PartitionWarmUp warmUp = new PartitionWarmUp();
+        // The warm-up runs on loopback, which the certificate need not cover.
+        PartitionWarmUp warmUp = new PartitionWarmUp(security.withServerName(member.host()));
         try {
             WarmUpCoordinator coordinator = warmUp.startCluster(createCatalog(member), directory, settings);
             CompletableFuture.anyOf(warmUp.environments.stream()
@@ -94,7 +101,7 @@ public final class PartitionWarmUp {
     private WarmUpCoordinator startCluster(Catalog catalog, Path directory, PartitionSettings settings)
             throws IOException {
         NettyEnvironment driver = NettyEnvironment.start(THREAD_NAME_PREFIX + "driver");
-        environments.add(driver);
+        addEnvironment(driver);
         WarmUpCoordinator coordinator = new WarmUpCoordinator(driver);
         driver.execute(() -> startDriver(driver, catalog, coordinator));
         for (Member journal : catalog.getMembers(Role.JOURNAL)) {
@@ -102,17 +109,22 @@ public final class PartitionWarmUp {
             disks.add(disk);
             NettyEnvironment environment =
                     NettyEnvironment.start(THREAD_NAME_PREFIX + journal.getName(), new UnsyncedDisk(disk));
-            environments.add(environment);
+            addEnvironment(environment);
             environment.execute(
                     () -> new JournalNode(environment, catalog, journal, JournalSettings.createDefault()).start());
         }
         for (Member partition : catalog.getMembers(Role.PARTITION)) {
             NettyEnvironment environment = NettyEnvironment.start(THREAD_NAME_PREFIX + partition.getName());
-            environments.add(environment);
+            addEnvironment(environment);
             environment.execute(
                     () -> new PartitionNode(environment, catalog, partition, settings.createWarmUpSettings()).start());
         }
         return coordinator;
+    }
+
+    private void addEnvironment(NettyEnvironment environment) {
+        environment.setSecurity(security);
+        environments.add(environment);
     }
 
     private static void startDriver(NettyEnvironment driver, Catalog catalog, WarmUpCoordinator coordinator) {

@@ -15,11 +15,13 @@ public final class TradingExample {
     private TradingExample() {}
 
     public static void main(String[] arguments) {
-        if (arguments.length != 4) {
-            System.err.println("usage: TradingExample GATEWAY_HOST GATEWAY_PORT API_KEY SYMBOL");
+        // Other users of this machine can read a command line, but not the environment.
+        String apiKey = System.getenv("BEACON_API_KEY");
+        if (arguments.length != 3 || apiKey == null) {
+            System.err.println("usage: BEACON_API_KEY=KEY TradingExample GATEWAY_HOST GATEWAY_PORT SYMBOL");
             System.exit(2);
         }
-        runExample(new Address(arguments[0], Integer.parseInt(arguments[1])), arguments[2], arguments[3], System.out);
+        runExample(new Address(arguments[0], Integer.parseInt(arguments[1])), apiKey, arguments[2], System.out);
     }
 
     public static void runExample(Address gateway, String apiKey, String symbol, PrintStream out) {

@@ -1,6 +1,7 @@
 package io.beacon.coordinator.admin;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
@@ -14,6 +15,7 @@ import io.beacon.coordinator.admin.AdminMessages.MigrateRequest;
 import io.beacon.coordinator.admin.AdminMessages.PolicyRequest;
 import io.beacon.coordinator.admin.AdminMessages.TradingStatusRequest;
 import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.runtime.ClientTls;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -27,17 +29,23 @@ public final class AdminClient {
 
     private final AdminTransport transport;
 
+    public AdminClient(ClusterFile file) {
+        this(file.getCatalog(), file.readSecret(), file.getTls().createClientTls(), DEFAULT_LEADER_TIMEOUT);
+    }
+
+    /** For a cluster without TLS. */
     public AdminClient(Catalog catalog, byte[] clusterSecret) {
-        this(catalog, clusterSecret, DEFAULT_LEADER_TIMEOUT);
+        this(catalog, clusterSecret, null, DEFAULT_LEADER_TIMEOUT);
     }
 
     /** Each call except getStatus waits up to leaderTimeout for a leader. */
-    public AdminClient(Catalog catalog, byte[] clusterSecret, Duration leaderTimeout) {
+    public AdminClient(Catalog catalog, byte[] clusterSecret, @Nullable ClientTls tls, Duration leaderTimeout) {
         transport = new AdminTransport(
                 catalog.getMembers(Role.COORDINATOR).stream()
                         .map(Member::getHttpAddress)
                         .toList(),
                 AdminTokens.createToken(clusterSecret),
+                tls,
                 leaderTimeout);
     }
 

@@ -25,7 +25,14 @@ public final class AdminMessages {
 
     public record CreateKeyRequest(int accountId, boolean privileged) {}
 
-    public record CreatedKey(String key, int sessionId, int accountId, boolean privileged) {}
+    public record CreatedKey(String key, int sessionId, int accountId, boolean privileged) {
+        /** Omits the key, which must not reach a log. */
+        @Override
+        public String toString() {
+            return "CreatedKey[sessionId=" + sessionId + ", accountId=" + accountId + ", privileged=" + privileged
+                    + "]";
+        }
+    }
 
     public record Acknowledgement(String message) {}
 

@@ -5,6 +5,9 @@ import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.ErrorResponse;
 import io.beacon.coordinator.admin.AdminMessages.Leadership;
 import io.beacon.runtime.Address;
+import io.beacon.runtime.ClientTls;
+import io.beacon.runtime.ServerTls;
+import io.beacon.runtime.TlsProtocol;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -26,18 +29,24 @@ final class AdminTransport {
     private static final Duration MUTATION_TIMEOUT = Duration.ofSeconds(20);
     private static final long RETRY_INTERVAL_MILLIS = 50;
 
-    private record Probe(Address address, @Nullable HttpResponse<String> response) {}
+    private record Probe(
+            Address address,
+            @Nullable HttpResponse<String> response,
+            @Nullable Throwable failure) {}
 
-    private final HttpClient http = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .connectTimeout(PROBE_TIMEOUT)
-            .build();
+    private final HttpClient http;
+    private final String scheme;
     private final List<Address> coordinators;
     private final String token;
     private final Duration leaderTimeout;
 
-    AdminTransport(List<Address> coordinators, String token, Duration leaderTimeout) {
+    AdminTransport(List<Address> coordinators, String token, @Nullable ClientTls tls, Duration leaderTimeout) {
+        HttpClient.Builder builder = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .connectTimeout(PROBE_TIMEOUT);
+        http = (tls == null ? builder : builder.sslContext(tls.getJdkContext())).build();
+        scheme = tls == null ? "http://" : "https://";
         this.coordinators = coordinators;
         this.token = token;
         this.leaderTimeout = leaderTimeout;
@@ -78,7 +87,7 @@ final class AdminTransport {
             var unused = http.sendAsync(
                             createRequest(address, "GET", "/v1/leader", null, PROBE_TIMEOUT),
                             HttpResponse.BodyHandlers.ofString())
-                    .whenComplete((response, failure) -> probes.add(new Probe(address, response)));
+                    .whenComplete((response, failure) -> probes.add(new Probe(address, response, failure)));
         }
         Address follower = null;
         AdminException rejection = null;
@@ -87,7 +96,8 @@ final class AdminTransport {
             Probe probe = takeProbe(probes);
             HttpResponse<String> response = probe.response();
             if (response == null) {
-                reasons.add(probe.address() + " is unreachable");
+                String tlsFailure = probe.failure() == null ? null : TlsProtocol.describeFailure(probe.failure());
+                reasons.add(probe.address() + " is unreachable" + (tlsFailure == null ? "" : " (" + tlsFailure + ")"));
                 continue;
             }
             try {
@@ -128,7 +138,7 @@ final class AdminTransport {
     private HttpRequest createRequest(
             Address address, String method, String path, @Nullable Object body, Duration timeout) {
         String host = address.host().contains(":") ? "[" + address.host() + "]" : address.host();
-        return HttpRequest.newBuilder(URI.create("http://" + host + ":" + address.port() + path))
+        return HttpRequest.newBuilder(URI.create(scheme + host + ":" + address.port() + path))
                 .timeout(timeout)
                 .header("Authorization", "Bearer " + token)
                 .header("Content-Type", "application/json")
@@ -144,6 +154,11 @@ final class AdminTransport {
         try {
             if (response.statusCode() == 200) {
                 return Json.parseJson(response.body(), responseType);
+            }
+            if (response.body().equals(ServerTls.HTTP_REFUSAL_BODY)) {
+                throw new AdminException(
+                        Kind.UNAUTHORIZED,
+                        response.uri().getAuthority() + " requires TLS, and the cluster file does not set tls.enabled");
             }
             ErrorResponse error = Json.parseJson(response.body(), ErrorResponse.class);
             if (error.error() == null) {

@@ -18,7 +18,7 @@ import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 
 /**
  * Runs one ZOOKEEPER member. It binds the member's host only: the quorum protocol at port, clients at port + 1 and the
- * election at port + 4. A cluster with one such member runs it standalone.
+ * election at port + 4. A cluster with one such member runs it standalone. Clients and peers must authenticate.
  */
 public final class EmbeddedZooKeeper implements AutoCloseable {
     private static final int ELECTION_PORT_OFFSET = 4;
@@ -50,7 +50,9 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
     }
 
     /** Starts the server in the background. It does not wait for a quorum. */
-    public static EmbeddedZooKeeper start(Catalog catalog, Member self, Path dataDirectory) throws IOException {
+    public static EmbeddedZooKeeper start(Catalog catalog, Member self, Path dataDirectory, byte[] clusterSecret)
+            throws IOException {
+        new ZooKeeperCredentials(clusterSecret, false).configureServer();
         // ZooKeeper reads these only as system properties.
         System.setProperty("zookeeper.admin.enableServer", "false");
         System.setProperty("zookeeper.jmx.log4j.disable", "true");
@@ -109,6 +111,9 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
         properties.setProperty("maxSessionTimeout", "60000");
         properties.setProperty("autopurge.purgeInterval", "1");
         if (members.size() > 1) {
+            properties.setProperty("quorum.auth.enableSasl", "true");
+            properties.setProperty("quorum.auth.learnerRequireSasl", "true");
+            properties.setProperty("quorum.auth.serverRequireSasl", "true");
             for (Member member : members) {
                 properties.setProperty(
                         "server." + getServerId(member),

@@ -52,13 +52,15 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
             Executor environmentThread,
             String coordinatorName,
             String connectString,
+            ZooKeeperCredentials credentials,
             String rootPath,
             int sessionTimeoutMillis) {
         this.environmentThread = environmentThread;
         this.coordinatorName = coordinatorName;
         electionPath = rootPath + "/election";
         recordsPath = rootPath + "/records";
-        client = CuratorFrameworkFactory.builder()
+        client = credentials
+                .configureClient(CuratorFrameworkFactory.builder(), rootPath)
                 .connectString(connectString)
                 .ensembleTracker(false)
                 .sessionTimeoutMs(sessionTimeoutMillis)

@@ -1,0 +1,110 @@
+package io.beacon.runtime;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult.HandshakeStatus;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** The CAs that a client trusts. It always verifies the server's certificate chain and host name. Thread safe. */
+public final class ClientTls {
+    private static final int MAX_HANDSHAKE_BYTES = 128 << 10;
+    private static final int MAX_HANDSHAKE_STEP_COUNT = 100;
+
+    /** Null for the JDK's trust store, which is loaded at its first use. */
+    private final @Nullable SslContext privateContext;
+
+    private final @Nullable String serverName;
+    private final boolean exemptsLoopback;
+
+    private ClientTls(@Nullable SslContext privateContext, @Nullable String serverName, boolean exemptsLoopback) {
+        this.privateContext = privateContext;
+        this.serverName = serverName;
+        this.exemptsLoopback = exemptsLoopback;
+    }
+
+    /** Uses plaintext to a loopback address, and TLS with the JDK's trust store to any other. */
+    public static ClientTls createDefault() {
+        return new ClientTls(null, null, true);
+    }
+
+    /** Trusts the CAs of the JDK's trust store. */
+    public static ClientTls trustSystemAuthorities() {
+        return new ClientTls(null, null, false);
+    }
+
+    /** Trusts only the CAs in a PEM file. Throws IllegalArgumentException if it is missing or malformed. */
+    public static ClientTls trustAuthorities(Path caFile) {
+        SslContextBuilder builder = createBuilder().trustManager(TlsProtocol.readCertificates(caFile));
+        return new ClientTls(TlsProtocol.buildContext(builder), null, false);
+    }
+
+    /** Returns a copy that expects a certificate for hostName, whichever address it connects to. */
+    public ClientTls withServerName(String hostName) {
+        return new ClientTls(privateContext, hostName, exemptsLoopback);
+    }
+
+    /** For other libraries, in which the caller must enable host name verification. */
+    public SSLContext getJdkContext() {
+        return ((JdkSslContext) getContext()).context();
+    }
+
+    /** Puts TLS at the start of a channel's pipeline, before the channel connects to server. */
+    public void addHandler(ChannelPipeline pipeline, Address server) {
+        Address expected = serverName == null ? server : new Address(serverName, server.port());
+        pipeline.addFirst(
+                TlsProtocol.createHandler(getContext(), pipeline.channel().alloc(), expected));
+    }
+
+    /** Runs a handshake in memory. It fails if this client would reject server at address, or its key is wrong. */
+    public void verifyServer(ServerTls server, Address address) throws SSLException {
+        SSLEngine clientEngine = getContext().newEngine(ByteBufAllocator.DEFAULT, address.host(), address.port());
+        SSLEngine serverEngine = server.getContext().newEngine(ByteBufAllocator.DEFAULT);
+        ByteBuffer toServer = ByteBuffer.allocate(MAX_HANDSHAKE_BYTES);
+        ByteBuffer toClient = ByteBuffer.allocate(MAX_HANDSHAKE_BYTES);
+        clientEngine.beginHandshake();
+        serverEngine.beginHandshake();
+        for (int step = 0; clientEngine.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING; step++) {
+            if (step == MAX_HANDSHAKE_STEP_COUNT) {
+                throw new SSLException("the handshake did not finish: stepCount=" + step);
+            }
+            advanceHandshake(clientEngine, toClient, toServer);
+            advanceHandshake(serverEngine, toServer, toClient);
+        }
+    }
+
+    boolean appliesTo(Address server) {
+        return !exemptsLoopback || !FreePorts.isLoopback(server);
+    }
+
+    private static void advanceHandshake(SSLEngine engine, ByteBuffer input, ByteBuffer output) throws SSLException {
+        switch (engine.getHandshakeStatus()) {
+            case NEED_TASK -> engine.getDelegatedTask().run();
+            case NEED_WRAP -> engine.wrap(ByteBuffer.allocate(0), output);
+            default -> {
+                engine.unwrap(
+                        input.flip(), ByteBuffer.allocate(engine.getSession().getApplicationBufferSize()));
+                input.compact();
+            }
+        }
+    }
+
+    private SslContext getContext() {
+        return privateContext != null ? privateContext : SystemTrust.CONTEXT;
+    }
+
+    private static SslContextBuilder createBuilder() {
+        return SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+    }
+
+    private static final class SystemTrust {
+        static final SslContext CONTEXT = TlsProtocol.buildContext(createBuilder());
+    }
+}

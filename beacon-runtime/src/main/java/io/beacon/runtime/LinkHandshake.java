@@ -1,0 +1,86 @@
+package io.beacon.runtime;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+
+/**
+ * One end of the mutual authentication of an internal connection. Each end sends MAGIC, a nonce and a proof. The
+ * listener sends its proof only after it has verified the connector's, and zeros if that was invalid.
+ */
+final class LinkHandshake {
+    private static final byte[] MAGIC = "BEACON-1".getBytes(US_ASCII);
+    private static final int NONCE_LENGTH = 32;
+    private static final int HELLO_LENGTH = MAGIC.length + NONCE_LENGTH;
+
+    private final LinkKey key;
+    private final Address listenAddress;
+    private final boolean connector;
+    private final Consumer<byte[]> output;
+    private final byte[] ownNonce;
+    private final byte[] received = new byte[HELLO_LENGTH + Hmac.LENGTH];
+    private int receivedLength;
+    private boolean complete;
+
+    LinkHandshake(LinkKey key, Address listenAddress, boolean connector, Consumer<byte[]> output) {
+        this.key = key;
+        this.listenAddress = listenAddress;
+        this.connector = connector;
+        this.output = output;
+        ownNonce = key.createNonce(NONCE_LENGTH);
+    }
+
+    void sendHello() {
+        byte[] hello = Arrays.copyOf(MAGIC, HELLO_LENGTH);
+        System.arraycopy(ownNonce, 0, hello, MAGIC.length, NONCE_LENGTH);
+        output.accept(hello);
+    }
+
+    boolean isComplete() {
+        return complete;
+    }
+
+    /** Returns how many of the first length bytes of input belong to the handshake. */
+    int readBytes(DirectBuffer input, int length) throws GeneralSecurityException {
+        int previousLength = receivedLength;
+        int usedLength = Math.min(length, received.length - receivedLength);
+        input.getBytes(0, received, receivedLength, usedLength);
+        receivedLength += usedLength;
+        int magicLength = Math.min(receivedLength, MAGIC.length);
+        if (!Arrays.equals(received, 0, magicLength, MAGIC, 0, magicLength)) {
+            throw new GeneralSecurityException(
+                    TlsProtocol.isAlertOrHandshake(received[0])
+                            ? "the peer uses TLS and this node does not; check tls.between_nodes"
+                            : "the peer did not start link authentication; this port is for nodes, not for clients");
+        }
+        if (connector && previousLength < HELLO_LENGTH && receivedLength >= HELLO_LENGTH) {
+            output.accept(createProof(true));
+        }
+        if (receivedLength == received.length) {
+            verifyProof();
+        }
+        return usedLength;
+    }
+
+    private void verifyProof() throws GeneralSecurityException {
+        complete = MessageDigest.isEqual(
+                createProof(!connector), Arrays.copyOfRange(received, HELLO_LENGTH, received.length));
+        if (!connector) {
+            output.accept(complete ? createProof(false) : new byte[Hmac.LENGTH]);
+        }
+        if (!complete) {
+            throw new GeneralSecurityException("link authentication failed: the peer has a different cluster secret,"
+                    + " or its cluster file has a different address for " + listenAddress);
+        }
+    }
+
+    private byte[] createProof(boolean byConnector) {
+        byte[] peerNonce = Arrays.copyOfRange(received, MAGIC.length, HELLO_LENGTH);
+        return key.createProof(
+                byConnector, connector ? ownNonce : peerNonce, connector ? peerNonce : ownNonce, listenAddress);
+    }
+}

@@ -1,0 +1,82 @@
+package io.beacon.runtime;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLException;
+
+/** A server's certificate chain and private key. Thread safe. */
+public final class ServerTls {
+    /** The body of the response to an HTTP request without TLS. */
+    public static final String HTTP_REFUSAL_BODY = "This port requires TLS.\n";
+
+    private static final byte[] HTTP_REFUSAL = ("HTTP/1.1 400 Bad Request\r\nConnection: close\r\nContent-Length: "
+                    + HTTP_REFUSAL_BODY.length() + "\r\n\r\n" + HTTP_REFUSAL_BODY)
+            .getBytes(US_ASCII);
+
+    private final SslContext context;
+    private final X509Certificate certificate;
+
+    private ServerTls(SslContext context, X509Certificate certificate) {
+        this.context = context;
+        this.certificate = certificate;
+    }
+
+    /** Reads PEM files. Throws IllegalArgumentException if one is missing or malformed. */
+    public static ServerTls readFiles(Path certificateFile, Path keyFile) {
+        X509Certificate certificate =
+                TlsProtocol.readCertificates(certificateFile).get(0);
+        if (!Files.isReadable(keyFile)) {
+            throw new IllegalArgumentException("the private key file is missing or not readable: path=" + keyFile);
+        }
+        return new ServerTls(
+                TlsProtocol.buildContext(SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())),
+                certificate);
+    }
+
+    public X509Certificate getCertificate() {
+        return certificate;
+    }
+
+    /** Puts TLS at the start of an accepted channel's pipeline, before the channel reads. */
+    public void addHandlers(ChannelPipeline pipeline) {
+        pipeline.addFirst(
+                new PlaintextDetector(),
+                TlsProtocol.createHandler(context, pipeline.channel().alloc(), null));
+    }
+
+    SslContext getContext() {
+        return context;
+    }
+
+    /** Tells a plaintext client why its connection closes; the TLS handler would close it without an answer. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The connection ends whether or not the answer is written.
+    private static final class PlaintextDetector extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            ByteBuf input = (ByteBuf) message;
+            int start = input.readerIndex();
+            if (input.getByte(start) == TlsProtocol.HANDSHAKE_RECORD_TYPE
+                    && (input.readableBytes() == 1 || input.getByte(start + 1) == 3)) {
+                context.fireChannelRead(input);
+                context.pipeline().remove(this);
+                return;
+            }
+            boolean http = input.toString(start, Math.min(input.readableBytes(), 9), US_ASCII)
+                    .matches("(?s)[A-Z]{3,7} /.*");
+            input.release();
+            context.writeAndFlush(Unpooled.wrappedBuffer(http ? HTTP_REFUSAL : TlsProtocol.PLAINTEXT_ALERT));
+            context.close();
+            context.fireExceptionCaught(new SSLException("the peer sent plaintext to a TLS port"));
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.beacon.runtime;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertPathBuilderException;
+import java.security.cert.CertPathValidatorException;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateNotYetValidException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** The TLS parameters, certificate parsing and failure messages that servers and clients share. */
+public final class TlsProtocol {
+    /** A fatal protocol_version alert, with which a TLS port answers plaintext. */
+    static final byte[] PLAINTEXT_ALERT = {0x15, 3, 3, 0, 2, 2, 70};
+
+    static final byte HANDSHAKE_RECORD_TYPE = 0x16;
+    static final String GENERIC_FAILURE_PREFIX = "TLS failed: ";
+
+    private static final List<String> CIPHER_SUITES = List.of(
+            "TLS_AES_128_GCM_SHA256",
+            "TLS_AES_256_GCM_SHA384",
+            "TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256",
+            "TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384",
+            "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256",
+            "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384");
+
+    /** A peer that does not read must not delay the end of its connection. */
+    private static final long CLOSE_NOTIFY_TIMEOUT_MILLIS = 10;
+
+    /** Public key operations take milliseconds, and would delay the orders of an event loop's other connections. */
+    private static final Executor HANDSHAKE_THREADS = Executors.newFixedThreadPool(
+            Math.max(1, Runtime.getRuntime().availableProcessors() / 4),
+            new DefaultThreadFactory("tls-handshake", true));
+
+    private TlsProtocol() {}
+
+    /** Returns the certificates of a PEM file, at least one. Throws IllegalArgumentException if it has none. */
+    public static List<X509Certificate> readCertificates(Path file) {
+        try (InputStream input = Files.newInputStream(file)) {
+            List<X509Certificate> certificates =
+                    CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+                            .map(X509Certificate.class::cast)
+                            .toList();
+            if (certificates.isEmpty()) {
+                throw new CertificateException("the file is empty");
+            }
+            return certificates;
+        } catch (IOException | CertificateException e) {
+            throw new IllegalArgumentException("cannot read a PEM certificate: path=" + file + ", cause=" + e, e);
+        }
+    }
+
+    /** Returns why TLS failed, or null if failure is not a TLS error. The text contains none of the peer's data. */
+    public static @Nullable String describeFailure(Throwable failure) {
+        String description = null;
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof NotSslRecordException) {
+                return "the peer does not use TLS";
+            } else if (cause instanceof CertificateExpiredException) {
+                return "the server's certificate has expired: " + cause.getMessage();
+            } else if (cause instanceof CertificateNotYetValidException) {
+                return "the server's certificate is not yet valid: " + cause.getMessage();
+            } else if (cause instanceof CertPathBuilderException || cause instanceof CertPathValidatorException) {
+                description = "the server's certificate is not signed by a trusted CA: " + cause.getMessage();
+            } else if (cause instanceof CertificateException) {
+                description = "the server's certificate is not valid for this host: " + cause.getMessage();
+            } else if (cause instanceof SSLException && description == null) {
+                description = GENERIC_FAILURE_PREFIX + cause.getMessage();
+            }
+        }
+        return description;
+    }
+
+    static boolean isAlertOrHandshake(byte recordType) {
+        return recordType == PLAINTEXT_ALERT[0] || recordType == HANDSHAKE_RECORD_TYPE;
+    }
+
+    static SslContext buildContext(SslContextBuilder builder) {
+        try {
+            return builder.sslProvider(SslProvider.JDK)
+                    .protocols("TLSv1.3", "TLSv1.2")
+                    .ciphers(CIPHER_SUITES)
+                    .build();
+        } catch (SSLException e) {
+            throw new IllegalArgumentException("cannot initialize TLS: cause=" + e, e);
+        }
+    }
+
+    /** server is null on the accepting side. */
+    static SslHandler createHandler(SslContext context, ByteBufAllocator allocator, @Nullable Address server) {
+        SslHandler handler = server == null
+                ? context.newHandler(allocator, HANDSHAKE_THREADS)
+                : context.newHandler(allocator, server.host(), server.port(), HANDSHAKE_THREADS);
+        handler.setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_TIMEOUT_MILLIS);
+        return handler;
+    }
+}
