@@ -159,8 +159,8 @@ public final class ClusterFile {
     }
 
     public ProcessSettings getProcessSettings(Role role) {
-        ProcessSettings common =
-                applySection("processes", document.processes, ALL_PROCESSES_SECTION, ProcessSettings.createDefault());
+        ProcessSettings common = applySection(
+                "processes", document.processes, ALL_PROCESSES_SECTION, ProcessSettings.createDefault(role));
         return applySection("processes", document.processes, role.getLabel(), common);
     }
 

@@ -108,7 +108,7 @@ class ClusterFileTest {
                 """);
         assertThat(file.getSettings("feed", DEFAULTS)).isEqualTo(new ExampleSettings(5, false, new Limits(9, 0.5)));
         assertThat(file.getSettings("gateway", DEFAULTS)).isEqualTo(DEFAULTS);
-        assertThat(file.getProcessSettings(Role.FEED)).isEqualTo(new ProcessSettings(100, 0, 0, List.of("-ea")));
+        assertThat(file.getProcessSettings(Role.FEED)).isEqualTo(new ProcessSettings(100, 0, 0, 500, List.of("-ea")));
     }
 
     @Test

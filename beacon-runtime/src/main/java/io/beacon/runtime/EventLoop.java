@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +29,15 @@ final class EventLoop {
     /** Keeps a thread that submits tasks continuously from starving sockets and pollers. */
     private static final long MAX_TASK_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /** Linux ends a sleep up to this much late. */
+    private static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
+
     private final String threadName;
     private final ManualIoEventLoop netty = new ManualIoEventLoop(null, Transport.createIoHandlerFactory());
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final Queue<CompletableFuture<?>> pendingCalls = new ConcurrentLinkedQueue<>();
     private volatile long spinNanos;
+    private volatile long batchNanos;
     private @Nullable Throwable failure;
     private boolean running = true;
     private boolean busy;
@@ -64,6 +69,10 @@ final class EventLoop {
 
     void setSpinNanos(long nanos) {
         spinNanos = nanos;
+    }
+
+    void setBatchNanos(long nanos) {
+        batchNanos = nanos;
     }
 
     boolean isRunning() {
@@ -179,8 +188,17 @@ final class EventLoop {
                     busy = false;
                     idleStartNanos = System.nanoTime();
                     busyNanos += idleStartNanos - busyStartNanos;
+                    sleepUntilNextBatch(idleStartNanos);
                 }
             }
+        }
+    }
+
+    /** Sleeps outside the selector, so that senders need not wake this thread and the next round has a larger batch. */
+    private void sleepUntilNextBatch(long nowNanos) {
+        long sleepNanos = busyStartNanos + batchNanos - nowNanos - TIMER_SLACK_NANOS;
+        if (sleepNanos > 0) {
+            LockSupport.parkNanos(sleepNanos);
         }
     }
 

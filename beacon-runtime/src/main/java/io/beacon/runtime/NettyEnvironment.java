@@ -78,6 +78,14 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
         loop.setSpinNanos(spinNanos);
     }
 
+    /**
+     * Makes the thread start work at most once per batchNanos, unless work is left over. Under load that replaces many
+     * wake-ups and small writes with few, and delays an event by at most batchNanos. See journal/latency.md.
+     */
+    public void setBatchNanos(long batchNanos) {
+        loop.setBatchNanos(batchNanos);
+    }
+
     /** Applies to the connections that are opened or accepted later. Callable from any thread. */
     public void setSecurity(NetworkSecurity security) {
         network.setSecurity(security);

@@ -1,6 +1,7 @@
 package io.beacon.runtime;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -9,10 +10,22 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import org.slf4j.LoggerFactory;
 
 /** Selects native epoll where it loads, and otherwise NIO, whose timers have a resolution of one millisecond. */
 final class Transport {
     private static final boolean EPOLL = Epoll.isAvailable();
+
+    private static final int IPPROTO_TCP = 6;
+    private static final int TCP_CONGESTION = 13;
+    /** The one algorithm that every Linux kernel has and allows to every user. */
+    private static final byte[] RENO = "reno".getBytes(StandardCharsets.US_ASCII);
+
+    private static final RawUnixChannelOption CONGESTION_OPTION =
+            new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, RENO.length);
 
     private Transport() {}
 
@@ -21,10 +34,23 @@ final class Transport {
     }
 
     static Channel createSocketChannel() {
-        return EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+        return EPOLL ? selectCongestionControl(new EpollSocketChannel()) : new NioSocketChannel();
     }
 
     static Channel createServerChannel() {
-        return EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+        return EPOLL ? selectCongestionControl(new EpollServerSocketChannel()) : new NioServerSocketChannel();
+    }
+
+    /**
+     * Avoids BBR, which many kernels have as their default. It paces a connection at the rate that it last measured, and
+     * so delays the start of a surge. Accepted connections inherit the choice. See journal/latency.md.
+     */
+    private static Channel selectCongestionControl(Channel channel) {
+        try {
+            channel.config().setOption(CONGESTION_OPTION, ByteBuffer.wrap(RENO));
+        } catch (ChannelException e) {
+            LoggerFactory.getLogger(Transport.class).debug("cannot set TCP_CONGESTION: cause={}", e.toString());
+        }
+        return channel;
     }
 }

@@ -26,6 +26,7 @@ public final class LoadGenerator implements AutoCloseable {
     private static final double COMMANDS_PER_SECOND_PER_THREAD = 30_000;
 
     private static final double COMMANDS_PER_SECOND_PER_RECORDER = 700_000;
+    private static final int RECORDER_BATCH_MICROS = 2000;
 
     /** This process's part of a run, in which each process has threadCount load threads. */
     public record Placement(int processIndex, int processCount, int threadCount) {}
@@ -71,6 +72,7 @@ public final class LoadGenerator implements AutoCloseable {
             HistoryWriter writer = history.createWriter();
             recorders.add(startThread(
                     "stream-" + index,
+                    RECORDER_BATCH_MICROS,
                     target,
                     environment -> new StreamRecorder(
                             environment, target, plan.getSessions().size(), pairIds, writer)));
@@ -83,6 +85,7 @@ public final class LoadGenerator implements AutoCloseable {
             sampleFiles.add(samples);
             shards.add(startThread(
                     "load-" + shardIndex,
+                    plan.getScenario().generator.pacingMicros,
                     target,
                     environment -> new LoadShard(
                             environment, plan, target, shardIndex, shardCount, writer, samples::appendSample)));
@@ -157,9 +160,11 @@ public final class LoadGenerator implements AutoCloseable {
         }
     }
 
-    private <T> Hosted<T> startThread(String threadName, LoadTarget target, Function<NettyEnvironment, T> factory) {
+    private <T> Hosted<T> startThread(
+            String threadName, int batchMicros, LoadTarget target, Function<NettyEnvironment, T> factory) {
         NettyEnvironment environment = NettyEnvironment.start(threadName);
         environment.setSecurity(target.security());
+        environment.setBatchNanos(batchMicros * 1000L);
         environments.add(environment);
         Supplier<T> supplier = () -> factory.apply(environment);
         return new Hosted<>(environment, environment.call(supplier).join());

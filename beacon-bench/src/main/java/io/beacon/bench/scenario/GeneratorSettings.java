@@ -7,8 +7,8 @@ public final class GeneratorSettings {
     /** 0 derives the count from the peak rate and the machine's cores. */
     public int threadCount;
 
-    /** The shortest sleep between sends. 0 spins, which uses one core per thread. */
-    public int pacingMicros = 100;
+    /** The shortest interval between two rounds of sending and reading. 0 spins, which uses one core per thread. */
+    public int pacingMicros = 200;
 
     /** How often a command is sent, counting the first time, before it counts as never accepted. */
     public int maxAttemptCount = 8;

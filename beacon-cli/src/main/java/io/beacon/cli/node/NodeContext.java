@@ -4,6 +4,7 @@ import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.ProcessSettings;
 import io.beacon.launcher.PidFile;
 import io.beacon.partition.MigrationObserver;
 import io.beacon.runtime.FileDisk;
@@ -93,8 +94,9 @@ public final class NodeContext {
     void startEnvironment(String threadName, Consumer<NettyEnvironment> main) {
         NettyEnvironment environment = NettyEnvironment.start(threadName, disk);
         environment.setSecurity(security);
-        environment.setSpinNanos(TimeUnit.MICROSECONDS.toNanos(
-                file.getProcessSettings(member.role()).spinMicros()));
+        ProcessSettings settings = file.getProcessSettings(member.role());
+        environment.setSpinNanos(TimeUnit.MICROSECONDS.toNanos(settings.spinMicros()));
+        environment.setBatchNanos(TimeUnit.MICROSECONDS.toNanos(settings.batchMicros()));
         supervise(threadName, environment.getTermination());
         environment.execute(() -> {
             hooks.environmentInitializer().accept(environment);
