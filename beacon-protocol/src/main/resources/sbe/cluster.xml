@@ -156,7 +156,7 @@
 
   <!-- Partition to each coordinator, periodically and at each role change. busyNanos and commandCount are
        cumulative in this incarnation. queueDelayNanos is the largest wait of a command since the last report.
-       commitStallNanos is how long the oldest uncommitted entry has waited for the journal. migrationId is 0
+       commitStallNanos is how long the oldest uncommitted entry, or a probe, has waited for the journal. migrationId is 0
        outside a migration. -->
   <sbe:message name="PartitionLoad" id="122">
     <field name="partitionId" id="1" type="int32"/>

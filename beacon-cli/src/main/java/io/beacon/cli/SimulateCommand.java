@@ -61,9 +61,17 @@ final class SimulateCommand implements Callable<Integer> {
                             + maxViolationCount);
         }
         PrintWriter output = spec.commandLine().getOut();
-        boolean passed = (verbose || framesLogged) ? logSeed(output) : runSeeds(output);
-        output.flush();
-        return passed ? ExitCode.OK : ExitCode.SOFTWARE;
+        Logger logger = getBeaconLogger();
+        Level previousLevel = logger.getLevel();
+        try {
+            boolean passed = (verbose || framesLogged) ? logSeed(output) : runSeeds(output);
+            return passed ? ExitCode.OK : ExitCode.SOFTWARE;
+        } finally {
+            logger.detachAndStopAllAppenders();
+            logger.setAdditive(true);
+            logger.setLevel(previousLevel);
+            output.flush();
+        }
     }
 
     private boolean runSeeds(PrintWriter output) {

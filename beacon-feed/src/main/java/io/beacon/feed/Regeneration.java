@@ -30,7 +30,7 @@ final class Regeneration {
     private long neededSequence;
 
     private long targetSequence;
-    private long requestedSequence;
+
     private boolean progressed = true;
 
     Regeneration(OutcomeStore store, int pairId, int readAheadCount) {
@@ -67,15 +67,13 @@ final class Regeneration {
         return replayer == null;
     }
 
-    /** Read-ahead stops while the disk is behind, because its blocks would only pass through the cache. */
     boolean isIdle() {
-        return replayer != null
-                && replayer.getState().getOutcomeSequence() >= (log.isBacklogged() ? neededSequence : targetSequence);
+        return replayer != null && replayer.getState().getOutcomeSequence() >= targetSequence;
     }
 
     /** Returns whether a reader waits for an outcome that this replay has not produced yet. */
     boolean isAwaited() {
-        return replayer == null || replayer.getState().getOutcomeSequence() < requestedSequence;
+        return replayer == null || replayer.getState().getOutcomeSequence() < neededSequence;
     }
 
     /** Returns whether sequence is ahead of this replay, and so near that a newer checkpoint would gain little. */
@@ -87,7 +85,7 @@ final class Regeneration {
 
     /** Makes the replay produce the missing outcome sequence, and those that its reader will need next. */
     void extendTarget(long sequence, ReadPattern pattern) {
-        requestedSequence = Math.max(requestedSequence, sequence);
+
         long lastMissingSequence = Math.min(index.getMissingEnd(sequence) - 1, index.getLastSequence());
         neededSequence = Math.max(neededSequence, sequence);
         targetSequence = Math.max(targetSequence, Math.min(lastMissingSequence, sequence + readAheadCount));
@@ -96,11 +94,13 @@ final class Regeneration {
 
     /** Returns false if there was nothing to do. */
     boolean replaySlice(long maxWorkBudget) {
-        if (replayer == null || isIdle() || !replayer.replaySlice(Long.MAX_VALUE, maxWorkBudget)) {
+        // Read-ahead pauses while the disk is behind, because its blocks would only pass through the cache.
+        boolean paused = !isAwaited() && log.isBacklogged();
+        if (replayer == null || isIdle() || paused || !replayer.replaySlice(Long.MAX_VALUE, maxWorkBudget)) {
             return false;
         }
         progressed = true;
-        if (replayer.getState().getOutcomeSequence() >= targetSequence) {
+        if (isIdle()) {
             appender.flushBlock();
         }
         return true;

@@ -60,7 +60,7 @@ final class Regenerator {
             }
         }
         // A checkpoint that is being loaded may be early enough for this request too.
-        if (!loading && reserveSlot(settings.maxRegenerationCount() * (pattern.isUrgent() ? 2 : 1))) {
+        if (!loading && reserveSlot(pattern.isUrgent())) {
             JournalClient journal = journalsByGroup.computeIfAbsent(
                     pair.journalGroup(), group -> new JournalClient(environment, catalog, group));
             Regeneration regeneration = new Regeneration(store, pair.pairId(), settings.regenerationReadAheadCount());
@@ -85,15 +85,13 @@ final class Regenerator {
     /** Returns true if it did work. */
     boolean poll() {
         hasNewRequest = false;
-        // A slice must fit in the free half of the write queue, whose overflow would suspend all writes.
+        // A slice must fit in the free half of the write queue, or its blocks would not be stored.
         long maxWorkBudget = Math.max(1, (long) settings.blockOutcomeCount() * settings.maxPendingBlockCount() / 8);
         boolean idle = true;
         for (int i = 0; i < regenerations.size(); i++) {
             nextIndex = (nextIndex + 1) % regenerations.size();
             Regeneration regeneration = regenerations.get(nextIndex);
-            // Outcomes that are read ahead and not written would leave the cache before their reader arrives.
-            if ((regeneration.isAwaited() || !store.getLog().isSuspended())
-                    && regeneration.replaySlice(maxWorkBudget)) {
+            if (regeneration.replaySlice(maxWorkBudget)) {
                 return true;
             }
             idle &= regeneration.isIdle();
@@ -108,12 +106,16 @@ final class Regenerator {
         return true;
     }
 
-    /** Closes idle regenerations, oldest first, until fewer than maxCount remain. Returns whether it succeeded. */
-    private boolean reserveSlot(int maxCount) {
+    /**
+     * Closes idle regenerations, oldest first, until a slot is free. Returns whether it succeeded. Only an urgent request
+     * displaces one that reads ahead, because its subscriber would start again from the checkpoint for each block.
+     */
+    private boolean reserveSlot(boolean urgent) {
+        int maxCount = settings.maxRegenerationCount() * (urgent ? 2 : 1);
         Iterator<Regeneration> candidates = regenerations.iterator();
         while (regenerations.size() >= maxCount && candidates.hasNext()) {
             Regeneration candidate = candidates.next();
-            if (candidate.isIdle()) {
+            if (candidate.isIdle() || (urgent && !candidate.isAwaited())) {
                 candidate.close();
                 candidates.remove();
             }

@@ -82,11 +82,6 @@ final class SegmentLog {
         return suspended || queuedBlocks.size() >= settings.maxPendingBlockCount() / 2;
     }
 
-    /** Returns whether new blocks are discarded instead of written. */
-    boolean isSuspended() {
-        return suspended;
-    }
-
     void writeBlock(Block block) {
         if (!overflowed && queuedBlocks.size() >= settings.maxPendingBlockCount()) {
             LOG.warn("disk is behind, skipping writes: pendingBlockCount={}", queuedBlocks.size());

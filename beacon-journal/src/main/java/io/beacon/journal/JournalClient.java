@@ -30,8 +30,8 @@ public final class JournalClient {
     }
 
     /** Tests the writers' links with a round trip, because an idle link may be half-open. */
-    public void probeWriterLinks(int pairId) {
-        writers.probeLinks(pairId);
+    public void probeWriterLinks() {
+        writers.probeLinks();
     }
 
     /** Returns whether two replicas are connected, and have answered or reconnected since the last probe. */

@@ -79,12 +79,12 @@ final class WriterChannel implements ReplicaLinks.Listener {
     }
 
     /** Sends a status request on each link, which counts as reachable again once it is answered. */
-    void probeLinks(int pairId) {
+    void probeLinks() {
         for (int index = 0; index < Catalog.JOURNAL_GROUP_SIZE; index++) {
             awaitingAnswer[index] = true;
             message.beginMessage(new JournalReadEncoder())
                     .requestId(0)
-                    .pairId(pairId)
+                    .pairId(Records.SESSION_REGISTRY_PAIR_ID)
                     .maxEntryCount(0)
                     .firstSequence(1)
                     .targetSequence(0)

@@ -36,7 +36,7 @@ final class LoadReporter {
                     .commandCount(owned == null ? 0 : owned.sequencer.getCommandCount())
                     .busyNanos(replica == null ? 0 : replica.getBusyNanos())
                     .queueDelayNanos(owned == null ? 0 : owned.takeQueueDelayNanos())
-                    .commitStallNanos(owned == null ? 0 : owned.sequencer.getCommitStallNanos())
+                    .commitStallNanos(owned == null ? 0 : owned.getCommitStallNanos())
                     .restingOrderCount(replica == null ? 0 : replica.state.getRestingOrderCount())
                     .sizeBytes(replica == null ? 0 : replica.state.getSizeBytes())
                     .migrationId(pair.getMigrationId());

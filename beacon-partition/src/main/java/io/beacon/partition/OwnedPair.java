@@ -251,6 +251,12 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         return intake.getRatePerSecond(context.getNanos(), sequencer.getCommandCount());
     }
 
+    /** Returns how long an entry has waited for the journal, or how long one would have. */
+    long getCommitStallNanos() {
+        JournalProbe probe = context.journalProbes.get(replica.definition.journalGroup());
+        return Math.max(sequencer.getCommitStallNanos(), probe.getSilenceNanos());
+    }
+
     /** Returns the longest time from a commit to the publication of its outcomes since the last call. */
     long takeQueueDelayNanos() {
         long result = queueDelayNanos;

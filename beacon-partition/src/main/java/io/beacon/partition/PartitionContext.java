@@ -44,6 +44,8 @@ final class PartitionContext {
     final Worker snapshotWorker;
     final CheckpointClient checkpoints;
     final CoordinatorClient coordinators;
+    final List<JournalProbe> journalProbes = new ArrayList<>();
+
     private final List<JournalClient> journals = new ArrayList<>();
 
     PartitionContext(
@@ -73,6 +75,7 @@ final class PartitionContext {
         coordinators = new CoordinatorClient(environment, catalog, member, incarnation, coordinatorListener);
         for (int group = 0; group < catalog.getJournalGroupCount(); group++) {
             journals.add(new JournalClient(environment, catalog, group, journalSettings));
+            journalProbes.add(new JournalProbe(journals.get(group)));
         }
     }
 

@@ -92,6 +92,7 @@ public final class PartitionNode {
         for (HostedPair pair : context.pairs.getPairs()) {
             pair.onTick();
         }
+        context.journalProbes.forEach(JournalProbe::onTick);
         context.memory.refill();
         ready |= context.memory.isFilled();
     }

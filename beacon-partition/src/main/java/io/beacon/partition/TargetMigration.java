@@ -60,7 +60,7 @@ final class TargetMigration implements ConnectionHandler {
 
     void start() {
         pair.attachMigration(this);
-        context.getJournal(pair.definition).probeWriterLinks(pair.getPairId());
+        context.getJournal(pair.definition).probeWriterLinks();
         context.memory.refill();
         acceptIfReady();
     }

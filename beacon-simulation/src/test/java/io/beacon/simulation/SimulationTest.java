@@ -1,0 +1,75 @@
+package io.beacon.simulation;
+
+import static io.beacon.simulation.Choices.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.beacon.cluster.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+    private static final int SEED_COUNT = 1000;
+
+    @Test
+    void shouldFindNoViolationInFixedSeeds() {
+        List<String> violations = new ArrayList<>();
+        SimulationRunner runner = new SimulationRunner(
+                1, SEED_COUNT, 5, result -> violations.add("seed=" + result.seed() + ": " + result.violation()));
+
+        SimulationRunner.Summary summary =
+                runner.runSeeds(Math.min(4, Runtime.getRuntime().availableProcessors()));
+
+        assertThat(violations).isEmpty();
+        assertThat(summary.seedCount()).isEqualTo(SEED_COUNT);
+        assertThat(summary.coverage().countMissingPhaseFaults()).isZero();
+        assertThat(List.of(
+                        "migration completed: throttled",
+                        "migration completed: to an earlier owner",
+                        "migration onto a standby",
+                        "migration aborted: HANDOFF_UNCONFIRMED",
+                        "checkpoint download",
+                        "feed read for a resuming session",
+                        "feed read for a lagging gateway",
+                        "fault: owner paused for a minute",
+                        "total resent entries filtered",
+                        "total trades"))
+                .allSatisfy(event -> assertThat(summary.coverage().getEventCount(event))
+                        .as(event)
+                        .isPositive());
+    }
+
+    @Test
+    void shouldGiveSameTraceForSameSeedAndAnotherForEachOtherSeed() {
+        List<Long> traceHashes = LongStream.rangeClosed(1, 40)
+                .mapToObj(SimulationTest::computeTraceHash)
+                .toList();
+
+        List<Long> repeatedHashes = LongStream.rangeClosed(1, 40)
+                .parallel()
+                .mapToObj(SimulationTest::computeTraceHash)
+                .toList();
+
+        assertThat(repeatedHashes).isEqualTo(traceHashes).doesNotHaveDuplicates();
+    }
+
+    /** Three lost disks are outside the fault model, so acknowledged entries are lost. */
+    @Test
+    void shouldReportViolationWhenAllJournalDisksAreLost() {
+        ScriptedRun run = new ScriptedRun(1);
+        for (Member member : run.cluster.catalog.members()) {
+            run.injectFault(member, NodeFault.KILL, MILLISECOND);
+            run.cluster.getDisk(member).wipe();
+        }
+
+        assertThatThrownBy(run::verifyRecovery)
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("outcome changed");
+    }
+
+    private static long computeTraceHash(long seed) {
+        return new Simulation(seed).runSeed().traceHash();
+    }
+}

@@ -1,0 +1,100 @@
+"""The defects that check_mutations.py introduces. source is MODULE/CLASS."""
+
+from collections import namedtuple
+
+Mutation = namedtuple("Mutation", "name source original replacement")
+
+MUTATIONS = [
+    Mutation(
+        "no-fence-check",
+        "journal/Promise",
+        "return writerEpoch > epoch || (writerEpoch == epoch && writerOwnerId == ownerId);",
+        "return true;",
+    ),
+    Mutation("ack-after-one-replica", "journal/EpochWriter", "other != follower &&", ""),
+    Mutation(
+        "publish-before-commit",
+        "partition/Sequencer",
+        "sequence += count;",
+        "sequence += count; replica.advanceCommittedSequence(sequence - 1);",
+    ),
+    Mutation(
+        "deduplication-state-lost",
+        "matching/SessionProcessor",
+        "long storedSequence = SessionTable.getRequestSequence(session);",
+        # Keeps the generation and forgets the counter, in the owner and in every replay alike.
+        "long storedSequence = createRequestSequence(getGeneration(SessionTable.getRequestSequence(session)), 0);",
+    ),
+    Mutation("voting-learner", "journal/Acceptor", "isRecovered.getAsBoolean() &&", ""),
+    Mutation("no-log-sync", "journal/Segment", "JournalFiles.syncFile(target);", ""),
+    Mutation(
+        "ack-before-sync",
+        "journal/Replica",
+        "storage.writeBatch();",
+        "storage.writeBatch(); replies.releaseSealedReplies();",
+    ),
+    Mutation(
+        "takeover-adopts-shorter-log",
+        "journal/Takeover",
+        "other.end().isAfter(end) ? other.end() : end",
+        "other.end().isAfter(end) ? end : other.end()",
+    ),
+    Mutation(
+        "uncommitted-entries-served",
+        "journal/ReadServer",
+        "serveRead(read, read.log().getCommittedSequence());",
+        "serveRead(read, read.log().getLastSequence());",
+    ),
+    Mutation(
+        "append-after-seal",
+        "partition/SourceMigration",
+        "pair.redirectConsumers(",
+        "pair.sequencer.appendSeal(context.controlEntries.encodeGatewayLost(1)); pair.redirectConsumers(",
+    ),
+    Mutation(
+        "handoff-tail-taken-as-committed",
+        "partition/FollowedPair",
+        "current.advanceCommittedSequence(committedSequence);",
+        "current.advanceCommittedSequence(tail.getNextSequence() - 1);",
+    ),
+    Mutation("fenced-owner-keeps-tail", "partition/OwnedPair", "replica.discardUncommittedEntries();", ""),
+    Mutation(
+        "command-gap-accepted",
+        "partition/OwnedPair",
+        "publisher.rejectSubscription(subscription, SubscriptionRejection.COMMAND_GAP);",
+        "subscription.nextCommandNumber += Sequencer.getEntryCount(length);",
+    ),
+    Mutation(
+        "new-owner-ignores-cursor",
+        "partition/Publisher",
+        "cursor == Records.NEWEST_CURSOR ? outcomes.getNextSequence() - 1 : cursor;",
+        "cursor == Records.NEWEST_CURSOR ? outcomes.getNextSequence() - 1 : cursor + 1;",
+    ),
+    Mutation("released-pair-leaks-pages", "partition/PairReplica", "state.close();", ""),
+    Mutation("gateway-loss-not-detected", "partition/OwnedPair", "gatewayLossDetector.checkGateways();", ""),
+    Mutation("no-resend-after-route-change", "gateway/PairChannel", "firstUnsent = window.peekFirst();", ""),
+    Mutation(
+        "resume-refuses-without-feed",
+        "gateway/ResumeReplay",
+        "outcome == null ? 0 : outcome.requestSequence",
+        "outcome == null ? endRequestSequence : outcome.requestSequence",
+    ),
+    Mutation(
+        "login-fences-only-named-pairs",
+        "gateway/SessionLogin",
+        "request.previousGeneration() == session.getGeneration() - 1",
+        "true",
+    ),
+    Mutation(
+        "cancels-overtake-queued-orders",
+        "gateway/SessionPair",
+        "unrefusable == null || (refusable != null && refusable.requestSequence < unrefusable.requestSequence)",
+        "unrefusable == null",
+    ),
+    Mutation(
+        "standby-ignores-takeover",
+        "partition/CoordinatorRequests",
+        "follower.requestTakeover(request.observedEpoch());",
+        "if (follower.getReplica() == null) { follower.requestTakeover(request.observedEpoch()); }",
+    ),
+]
