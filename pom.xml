@@ -19,6 +19,7 @@
     <module>beacon-partition</module>
     <module>beacon-gateway</module>
     <module>beacon-feed</module>
+    <module>beacon-fix</module>
     <module>beacon-coordinator</module>
     <module>beacon-client</module>
     <module>beacon-history</module>
@@ -161,6 +162,11 @@
       <dependency>
         <groupId>io.beacon</groupId>
         <artifactId>beacon-gateway</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.beacon</groupId>
+        <artifactId>beacon-fix</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

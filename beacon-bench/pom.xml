@@ -15,6 +15,10 @@
     </dependency>
     <dependency>
       <groupId>io.beacon</groupId>
+      <artifactId>beacon-fix</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
       <artifactId>beacon-history</artifactId>
     </dependency>
     <dependency>

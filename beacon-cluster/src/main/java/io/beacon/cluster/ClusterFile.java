@@ -21,10 +21,11 @@ import java.util.stream.Stream;
 /** A validated cluster file. Paths in it are relative to its directory. Invalid input throws ConfigurationException. */
 public final class ClusterFile {
     public static final String CHECKPOINT_SECTION = "checkpoint";
+    public static final String FIX_SECTION = "fix";
 
     private static final Duration TEMPORARY_CERTIFICATE_VALIDITY = Duration.ofDays(365);
     private static final String ALL_PROCESSES_SECTION = "all";
-    private static final List<String> SETTINGS_SECTIONS = listSections(CHECKPOINT_SECTION)
+    private static final List<String> SETTINGS_SECTIONS = listSections(CHECKPOINT_SECTION, FIX_SECTION)
             .filter(section -> !section.equals(Role.ZOOKEEPER.getLabel()))
             .toList();
     private static final List<String> PROCESS_SECTIONS =
@@ -153,7 +154,7 @@ public final class ClusterFile {
                 : new NetworkSecurity(linkKey, null, null, false);
     }
 
-    /** Returns defaults with the values of settings.section, where section is a role's label or "checkpoint". */
+    /** Returns defaults with the values of settings.section, where section is a role's label, "checkpoint" or "fix". */
     public <T extends Record> T getSettings(String section, T defaults) {
         return applySection("settings", document.settings, section, defaults);
     }
@@ -188,8 +189,8 @@ public final class ClusterFile {
                 : YamlFiles.applyOverrides(defaults, overrides, sourceName, key + "." + section);
     }
 
-    private static Stream<String> listSections(String extraSection) {
-        return Stream.concat(Arrays.stream(Role.values()).map(Role::getLabel), Stream.of(extraSection));
+    private static Stream<String> listSections(String... extraSections) {
+        return Stream.concat(Arrays.stream(Role.values()).map(Role::getLabel), Stream.of(extraSections));
     }
 
     private void requireKnownSections(String key, Map<String, JsonNode> sections, List<String> knownSections) {

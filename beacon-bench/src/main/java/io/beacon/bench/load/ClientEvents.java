@@ -43,11 +43,11 @@ final class ClientEvents {
 
     private void performEvent(Event event, LoadSession session, List<PairPlan> pairs, long intendedNanos) {
         switch (event.action) {
-            case RECONNECT -> session.client.reconnect();
+            case RECONNECT -> session.driver.reconnect();
             case STOP_READING -> {
-                session.client.setReadPaused(true);
+                session.driver.setReadPaused(true);
                 context.environment.schedule(
-                        (long) (event.durationSeconds * 1e9), () -> session.client.setReadPaused(false));
+                        (long) (event.durationSeconds * 1e9), () -> session.driver.setReadPaused(false));
             }
             default ->
                 session.traders.stream()

@@ -79,7 +79,7 @@ final class LoadShard {
         LoadCounters copy = new LoadCounters();
         copy.addCounters(context.counters);
         copy.loggedInCount = context.sessions.stream()
-                .filter(session -> session.client.isLoggedIn())
+                .filter(session -> session.driver.isLoggedIn())
                 .count();
         copy.pendingCount = tracker.getPool().getUsedCount();
         copy.remainingPreloadCount = preloader.getRemainingCount();
@@ -92,7 +92,7 @@ final class LoadShard {
         for (Trader trader : context.traders) {
             int pairId = trader.pair.getPairId();
             sequences.merge(
-                    pairId, context.sessions.get(trader.sessionSlot).client.getCursor(pairId), Math::max);
+                    pairId, context.sessions.get(trader.sessionSlot).driver.getCursor(pairId), Math::max);
         }
         return sequences;
     }
@@ -100,7 +100,7 @@ final class LoadShard {
     /** Closes the sessions and records the commands without a result as never accepted. */
     void stop() {
         poller.cancel();
-        context.sessions.forEach(session -> session.client.close());
+        context.sessions.forEach(session -> session.driver.close());
         tracker.abandonCommands();
     }
 
@@ -139,12 +139,12 @@ final class LoadShard {
     }
 
     private void startLogins() {
-        pendingLogins.removeIf(session -> session.client.getGeneration() != 0);
+        pendingLogins.removeIf(session -> session.hasLoggedIn());
         while (startedSessionCount < context.sessions.size()
                 && pendingLogins.size() <= MAX_PENDING_LOGIN_COUNT / shardCount) {
             LoadSession session = context.sessions.get(startedSessionCount++);
             pendingLogins.add(session);
-            session.client.start();
+            session.driver.start();
         }
     }
 }

@@ -37,7 +37,7 @@ public record LoadTarget(Catalog catalog, ApiKeys apiKeys, int firstSessionId, N
         List<Integer> indexes = session.group().gateways;
         for (Member gateway : catalog.getMembers(Role.GATEWAY)) {
             if (indexes.isEmpty() || indexes.contains(gateway.index())) {
-                addresses.add(gateway.getClientAddress());
+                addresses.add(session.group().protocol.getAddress(gateway));
             }
         }
         if (addresses.isEmpty()) {

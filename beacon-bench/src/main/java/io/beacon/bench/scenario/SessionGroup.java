@@ -8,6 +8,7 @@ import java.util.List;
 public final class SessionGroup {
     public String name = "traders";
     public int count = 100;
+    public Protocol protocol = Protocol.BINARY;
     public PairSelector pairs = PairSelector.ALL;
     public int pairsPerSession = 4;
 

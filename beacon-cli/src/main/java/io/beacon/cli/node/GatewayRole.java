@@ -1,22 +1,31 @@
 package io.beacon.cli.node;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Role;
+import io.beacon.fix.FixGateway;
+import io.beacon.fix.FixSettings;
 import io.beacon.gateway.GatewayNode;
 import io.beacon.gateway.GatewaySettings;
 import java.security.SecureRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
-/** Runs each shard of a gateway on its own event loop. */
+/** Runs each shard of a gateway, and each of its FIX threads, on its own event loop. */
 final class GatewayRole implements NodeRole {
     private final GatewaySettings settings;
+    private final FixSettings fixSettings;
+    private final AtomicReference<@Nullable GatewayNode> anyShard = new AtomicReference<>();
 
     GatewayRole(ClusterFile file) {
         settings = file.getSettings(Role.GATEWAY.getLabel(), GatewaySettings.createDefault());
+        fixSettings = file.getSettings(ClusterFile.FIX_SECTION, FixSettings.createDefault());
     }
 
     @Override
     public void start(NodeContext context) {
         long incarnation = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+        startFixThreads(context, incarnation);
         for (int shardIndex = 0; shardIndex < settings.shardCount(); shardIndex++) {
             startShard(context, shardIndex, incarnation);
         }
@@ -36,6 +45,28 @@ final class GatewayRole implements NodeRole {
                 node.setCatalogListener(StoredCatalog.createWriter(environment));
             }
             node.start();
+            anyShard.set(node);
         });
+    }
+
+    private void startFixThreads(NodeContext context, long incarnation) {
+        FixGateway.Context fixContext = new FixGateway.Context(
+                context.getMember(),
+                incarnation,
+                () -> getNewestCatalog(context),
+                context.createApiKeys(),
+                settings,
+                fixSettings);
+        for (int index = 0; index < fixSettings.threadCount(); index++) {
+            int threadIndex = index;
+            context.startEnvironment(
+                    "gateway-fix-" + index,
+                    environment -> new FixGateway(environment, fixContext, threadIndex).start());
+        }
+    }
+
+    private Catalog getNewestCatalog(NodeContext context) {
+        GatewayNode shard = anyShard.get();
+        return shard == null ? context.getCatalog() : shard.getCatalog();
     }
 }

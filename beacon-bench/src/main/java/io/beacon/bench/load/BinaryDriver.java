@@ -1,0 +1,151 @@
+package io.beacon.bench.load;
+
+import io.beacon.bench.scenario.SessionPlan;
+import io.beacon.client.ClientSession;
+import io.beacon.client.SessionListener;
+import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.ExecutionReportDecoder;
+import io.beacon.protocol.codec.LoginAcceptedDecoder;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.RefusalDecoder;
+
+/** Drives a session over the binary protocol. */
+final class BinaryDriver implements SessionDriver, SessionListener {
+    private final ShardContext context;
+    private final LoadSession session;
+    private final ClientSession client;
+
+    BinaryDriver(ShardContext context, LoadTarget target, SessionPlan plan, LoadSession session) {
+        this.context = context;
+        this.session = session;
+        client = new ClientSession(
+                context.clientContext,
+                target.listGateways(plan),
+                target.createSessionKey(plan),
+                plan.group().cancelOnDisconnect,
+                this);
+    }
+
+    @Override
+    public void start() {
+        client.start();
+    }
+
+    @Override
+    public boolean isLoggedIn() {
+        return client.isLoggedIn();
+    }
+
+    @Override
+    public boolean canSend() {
+        return client.canSend();
+    }
+
+    @Override
+    public void sendCommand(int pairId, Command command) {
+        long clientOrderId = command.clientOrderId;
+        int tag = command.index;
+        long requestSequence =
+                switch (command.kind.getEntryType()) {
+                    case CANCEL -> client.sendCancel(pairId, clientOrderId, tag);
+                    case REPLACE -> client.sendReplace(pairId, clientOrderId, 0, command.price, command.quantity, tag);
+                    case MASS_CANCEL -> client.sendMassCancel(pairId, command.side, tag);
+                    case LIST_ORDERS -> client.sendListOrders(pairId, clientOrderId, tag);
+                    default ->
+                        client.sendNewOrder(
+                                pairId,
+                                command.side,
+                                command.kind.getOrderType(),
+                                command.selfTradePrevention,
+                                clientOrderId,
+                                command.price,
+                                command.quantity,
+                                tag);
+                };
+        session.recordCommand(pairId, command, context.getEpochNanos(), requestSequence, clientOrderId);
+    }
+
+    @Override
+    public long getCursor(int pairId) {
+        return client.getCursor(pairId);
+    }
+
+    @Override
+    public void reconnect() {
+        client.reconnect();
+    }
+
+    @Override
+    public void setReadPaused(boolean paused) {
+        client.setReadPaused(paused);
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    @Override
+    public void onLogin(LoginAcceptedDecoder login) {
+        long timeNanos = context.getEpochNanos();
+        int clientId = session.plan.index();
+        for (LoginAcceptedDecoder.CursorsDecoder cursor : login.cursors()) {
+            context.history.recordLoginCursor(clientId, timeNanos, cursor.pairId(), cursor.sequence());
+        }
+        context.history.recordLoginAccepted(
+                clientId,
+                timeNanos,
+                login.sessionId(),
+                login.accountId(),
+                login.generation(),
+                login.firstRequestSequence());
+        session.onLogin();
+    }
+
+    @Override
+    public void onAck(long tag, ExecutionReportDecoder report) {
+        long nowNanos = context.environment.getMonotonicNanos();
+        OutcomeDecoder outcome = report.outcome();
+        session.recordReport(report.pairId(), report.partitionId(), report.epoch(), outcome, nowNanos);
+        session.onAck(session.getCommand((int) tag), outcome.outcomeType() == OutcomeType.REJECTED, nowNanos);
+    }
+
+    @Override
+    public void onOrderReport(ExecutionReportDecoder report) {
+        OutcomeDecoder outcome = report.outcome();
+        session.recordReport(
+                report.pairId(),
+                report.partitionId(),
+                report.epoch(),
+                outcome,
+                context.environment.getMonotonicNanos());
+        if (outcome.remainingQuantity() == 0) {
+            session.onOrderClosed(report.pairId(), outcome.clientOrderId());
+        }
+    }
+
+    @Override
+    public void onRefusal(long tag, RefusalDecoder refusal) {
+        session.onRefusal(
+                session.getCommand((int) tag),
+                refusal.requestSequence(),
+                refusal.reason(),
+                refusal.retryableRaw() != 0);
+    }
+
+    @Override
+    public void onConnectionLost(String cause) {
+        session.onConnectionLost(cause);
+    }
+
+    @Override
+    public void onProtocolViolation(String description) {
+        session.onProtocolViolation(description);
+    }
+
+    @Override
+    public void onTerminated(DisconnectReason reason, String text) {
+        session.onTerminated(reason, text);
+    }
+}

@@ -1,0 +1,26 @@
+package io.beacon.bench.load;
+
+/**
+ * The client of one protocol behind a {@link LoadSession}. It reconnects by itself, records its logins and commands in
+ * the history, and passes results and reports to the session. Used only on the environment's thread.
+ */
+interface SessionDriver {
+    void start();
+
+    boolean isLoggedIn();
+
+    boolean canSend();
+
+    /** Requires {@link #canSend}. */
+    void sendCommand(int pairId, Command command);
+
+    /** Returns the sequence of the session's last outcome on a pair, or 0. */
+    long getCursor(int pairId);
+
+    /** Closes the current connection and continues on the next gateway. */
+    void reconnect();
+
+    void setReadPaused(boolean paused);
+
+    void close();
+}

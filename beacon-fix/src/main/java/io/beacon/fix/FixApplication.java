@@ -1,0 +1,29 @@
+package io.beacon.fix;
+
+import quickfix.FieldNotFound;
+import quickfix.UnsupportedMessageType;
+
+/** What a {@link FixSession} carries. Its durable state is in the session's log. */
+interface FixApplication {
+    /** Applies a record during recovery, without any other effect. */
+    void applyRecord(RecordType type, RecordBuffer record);
+
+    /** Writes records that restore the whole state. */
+    void writeCheckpoint();
+
+    /** The Logon has been answered. */
+    void start();
+
+    /** While this is false, the next application message and all input after it wait. */
+    boolean canAcceptMessage();
+
+    /** Receives each application message once, in sequence. Its records commit together with its sequence number. */
+    void onMessage(InboundMessage message) throws FieldNotFound, UnsupportedMessageType;
+
+    /** Runs after each round of events that concerned the session. Returns true if other pollers now have work. */
+    boolean poll();
+
+    void onTick();
+
+    void close();
+}

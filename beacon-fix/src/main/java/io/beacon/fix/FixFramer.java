@@ -1,0 +1,136 @@
+package io.beacon.fix;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a byte stream into FIX messages by their BodyLength. It skips garbled input up to the next BeginString, as the
+ * session protocol requires; the checksum and the fields are left to the parser.
+ */
+final class FixFramer {
+    /** The stream cannot be continued. */
+    static final class FramingException extends Exception {
+        private static final long serialVersionUID = 1;
+
+        FramingException(String message) {
+            super(message);
+        }
+    }
+
+    private static final byte SOH = 1;
+    private static final String MESSAGE_START = "8=FIX";
+
+    /** BeginString and BodyLength, which may have leading zeros. */
+    private static final int MAX_PREFIX_LENGTH = 32;
+
+    private static final int TRAILER_LENGTH = "10=000|".length();
+
+    private final int maxBodyLength;
+    private byte[] bytes = new byte[512];
+    private int start;
+    private int end;
+
+    /** Bytes skipped since the last message. */
+    private int skippedLength;
+
+    FixFramer(int maxBodyLength) {
+        this.maxBodyLength = maxBodyLength;
+    }
+
+    void appendBytes(DirectBuffer source, int offset, int length) {
+        if (bytes.length - end < length) {
+            int unreadLength = end - start;
+            byte[] target = unreadLength + length <= bytes.length ? bytes : new byte[2 * (unreadLength + length)];
+            System.arraycopy(bytes, start, target, 0, unreadLength);
+            bytes = target;
+            start = 0;
+            end = unreadLength;
+        }
+        source.getBytes(offset, bytes, end, length);
+        end += length;
+    }
+
+    /** Returns whether garbled input follows the last message that was returned. */
+    boolean hasSkippedInput() {
+        return skippedLength > 0;
+    }
+
+    /** Returns the next message, or null until it is complete. */
+    @Nullable
+    String readMessage() throws FramingException {
+        while (end - start >= MESSAGE_START.length()) {
+            if (!hasTextAt(start, MESSAGE_START)) {
+                skipBytes(1);
+                continue;
+            }
+            int versionEnd = findPrefixDelimiter(start);
+            int lengthEnd = versionEnd < 0 ? -1 : findPrefixDelimiter(versionEnd + 1);
+            if (lengthEnd < 0 && end - start < MAX_PREFIX_LENGTH) {
+                return null;
+            }
+            int bodyLength = lengthEnd < 0 ? -1 : parseBodyLength(versionEnd + 1, lengthEnd);
+            if (bodyLength < 0) {
+                skipBytes(1);
+                continue;
+            }
+            int trailer = lengthEnd + 1 + bodyLength;
+            if (end < trailer + TRAILER_LENGTH) {
+                return null;
+            }
+            if (hasTextAt(trailer - 1, "\00110=") && bytes[trailer + TRAILER_LENGTH - 1] == SOH) {
+                String message = new String(bytes, start, trailer + TRAILER_LENGTH - start, ISO_8859_1);
+                start = trailer + TRAILER_LENGTH;
+                skippedLength = 0;
+                return message;
+            }
+            skipBytes(trailer + 1 - start);
+        }
+        return null;
+    }
+
+    private void skipBytes(int length) throws FramingException {
+        start += length;
+        skippedLength += length;
+        if (skippedLength > 2L * maxBodyLength) {
+            throw new FramingException("no message in skippedBytes=" + skippedLength);
+        }
+    }
+
+    private int findPrefixDelimiter(int fromIndex) {
+        for (int index = fromIndex; index < Math.min(end, start + MAX_PREFIX_LENGTH); index++) {
+            if (bytes[index] == SOH) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    /** Returns -1 if the field is not a BodyLength. */
+    private int parseBodyLength(int fieldStart, int fieldEnd) throws FramingException {
+        if (fieldEnd - fieldStart < 3 || !hasTextAt(fieldStart, "9=")) {
+            return -1;
+        }
+        int bodyLength = 0;
+        for (int index = fieldStart + 2; index < fieldEnd; index++) {
+            if (bytes[index] < '0' || bytes[index] > '9') {
+                return -1;
+            }
+            bodyLength = bodyLength * 10 + bytes[index] - '0';
+            if (bodyLength > maxBodyLength) {
+                throw new FramingException("BodyLength is above maxMessageBytes=" + maxBodyLength);
+            }
+        }
+        return bodyLength;
+    }
+
+    private boolean hasTextAt(int index, String text) {
+        for (int textIndex = 0; textIndex < text.length(); textIndex++) {
+            if (bytes[index + textIndex] != text.charAt(textIndex)) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

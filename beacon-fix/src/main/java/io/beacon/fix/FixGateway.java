@@ -1,0 +1,123 @@
+package io.beacon.fix;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.gateway.GatewayNode;
+import io.beacon.gateway.GatewaySettings;
+import io.beacon.journal.JournalClient;
+import io.beacon.runtime.Environment;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quickfix.field.Password;
+
+/**
+ * One FIX thread of a gateway process. At its first valid Logon it starts a gateway shard of its own, so FIX sessions
+ * call the session core directly and share no thread with the binary protocol. Until then it only listens.
+ */
+public final class FixGateway {
+    /**
+     * What the FIX threads of one process share.
+     *
+     * @param catalogSource returns the newest catalog that the process has; any thread may call it
+     */
+    public record Context(
+            Member self,
+            long incarnation,
+            Supplier<Catalog> catalogSource,
+            ApiKeys apiKeys,
+            GatewaySettings gatewaySettings,
+            FixSettings settings,
+            Set<Integer> connectedSessionIds) {
+        public Context(
+                Member self,
+                long incarnation,
+                Supplier<Catalog> catalogSource,
+                ApiKeys apiKeys,
+                GatewaySettings gatewaySettings,
+                FixSettings settings) {
+            this(self, incarnation, catalogSource, apiKeys, gatewaySettings, settings, ConcurrentHashMap.newKeySet());
+        }
+    }
+
+    private record Backend(GatewayNode node, JournalClient journal, Instruments instruments) {}
+
+    /** Session logs never move, so their group must not depend on the number of groups. */
+    private static final int JOURNAL_GROUP = 0;
+
+    private final Environment environment;
+    private final Context context;
+    private final int threadIndex;
+    private final FixAcceptor acceptor;
+    private @Nullable Backend backend;
+
+    public FixGateway(Environment environment, Context context, int threadIndex) {
+        this.environment = environment;
+        this.context = context;
+        this.threadIndex = threadIndex;
+        acceptor = new FixAcceptor(
+                environment,
+                context.settings(),
+                new Logons(),
+                context.self().index(),
+                context.incarnation(),
+                context.connectedSessionIds());
+    }
+
+    public void start() {
+        acceptor.listenAt(context.self().getFixAddress());
+    }
+
+    private Backend getOrStartBackend() {
+        if (backend == null) {
+            Catalog catalog = context.catalogSource().get();
+            GatewayNode node = new GatewayNode(
+                    environment,
+                    catalog,
+                    context.self(),
+                    context.apiKeys(),
+                    context.gatewaySettings(),
+                    GatewaySettings.MAX_SHARD_COUNT + threadIndex,
+                    context.incarnation());
+            node.startWithoutBinaryPort();
+            backend = new Backend(
+                    node, new JournalClient(environment, catalog, JOURNAL_GROUP), new Instruments(node::getCatalog));
+            acceptor.movePollerLast();
+        }
+        return backend;
+    }
+
+    private final class Logons implements LogonHandler {
+        @Override
+        public int authenticateLogon(InboundMessage logon) throws LogonException {
+            ApiKeys.Identity identity = context.apiKeys().authenticateKey(logon.getValue(Password.FIELD));
+            if (identity == null) {
+                throw new LogonException(
+                        "AUTHENTICATION_FAILED retryable=false: Password (554) is not an API key of this cluster",
+                        true);
+            }
+            if (context.catalogSource().get().revokedSessionIds().contains(identity.sessionId())) {
+                throw new LogonException("KEY_REVOKED retryable=false: sessionId=" + identity.sessionId(), true);
+            }
+            for (int tag : new int[] {CustomTags.CANCEL_ON_DISCONNECT, CustomTags.INCLUDE_OUTCOMES}) {
+                if (!logon.getValue(tag).matches("[YN]?")) {
+                    throw new LogonException("PROTOCOL_ERROR retryable=false: tag " + tag + " must be Y or N", true);
+                }
+            }
+            return identity.sessionId();
+        }
+
+        @Override
+        public JournalClient getJournal() {
+            return getOrStartBackend().journal();
+        }
+
+        @Override
+        public FixApplication createApplication(FixSession session, InboundMessage logon) {
+            Backend started = getOrStartBackend();
+            return new TradingSession(session, logon, started.node(), started.instruments(), context.settings());
+        }
+    }
+}

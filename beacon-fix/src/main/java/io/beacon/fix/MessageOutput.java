@@ -1,0 +1,86 @@
+package io.beacon.fix;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** The outgoing messages of a session. Each leaves once it is durable, and after any resend that was requested before it. */
+final class MessageOutput {
+    private static final int MAX_RESEND_QUEUED_BYTES = 1 << 20;
+
+    private final FixConnection connection;
+    private final SessionLog log;
+    private final ArrayDeque<Runnable> heldActions = new ArrayDeque<>();
+    private long unwrittenBytes;
+    private boolean resendRequested;
+    private boolean resendRunning;
+
+    MessageOutput(FixConnection connection, SessionLog log) {
+        this.connection = connection;
+        this.log = log;
+    }
+
+    void sendMessage(String message) {
+        unwrittenBytes += message.length();
+        runInOrder(() -> {
+            unwrittenBytes -= message.length();
+            connection.writeText(message);
+        });
+    }
+
+    /** Runs an action after all earlier messages have been written to the connection. */
+    void runInOrder(Runnable action) {
+        log.runWhenDurable(() -> {
+            if (resendRunning) {
+                heldActions.addLast(action);
+            } else {
+                action.run();
+            }
+        });
+    }
+
+    /** Requires that no resend is active. */
+    void startResend(Resend resend, LogMessageStore.@Nullable EntryRange range) {
+        resendRequested = true;
+        runInOrder(() -> {
+            if (range == null) {
+                finishResend(resend);
+                return;
+            }
+            resendRunning = true;
+            TransactionDecoder decoder = new TransactionDecoder(resend);
+            SessionLog.EntryHandler handler = (sequence, entries, offset) -> {
+                connection.recordProgress();
+                decoder.onEntry(sequence, entries, offset);
+            };
+            log.readEntries(
+                    range.firstSequence(),
+                    Math.min(range.lastSequence(), log.getCommittedSequence()),
+                    handler,
+                    () -> finishResend(resend));
+        });
+    }
+
+    boolean isResendActive() {
+        return resendRequested;
+    }
+
+    /** Reads the log no faster than the client reads the resend. */
+    void throttleResend() {
+        if (resendRunning) {
+            log.setReadPaused(connection.getQueuedBytes() > MAX_RESEND_QUEUED_BYTES);
+        }
+    }
+
+    long getQueuedBytes() {
+        return unwrittenBytes + connection.getQueuedBytes();
+    }
+
+    private void finishResend(Resend resend) {
+        resend.finishRange();
+        resendRequested = false;
+        resendRunning = false;
+        while (!heldActions.isEmpty()) {
+            heldActions.removeFirst().run();
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package io.beacon.fix;
+
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.Side;
+import java.math.BigInteger;
+import quickfix.field.OrdStatus;
+
+/** An order of the session, as its outcomes so far describe it. Prices are in ticks and quantities in lots. */
+final class Order {
+    /** Unique in the session. Log records refer to the order by it. */
+    final long number;
+
+    /** 0 if the request was invalid; such an order has only its ClOrdID and status. */
+    final int pairId;
+
+    String clOrdId;
+    char status = OrdStatus.PENDING_NEW;
+    long clientOrderId;
+
+    /** 0 until the order is accepted. */
+    long orderId;
+
+    Side side = Side.NONE;
+    OrderType orderType = OrderType.NONE;
+
+    /** 0 for a market order, and if unknown. */
+    long price;
+
+    long quantity;
+    long filledQuantity;
+
+    /** The sum of price times quantity, and of quantity, over the fills that this session has seen. */
+    BigInteger observedNotional = BigInteger.ZERO;
+
+    long observedQuantity;
+
+    Order(long number, int pairId, String clOrdId) {
+        this.number = number;
+        this.pairId = pairId;
+        this.clOrdId = clOrdId;
+    }
+
+    static Order decodeOrder(RecordBuffer record) {
+        Order order = new Order(record.readLong(), record.readInt(), record.readString());
+        order.status = (char) record.readByte();
+        order.clientOrderId = record.readLong();
+        order.orderId = record.readLong();
+        order.side = Side.get((short) record.readByte());
+        order.orderType = OrderType.get((short) record.readByte());
+        order.price = record.readLong();
+        order.quantity = record.readLong();
+        order.filledQuantity = record.readLong();
+        order.observedNotional = new BigInteger(record.readArray());
+        order.observedQuantity = record.readLong();
+        return order;
+    }
+
+    void encodeOrder(RecordBuffer record) {
+        record.writeLong(number).writeInt(pairId).writeString(clOrdId).writeByte(status);
+        record.writeLong(clientOrderId)
+                .writeLong(orderId)
+                .writeByte(side.value())
+                .writeByte(orderType.value());
+        record.writeLong(price).writeLong(quantity).writeLong(filledQuantity);
+        record.writeArray(observedNotional.toByteArray()).writeLong(observedQuantity);
+    }
+
+    boolean isClosed() {
+        return status == OrdStatus.FILLED || status == OrdStatus.CANCELED || status == OrdStatus.REJECTED;
+    }
+
+    /** Applies an accepted command of this order, or an order report. */
+    void applyOutcome(OutcomeDecoder outcome) {
+        orderId = outcome.orderId();
+        side = outcome.side();
+        orderType = outcome.orderType();
+        filledQuantity = outcome.filledQuantity();
+        boolean fill = outcome.outcomeType() == OutcomeType.FILL;
+        if (fill) {
+            quantity = filledQuantity + outcome.remainingQuantity();
+            observedNotional = observedNotional.add(
+                    BigInteger.valueOf(outcome.price()).multiply(BigInteger.valueOf(outcome.quantity())));
+            observedQuantity += outcome.quantity();
+        } else {
+            price = outcome.price();
+            quantity = outcome.quantity();
+        }
+        boolean renamed = outcome.outcomeType() == OutcomeType.ACCEPTED
+                && outcome.entryType() == EntryType.REPLACE
+                && outcome.relatedId() != 0;
+        clientOrderId = renamed ? outcome.relatedId() : outcome.clientOrderId();
+        if (outcome.remainingQuantity() > 0) {
+            status = filledQuantity > 0 ? OrdStatus.PARTIALLY_FILLED : OrdStatus.NEW;
+        } else {
+            status = fill ? OrdStatus.FILLED : OrdStatus.CANCELED;
+        }
+    }
+}

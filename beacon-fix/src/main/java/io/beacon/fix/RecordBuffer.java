@@ -1,0 +1,73 @@
+package io.beacon.fix;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+
+/** The little-endian fields of session log records, written or read at one advancing position. */
+final class RecordBuffer {
+    final ExpandableArrayBuffer bytes = new ExpandableArrayBuffer(1024);
+    int position;
+
+    RecordBuffer writeByte(int value) {
+        bytes.putByte(position++, (byte) value);
+        return this;
+    }
+
+    RecordBuffer writeInt(int value) {
+        bytes.putInt(position, value, LITTLE_ENDIAN);
+        position += Integer.BYTES;
+        return this;
+    }
+
+    RecordBuffer writeLong(long value) {
+        bytes.putLong(position, value, LITTLE_ENDIAN);
+        position += Long.BYTES;
+        return this;
+    }
+
+    RecordBuffer writeBytes(DirectBuffer source, int offset, int length) {
+        bytes.putBytes(position, source, offset, length);
+        position += length;
+        return this;
+    }
+
+    RecordBuffer writeArray(byte[] value) {
+        writeInt(value.length);
+        bytes.putBytes(position, value);
+        position += value.length;
+        return this;
+    }
+
+    RecordBuffer writeString(String value) {
+        return writeArray(value.getBytes(ISO_8859_1));
+    }
+
+    /** Returns an unsigned byte. */
+    int readByte() {
+        return Byte.toUnsignedInt(bytes.getByte(position++));
+    }
+
+    int readInt() {
+        position += Integer.BYTES;
+        return bytes.getInt(position - Integer.BYTES, LITTLE_ENDIAN);
+    }
+
+    long readLong() {
+        position += Long.BYTES;
+        return bytes.getLong(position - Long.BYTES, LITTLE_ENDIAN);
+    }
+
+    byte[] readArray() {
+        byte[] value = new byte[readInt()];
+        bytes.getBytes(position, value);
+        position += value.length;
+        return value;
+    }
+
+    String readString() {
+        return new String(readArray(), ISO_8859_1);
+    }
+}

@@ -1,0 +1,291 @@
+package io.beacon.fix;
+
+import static io.beacon.protocol.Records.OUTCOME_LENGTH;
+
+import io.beacon.protocol.codec.ExecutionReportEncoder;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.Placement;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.Base64;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+import quickfix.Message;
+import quickfix.field.AvgPx;
+import quickfix.field.ClOrdID;
+import quickfix.field.CumQty;
+import quickfix.field.CxlRejReason;
+import quickfix.field.CxlRejResponseTo;
+import quickfix.field.ExecID;
+import quickfix.field.ExecInst;
+import quickfix.field.ExecType;
+import quickfix.field.LastLiquidityInd;
+import quickfix.field.LastPx;
+import quickfix.field.LastQty;
+import quickfix.field.LeavesQty;
+import quickfix.field.MassCancelRequestType;
+import quickfix.field.MassCancelResponse;
+import quickfix.field.MsgType;
+import quickfix.field.OrdRejReason;
+import quickfix.field.OrdStatus;
+import quickfix.field.OrdStatusReqID;
+import quickfix.field.OrdType;
+import quickfix.field.OrderID;
+import quickfix.field.OrderQty;
+import quickfix.field.OrigClOrdID;
+import quickfix.field.Price;
+import quickfix.field.Side;
+import quickfix.field.Symbol;
+import quickfix.field.Text;
+import quickfix.field.TimeInForce;
+import quickfix.field.TransactTime;
+
+/** Builds the answers to requests and the reports about orders. Each is valid under the standard FIX 4.4 dictionary. */
+final class ReportEncoder implements TradingState.Listener {
+    private static final String NO_ORDER_ID = "NONE";
+
+    private final FixSession session;
+    private final Instruments instruments;
+    private final TradingState state;
+    private final boolean outcomesIncluded;
+    private int sourceTag;
+    private String sourceValue = "";
+
+    ReportEncoder(FixSession session, Instruments instruments, TradingState state, boolean outcomesIncluded) {
+        this.session = session;
+        this.instruments = instruments;
+        this.state = state;
+        this.outcomesIncluded = outcomesIncluded;
+    }
+
+    /** Names the outcome that the next message reports. */
+    void setOutcome(int pairId, int partitionId, long epoch, DirectBuffer outcome, int offset) {
+        if (outcomesIncluded) {
+            UnsafeBuffer block = new UnsafeBuffer(new byte[ExecutionReportEncoder.BLOCK_LENGTH]);
+            new ExecutionReportEncoder()
+                    .wrap(block, 0)
+                    .pairId(pairId)
+                    .partitionId(partitionId)
+                    .epoch(epoch);
+            block.putBytes(ExecutionReportEncoder.outcomeEncodingOffset(), outcome, offset, OUTCOME_LENGTH);
+            sourceTag = CustomTags.OUTCOME;
+            sourceValue = Base64.getEncoder().encodeToString(block.byteArray());
+        }
+    }
+
+    /** Names the refused command that the next message reports. */
+    void setRefusal(long requestSequence) {
+        if (outcomesIncluded) {
+            sourceTag = CustomTags.REFUSAL;
+            sourceValue = Long.toString(requestSequence);
+        }
+    }
+
+    void clearSource() {
+        sourceTag = 0;
+    }
+
+    @Override
+    public void onOrderEvent(Order order, @Nullable Request request, OutcomeDecoder outcome) {
+        char execType = getExecType(outcome);
+        if (execType == ExecType.ORDER_STATUS && !outcomesIncluded) {
+            return; // FIX has no event for an order that enters the book after crossing it.
+        }
+        Message report = createOrderReport(order, execType, order.pairId + "-" + outcome.sequence());
+        if (request != null) {
+            setIfPresent(report, OrigClOrdID.FIELD, request.origClOrdId);
+        }
+        if (execType == ExecType.TRADE) {
+            Instruments.Instrument instrument = instruments.getByPairId(order.pairId);
+            report.setString(LastPx.FIELD, instrument.tick().formatCount(outcome.price()));
+            report.setString(LastQty.FIELD, instrument.lot().formatCount(outcome.quantity()));
+            report.setInt(
+                    LastLiquidityInd.FIELD,
+                    outcome.placement() == Placement.RESTING
+                            ? LastLiquidityInd.ADDED_LIQUIDITY
+                            : LastLiquidityInd.REMOVED_LIQUIDITY);
+        } else if (outcome.outcomeType() == OutcomeType.CANCELLED) {
+            report.setString(Text.FIELD, outcome.reason().name());
+        }
+        Instant time = Instant.ofEpochSecond(0, outcome.timestampNanos());
+        report.setUtcTimeStamp(TransactTime.FIELD, LocalDateTime.ofInstant(time, ZoneOffset.UTC), true);
+        sendMessage(report);
+    }
+
+    @Override
+    public void onStatus(Request request, Order order) {
+        Message report = order.pairId == 0
+                ? createRejection(request, ExecType.ORDER_STATUS, "0")
+                : createOrderReport(order, ExecType.ORDER_STATUS, "0");
+        if (!order.clOrdId.equals(request.clOrdId)) {
+            report.setString(OrigClOrdID.FIELD, request.clOrdId);
+        }
+        setIfPresent(report, OrdStatusReqID.FIELD, request.type == 'H' ? request.qualifier : "");
+        sendMessage(report);
+    }
+
+    @Override
+    public void onMassCancel(Request request) {
+        sendMessage(createMassCancelReport(request, request.qualifier));
+    }
+
+    @Override
+    public void onFailure(Request request, Failure failure) {
+        Message answer =
+                switch (request.type) {
+                    case 'D', 'H' -> createOrderFailure(request, failure);
+                    case 'q' -> createMassCancelReport(request, "0");
+                    default -> createCancelReject(request, failure);
+                };
+        answer.setString(Text.FIELD, failure.formatText());
+        sendMessage(answer);
+    }
+
+    private Message createOrderFailure(Request request, Failure failure) {
+        Message report;
+        if (request.type == 'H') {
+            report = createRejection(request, ExecType.ORDER_STATUS, "0");
+            setIfPresent(report, OrdStatusReqID.FIELD, request.qualifier);
+        } else {
+            report = createRejection(request, ExecType.REJECTED, createAnswerId());
+        }
+        report.setInt(
+                OrdRejReason.FIELD,
+                switch (failure.code()) {
+                    case Failure.UNKNOWN_SYMBOL, "UNKNOWN_PAIR" -> OrdRejReason.UNKNOWN_SYMBOL;
+                    case "PAIR_HALTED", "PAIR_CANCEL_ONLY" -> OrdRejReason.EXCHANGE_CLOSED;
+                    case "ACCOUNT_ORDER_LIMIT", "SESSION_ORDER_LIMIT", "BOOK_FULL", "NOTIONAL_OVERFLOW" ->
+                        OrdRejReason.ORDER_EXCEEDS_LIMIT;
+                    case Failure.UNKNOWN_ORDER -> OrdRejReason.UNKNOWN_ORDER;
+                    case Failure.DUPLICATE_CL_ORD_ID -> OrdRejReason.DUPLICATE_ORDER;
+                    case Failure.UNSUPPORTED_VALUE -> OrdRejReason.UNSUPPORTED_ORDER_CHARACTERISTIC;
+                    case Failure.INVALID_QUANTITY -> OrdRejReason.INCORRECT_QUANTITY;
+                    default -> OrdRejReason.OTHER;
+                });
+        return report;
+    }
+
+    private static Message createCancelReject(Request request, Failure failure) {
+        Order order = request.order;
+        Message reject = QuickFixSessions.createMessage(MsgType.ORDER_CANCEL_REJECT);
+        reject.setString(OrderID.FIELD, order == null ? NO_ORDER_ID : formatOrderId(order));
+        reject.setString(ClOrdID.FIELD, request.clOrdId);
+        reject.setString(OrigClOrdID.FIELD, request.origClOrdId);
+        reject.setChar(OrdStatus.FIELD, order == null ? OrdStatus.REJECTED : order.status);
+        reject.setChar(
+                CxlRejResponseTo.FIELD,
+                request.type == 'F'
+                        ? CxlRejResponseTo.ORDER_CANCEL_REQUEST
+                        : CxlRejResponseTo.ORDER_CANCEL_REPLACE_REQUEST);
+        reject.setInt(
+                CxlRejReason.FIELD,
+                switch (failure.code()) {
+                    case Failure.UNKNOWN_ORDER ->
+                        order == null ? CxlRejReason.UNKNOWN_ORDER : CxlRejReason.TOO_LATE_TO_CANCEL;
+                    case Failure.DUPLICATE_CL_ORD_ID -> CxlRejReason.DUPLICATE_CLORDID_RECEIVED;
+                    default -> CxlRejReason.OTHER;
+                });
+        return reject;
+    }
+
+    private Message createMassCancelReport(Request request, String response) {
+        Message report = QuickFixSessions.createMessage(MsgType.ORDER_MASS_CANCEL_REPORT);
+        report.setString(OrderID.FIELD, createAnswerId());
+        report.setString(ClOrdID.FIELD, request.clOrdId);
+        report.setString(MassCancelRequestType.FIELD, request.qualifier);
+        report.setString(MassCancelResponse.FIELD, response);
+        setIfPresent(report, Symbol.FIELD, request.symbol);
+        setIfPresent(report, Side.FIELD, request.sideText);
+        return report;
+    }
+
+    private Message createOrderReport(Order order, char execType, String execId) {
+        Instruments.Instrument instrument = instruments.getByPairId(order.pairId);
+        Message report = createExecutionReport(formatOrderId(order), execId, execType, order.status, order.clOrdId);
+        report.setString(Symbol.FIELD, instrument.symbol());
+        report.setChar(Side.FIELD, order.side == io.beacon.protocol.codec.Side.BUY ? Side.BUY : Side.SELL);
+        report.setChar(OrdType.FIELD, order.orderType == OrderType.MARKET ? OrdType.MARKET : OrdType.LIMIT);
+        report.setChar(
+                TimeInForce.FIELD,
+                switch (order.orderType) {
+                    case IMMEDIATE_OR_CANCEL, MARKET -> TimeInForce.IMMEDIATE_OR_CANCEL;
+                    case FILL_OR_KILL -> TimeInForce.FILL_OR_KILL;
+                    default -> TimeInForce.GOOD_TILL_CANCEL;
+                });
+        if (order.orderType == OrderType.POST_ONLY) {
+            report.setString(ExecInst.FIELD, "6");
+        }
+        if (order.price != 0) {
+            report.setString(Price.FIELD, instrument.tick().formatCount(order.price));
+        }
+        report.setString(OrderQty.FIELD, instrument.lot().formatCount(order.quantity));
+        report.setString(
+                LeavesQty.FIELD,
+                instrument.lot().formatCount(order.isClosed() ? 0 : order.quantity - order.filledQuantity));
+        report.setString(CumQty.FIELD, instrument.lot().formatCount(order.filledQuantity));
+        report.setString(AvgPx.FIELD, instrument.tick().formatAverage(order.observedNotional, order.observedQuantity));
+        return report;
+    }
+
+    private static Message createRejection(Request request, char execType, String execId) {
+        Message report = createExecutionReport(NO_ORDER_ID, execId, execType, OrdStatus.REJECTED, request.clOrdId);
+        report.setString(Symbol.FIELD, request.symbol.isEmpty() ? "[N/A]" : request.symbol);
+        report.setString(Side.FIELD, request.sideText);
+        report.setString(LeavesQty.FIELD, "0");
+        report.setString(CumQty.FIELD, "0");
+        report.setString(AvgPx.FIELD, "0");
+        return report;
+    }
+
+    private static Message createExecutionReport(
+            String orderId, String execId, char execType, char status, String clOrdId) {
+        Message report = QuickFixSessions.createMessage(MsgType.EXECUTION_REPORT);
+        report.setString(OrderID.FIELD, orderId);
+        report.setString(ExecID.FIELD, execId);
+        report.setChar(ExecType.FIELD, execType);
+        report.setChar(OrdStatus.FIELD, status);
+        report.setString(ClOrdID.FIELD, clOrdId);
+        return report;
+    }
+
+    private static char getExecType(OutcomeDecoder outcome) {
+        return switch (outcome.outcomeType()) {
+            case FILL -> ExecType.TRADE;
+            case CANCELLED -> ExecType.CANCELED;
+            case REPLACED -> ExecType.REPLACED;
+            case RESTED -> ExecType.ORDER_STATUS;
+            default ->
+                switch (outcome.entryType()) {
+                    case CANCEL -> ExecType.CANCELED;
+                    case REPLACE -> ExecType.REPLACED;
+                    default -> ExecType.NEW;
+                };
+        };
+    }
+
+    private static String formatOrderId(Order order) {
+        return order.orderId == 0 ? NO_ORDER_ID : order.pairId + "-" + order.orderId;
+    }
+
+    private String createAnswerId() {
+        return "R" + session.getSessionId() + "-" + state.getAnswerCount();
+    }
+
+    private static void setIfPresent(Message message, int tag, String value) {
+        if (!value.isEmpty()) {
+            message.setString(tag, value);
+        }
+    }
+
+    private void sendMessage(Message message) {
+        if (sourceTag != 0) {
+            message.setString(sourceTag, sourceValue);
+            clearSource();
+        }
+        session.sendMessage(message);
+    }
+}

@@ -1,0 +1,102 @@
+package io.beacon.fix;
+
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+import org.jspecify.annotations.Nullable;
+
+/** A parsed application message. It is either one command for the session core, or answered from the session's state. */
+final class Request {
+    /** The MsgType: D, F, G, H or q. */
+    final char type;
+
+    /** The fields that an answer repeats, as the client sent them; "" if absent. */
+    String clOrdId = "";
+
+    String origClOrdId = "";
+    String symbol = "";
+    String sideText = "";
+
+    /** OrdStatusReqID of a status request, or MassCancelRequestType. */
+    String qualifier = "";
+
+    /** Whether clOrdId is new, and from now on identifies this request. */
+    boolean reservesClOrdId;
+
+    /** Whether the answer is the order's status: for a status request, and for a possible duplicate of a known request. */
+    boolean statusRequested;
+
+    @Nullable
+    Failure failure;
+
+    int pairId;
+    Side side = Side.NONE;
+    OrderType orderType = OrderType.NONE;
+    SelfTradePrevention selfTradePrevention = SelfTradePrevention.CANCEL_TAKER;
+    long clientOrderId;
+    long price;
+    long quantity;
+
+    /** Set by {@link TradingState}: the order that the request creates or names. */
+    @Nullable
+    Order order;
+
+    Request(char type) {
+        this.type = type;
+    }
+
+    static Request decodeRequest(RecordBuffer record) {
+        Request request = new Request((char) record.readByte());
+        request.clOrdId = record.readString();
+        request.origClOrdId = record.readString();
+        request.symbol = record.readString();
+        request.sideText = record.readString();
+        request.qualifier = record.readString();
+        request.reservesClOrdId = record.readByte() != 0;
+        request.statusRequested = record.readByte() != 0;
+        if (record.readByte() != 0) {
+            request.failure = new Failure(record.readString(), record.readByte() != 0, record.readString());
+        }
+        request.pairId = record.readInt();
+        request.side = Side.get((short) record.readByte());
+        request.orderType = OrderType.get((short) record.readByte());
+        request.selfTradePrevention = SelfTradePrevention.get((short) record.readByte());
+        request.clientOrderId = record.readLong();
+        request.price = record.readLong();
+        request.quantity = record.readLong();
+        return request;
+    }
+
+    void encodeRequest(RecordBuffer record) {
+        record.writeByte(type).writeString(clOrdId).writeString(origClOrdId).writeString(symbol);
+        record.writeString(sideText).writeString(qualifier);
+        record.writeByte(reservesClOrdId ? 1 : 0)
+                .writeByte(statusRequested ? 1 : 0)
+                .writeByte(failure == null ? 0 : 1);
+        if (failure != null) {
+            record.writeString(failure.code())
+                    .writeByte(failure.retryable() ? 1 : 0)
+                    .writeString(failure.detail());
+        }
+        record.writeInt(pairId)
+                .writeByte(side.value())
+                .writeByte(orderType.value())
+                .writeByte(selfTradePrevention.value());
+        record.writeLong(clientOrderId).writeLong(price).writeLong(quantity);
+    }
+
+    boolean isCommand() {
+        return failure == null && !statusRequested;
+    }
+
+    EntryType getEntryType() {
+        return switch (type) {
+            case 'D' -> EntryType.NEW_ORDER;
+            case 'F' -> EntryType.CANCEL;
+            case 'G' -> EntryType.REPLACE;
+            case 'q' -> EntryType.MASS_CANCEL;
+            default -> EntryType.LIST_ORDERS;
+        };
+    }
+}

@@ -1,0 +1,276 @@
+package io.beacon.fix;
+
+import io.beacon.cluster.DecimalUnit;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+import java.util.ArrayList;
+import java.util.List;
+import quickfix.UnsupportedMessageType;
+import quickfix.field.CashOrderQty;
+import quickfix.field.ClOrdID;
+import quickfix.field.DiscretionInst;
+import quickfix.field.EffectiveTime;
+import quickfix.field.ExecInst;
+import quickfix.field.ExpireDate;
+import quickfix.field.ExpireTime;
+import quickfix.field.MassCancelRequestType;
+import quickfix.field.MaxFloor;
+import quickfix.field.MaxShow;
+import quickfix.field.MinQty;
+import quickfix.field.OrdStatusReqID;
+import quickfix.field.OrdType;
+import quickfix.field.OrderPercent;
+import quickfix.field.OrderQty;
+import quickfix.field.OrigClOrdID;
+import quickfix.field.PegOffsetValue;
+import quickfix.field.PossDupFlag;
+import quickfix.field.PossResend;
+import quickfix.field.Price;
+import quickfix.field.StopPx;
+import quickfix.field.Symbol;
+import quickfix.field.TargetStrategy;
+import quickfix.field.TimeInForce;
+
+/** Turns application messages that passed the dictionary's validation into requests. It changes no state. */
+final class RequestParser {
+    private static final class InvalidRequestException extends Exception {
+        private static final long serialVersionUID = 1;
+
+        private final String code;
+
+        InvalidRequestException(String code, String detail) {
+            super(detail, null, false, false);
+            this.code = code;
+        }
+    }
+
+    private static final int MAX_ID_LENGTH = 64;
+
+    /** Each changes how an order executes, so ignoring it would trade what the client did not ask for. */
+    private static final int[] UNSUPPORTED_TAGS = {
+        StopPx.FIELD,
+        MinQty.FIELD,
+        MaxFloor.FIELD,
+        MaxShow.FIELD,
+        ExpireTime.FIELD,
+        ExpireDate.FIELD,
+        EffectiveTime.FIELD,
+        CashOrderQty.FIELD,
+        OrderPercent.FIELD,
+        PegOffsetValue.FIELD,
+        DiscretionInst.FIELD,
+        TargetStrategy.FIELD
+    };
+
+    private final int sessionId;
+    private final Instruments instruments;
+    private final FixSettings settings;
+    private final TradingState state;
+
+    RequestParser(int sessionId, Instruments instruments, FixSettings settings, TradingState state) {
+        this.sessionId = sessionId;
+        this.instruments = instruments;
+        this.settings = settings;
+        this.state = state;
+    }
+
+    /** Returns one request, or for a mass cancel of all orders one per pair. */
+    List<Request> parseMessage(InboundMessage message) throws UnsupportedMessageType {
+        Request request = createRequest(message);
+        try {
+            if (request.type == 'H') {
+                request.statusRequested = true;
+            } else if (checkClOrdId(request, message)) {
+                switch (request.type) {
+                    case 'D' -> parseNewOrder(request, message);
+                    case 'F' -> parseTarget(request);
+                    case 'G' -> parseReplace(request, message);
+                    default -> {
+                        return parseMassCancel(request, message);
+                    }
+                }
+            }
+        } catch (InvalidRequestException e) {
+            request.failure = new Failure(e.code, false, String.valueOf(e.getMessage()));
+        }
+        return List.of(request);
+    }
+
+    private static Request createRequest(InboundMessage message) throws UnsupportedMessageType {
+        if (message.getType().length() != 1 || !"DFGHq".contains(message.getType())) {
+            throw new UnsupportedMessageType();
+        }
+        Request request = new Request(message.getType().charAt(0));
+        request.clOrdId = getBoundedValue(message, ClOrdID.FIELD);
+        request.origClOrdId = getBoundedValue(message, OrigClOrdID.FIELD);
+        request.symbol = getBoundedValue(message, Symbol.FIELD);
+        request.sideText = message.getValue(quickfix.field.Side.FIELD);
+        request.qualifier =
+                getBoundedValue(message, request.type == 'H' ? OrdStatusReqID.FIELD : MassCancelRequestType.FIELD);
+        return request;
+    }
+
+    /** Bounds the memory of a request that waits for its answer. A truncated value is too long to be valid. */
+    private static String getBoundedValue(InboundMessage message, int tag) {
+        String value = message.getValue(tag);
+        return value.length() > 2 * MAX_ID_LENGTH ? value.substring(0, 2 * MAX_ID_LENGTH) : value;
+    }
+
+    /** Returns false if the request repeats a known one, and is answered with its order's status. */
+    private boolean checkClOrdId(Request request, InboundMessage message) throws InvalidRequestException {
+        boolean possibleResend = message.getHeaderValue(PossResend.FIELD).equals("Y");
+        if (state.orders.containsId(request.clOrdId)) {
+            request.statusRequested =
+                    (possibleResend || message.getHeaderValue(PossDupFlag.FIELD).equals("Y"))
+                            && state.orders.findById(request.clOrdId) != null;
+            if (request.statusRequested) {
+                return false;
+            }
+            throw new InvalidRequestException(Failure.DUPLICATE_CL_ORD_ID, "ClOrdID (11) was used before");
+        }
+        if (request.clOrdId.length() > MAX_ID_LENGTH) {
+            throw new InvalidRequestException(
+                    Failure.UNSUPPORTED_VALUE, "ClOrdID (11) is longer than " + MAX_ID_LENGTH + " characters");
+        }
+        // A PossDupFlag needs no such check: its sequence number shows that the session never processed it.
+        if (possibleResend && state.orders.hasForgottenIds()) {
+            throw new InvalidRequestException(
+                    "UNVERIFIABLE_RESEND",
+                    "this copy was not executed; ClOrdID (11) is neither open nor among the last "
+                            + settings.retainedIdCount() + " closed ones");
+        }
+        request.reservesClOrdId = true;
+        return true;
+    }
+
+    private void parseNewOrder(Request request, InboundMessage message) throws InvalidRequestException {
+        request.side = parseSide(request);
+        request.orderType = parseOrderType(message);
+        request.selfTradePrevention = switch (message.getValue(CustomTags.SELF_TRADE_PREVENTION)) {
+            case "", "T" -> SelfTradePrevention.CANCEL_TAKER;
+            case "M" -> SelfTradePrevention.CANCEL_MAKER;
+            case "B" -> SelfTradePrevention.CANCEL_BOTH;
+            default ->
+                throw new InvalidRequestException(
+                        Failure.UNSUPPORTED_VALUE, "SelfTradePrevention (7928) must be T, M or B");
+        };
+        parsePriceAndQuantity(request, message);
+        if (state.getActiveOrderCount() >= settings.maxOpenOrderCount()) {
+            throw new InvalidRequestException(
+                    "SESSION_ORDER_LIMIT", "maxOpenOrderCount=" + settings.maxOpenOrderCount());
+        }
+        // The sessions of an account share its client order identifiers, so each FIX session has its own range.
+        request.clientOrderId =
+                (1L << 62) | ((long) sessionId << Integer.SIZE) | (state.getNextOrderNumber() & 0xFFFF_FFFFL);
+    }
+
+    private void parseReplace(Request request, InboundMessage message) throws InvalidRequestException {
+        Order order = parseTarget(request);
+        OrderType orderType = parseOrderType(message);
+        // ExecInst need not be repeated.
+        if (orderType != OrderType.GOOD_TILL_CANCELLED && orderType != order.orderType) {
+            throw new InvalidRequestException(
+                    Failure.UNSUPPORTED_VALUE, "OrdType (40), TimeInForce (59) and ExecInst (18) cannot change");
+        }
+        parsePriceAndQuantity(request, message);
+    }
+
+    private Order parseTarget(Request request) throws InvalidRequestException {
+        Order order = state.orders.findById(request.origClOrdId);
+        if (order == null || order.isClosed() || order.pairId == 0) {
+            throw new InvalidRequestException(Failure.UNKNOWN_ORDER, "OrigClOrdID (41) names no open order");
+        }
+        if (parseSymbol(request).pairId() != order.pairId || parseSide(request) != order.side) {
+            throw new InvalidRequestException("ORDER_MISMATCH", "Symbol (55) or Side (54) differs from the order's");
+        }
+        request.clientOrderId = order.clientOrderId;
+        return order;
+    }
+
+    private List<Request> parseMassCancel(Request request, InboundMessage message)
+            throws InvalidRequestException, UnsupportedMessageType {
+        request.side = request.sideText.isEmpty() ? Side.NONE : parseSide(request);
+        if (request.qualifier.equals("1")) {
+            parseSymbol(request);
+            return List.of(request);
+        }
+        if (!request.qualifier.equals("7") || !request.symbol.isEmpty()) {
+            throw new InvalidRequestException(
+                    Failure.UNSUPPORTED_VALUE,
+                    "MassCancelRequestType (530) must be 1 with a Symbol (55), or 7 without one");
+        }
+        List<Request> requests = new ArrayList<>();
+        for (Instruments.Instrument instrument : instruments.listInstruments()) {
+            Request part = createRequest(message);
+            part.reservesClOrdId = requests.isEmpty();
+            part.symbol = instrument.symbol();
+            part.pairId = instrument.pairId();
+            part.side = request.side;
+            requests.add(part);
+        }
+        return requests;
+    }
+
+    private void parsePriceAndQuantity(Request request, InboundMessage message) throws InvalidRequestException {
+        Instruments.Instrument instrument = parseSymbol(request);
+        for (int tag : UNSUPPORTED_TAGS) {
+            if (message.isSetField(tag)) {
+                throw new InvalidRequestException(
+                        Failure.UNSUPPORTED_VALUE,
+                        QuickFixSessions.getDictionary().getFieldName(tag) + " (" + tag + ") is not supported");
+            }
+        }
+        request.quantity = parseDecimal(message, OrderQty.FIELD, instrument.lot(), Failure.INVALID_QUANTITY);
+        // The matcher rejects a market order with a price other than 0.
+        if (request.orderType != OrderType.MARKET || message.isSetField(Price.FIELD)) {
+            request.price = parseDecimal(message, Price.FIELD, instrument.tick(), "INVALID_PRICE");
+        }
+    }
+
+    private Instruments.Instrument parseSymbol(Request request) throws InvalidRequestException {
+        Instruments.Instrument instrument = instruments.findBySymbol(request.symbol);
+        if (instrument == null) {
+            throw new InvalidRequestException(Failure.UNKNOWN_SYMBOL, "Symbol (55) names no pair");
+        }
+        request.pairId = instrument.pairId();
+        return instrument;
+    }
+
+    private static long parseDecimal(InboundMessage message, int tag, DecimalUnit unit, String code)
+            throws InvalidRequestException {
+        String text = message.getValue(tag);
+        try {
+            return unit.parseCount(text);
+        } catch (DecimalUnit.InvalidDecimalException e) {
+            throw new InvalidRequestException(
+                    code,
+                    QuickFixSessions.getDictionary().getFieldName(tag) + " (" + tag + ") "
+                            + (text.isEmpty() ? "is missing" : e.getMessage()));
+        }
+    }
+
+    private static Side parseSide(Request request) throws InvalidRequestException {
+        return switch (request.sideText) {
+            case "1" -> Side.BUY;
+            case "2" -> Side.SELL;
+            default -> throw new InvalidRequestException(Failure.UNSUPPORTED_VALUE, "Side (54) must be 1 or 2");
+        };
+    }
+
+    private static OrderType parseOrderType(InboundMessage message) throws InvalidRequestException {
+        String combination = message.getValue(OrdType.FIELD) + "/" + message.getValue(TimeInForce.FIELD) + "/"
+                + getBoundedValue(message, ExecInst.FIELD);
+        return switch (combination) {
+            case "2//", "2/1/" -> OrderType.GOOD_TILL_CANCELLED;
+            case "2//6", "2/1/6" -> OrderType.POST_ONLY;
+            case "2/3/" -> OrderType.IMMEDIATE_OR_CANCEL;
+            case "2/4/" -> OrderType.FILL_OR_KILL;
+            case "1//", "1/3/" -> OrderType.MARKET;
+            default ->
+                throw new InvalidRequestException(
+                        Failure.UNSUPPORTED_VALUE,
+                        "OrdType (40) / TimeInForce (59) / ExecInst (18) = " + combination + " is not supported");
+        };
+    }
+}

@@ -1,0 +1,242 @@
+package io.beacon.fix;
+
+import static io.beacon.protocol.Records.ENTRY_LENGTH;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.util.Objects.requireNonNull;
+
+import io.beacon.journal.JournalClient;
+import io.beacon.journal.LogReader;
+import io.beacon.journal.LogWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write-ahead log of one FIX session, replicated by the journal like a pair's. Opening it fences the previous
+ * connection's writer, on any gateway. Records are grouped into atomic transactions, and every effect outside the
+ * process waits in {@link #runWhenDurable} for the transaction that caused it.
+ */
+final class SessionLog implements LogWriter.Listener {
+    interface Owner {
+        /** Runs a callback from the journal. */
+        void runGuarded(Runnable callback);
+
+        /** The open transaction has its first record or action, and needs {@link SessionLog#commitTransaction}. */
+        void onTransactionOpen();
+
+        void onFenced();
+    }
+
+    interface EntryHandler {
+        void onEntry(long sequence, DirectBuffer entries, int offset);
+    }
+
+    private record DurableActions(long lastSequence, List<Runnable> actions) {}
+
+    /** Above every pairId. A sessionId is below 10^9, so the sum fits an int. */
+    private static final int FIRST_LOG_ID = 1 << 30;
+
+    /** Checkpoints take at most a ninth of the log, and recovery reads at most ten times their size. */
+    private static final int CHECKPOINT_INTERVAL_FACTOR = 8;
+
+    private static final int SEARCH_ENTRY_COUNT = 64;
+    private static final int APPEND_ENTRY_COUNT = 1024;
+    private static final int MAX_RETAINED_BUFFER_BYTES = 256 << 10;
+
+    private final JournalClient journal;
+    private final int logId;
+    private final int minCheckpointEntryCount;
+    private final Owner owner;
+    private final ExpandableArrayBuffer entries = new ExpandableArrayBuffer();
+    private final ArrayDeque<DurableActions> waitingActions = new ArrayDeque<>();
+    private RecordBuffer transaction = new RecordBuffer();
+    private List<Runnable> transactionActions = new ArrayList<>();
+    private @Nullable LogWriter writer;
+    private @Nullable LogReader reader;
+    private @Nullable Runnable onWriterStart;
+    private int recordFieldsStart;
+    private long checkpointSequence = 1;
+    private long checkpointEntryCount;
+    private boolean closed;
+
+    SessionLog(JournalClient journal, int sessionId, int minCheckpointEntryCount, Owner owner) {
+        this.journal = journal;
+        this.minCheckpointEntryCount = minCheckpointEntryCount;
+        this.owner = owner;
+        logId = FIRST_LOG_ID + sessionId;
+    }
+
+    /** Takes the log over and replays it from its last checkpoint. Records may be written once onRecovered runs. */
+    void recoverLog(
+            int gatewayIndex, long incarnation, TransactionDecoder.RecordHandler handler, Runnable onRecovered) {
+        onWriterStart = () -> {
+            long lastSequence = getWriter().getNextSequence() - 1;
+            findCheckpoint(
+                    lastSequence,
+                    () -> readEntries(checkpointSequence, lastSequence, new TransactionDecoder(handler), onRecovered));
+        };
+        writer = journal.takeOver(logId, 0, gatewayIndex, incarnation, this);
+    }
+
+    /** Returns the buffer to which the caller writes the record's fields before any other call. */
+    RecordBuffer beginRecord(RecordType type) {
+        notifyIfEmpty();
+        finishRecord();
+        recordFieldsStart = transaction.writeByte(type.code).writeInt(0).position;
+        return transaction;
+    }
+
+    /** Runs an action after the open transaction is durable. Actions run in the order in which they were added. */
+    void runWhenDurable(Runnable action) {
+        notifyIfEmpty();
+        transactionActions.add(action);
+    }
+
+    boolean hasOpenTransaction() {
+        return transaction.position > 0 || !transactionActions.isEmpty();
+    }
+
+    /** Returns the sequence that the first entry of the open transaction will have. */
+    long getTransactionSequence() {
+        return getWriter().getNextSequence();
+    }
+
+    long getCommittedSequence() {
+        return getWriter().getCommittedSequence();
+    }
+
+    long getUncommittedBytes() {
+        return (getTransactionSequence() - 1 - getCommittedSequence()) * ENTRY_LENGTH + transaction.position;
+    }
+
+    /** Appends the open transaction, which has at least one record. */
+    void commitTransaction() {
+        finishRecord();
+        int entryCount = LogEntries.countEntries(transaction.position);
+        for (int firstIndex = 0; firstIndex < entryCount && !closed; firstIndex += APPEND_ENTRY_COUNT) {
+            int count = Math.min(APPEND_ENTRY_COUNT, entryCount - firstIndex);
+            for (int index = 0; index < count; index++) {
+                LogEntries.encodeEntry(
+                        transaction, firstIndex + index, checkpointSequence, entries, index * ENTRY_LENGTH);
+            }
+            getWriter().appendEntries(entries, 0, count);
+        }
+        if (!transactionActions.isEmpty()) {
+            waitingActions.addLast(new DurableActions(getTransactionSequence() - 1, transactionActions));
+            transactionActions = new ArrayList<>();
+        }
+        transaction.position = 0;
+        if (transaction.bytes.capacity() > MAX_RETAINED_BUFFER_BYTES) {
+            transaction = new RecordBuffer();
+        }
+    }
+
+    boolean isCheckpointDue() {
+        return getTransactionSequence() - checkpointSequence
+                > Math.max(minCheckpointEntryCount, (CHECKPOINT_INTERVAL_FACTOR + 1) * checkpointEntryCount);
+    }
+
+    /** Appends the open transaction, whose records restore the whole state. */
+    void commitCheckpoint() {
+        long firstSequence = getTransactionSequence();
+        commitTransaction();
+        checkpointSequence = firstSequence;
+        checkpointEntryCount = getTransactionSequence() - firstSequence;
+    }
+
+    /** Reads a non-empty range of committed entries. One read runs at a time. */
+    void readEntries(long firstSequence, long lastSequence, EntryHandler handler, Runnable onComplete) {
+        reader = journal.read(
+                logId,
+                firstSequence,
+                (batchSequence, batch, offset, entryCount) -> owner.runGuarded(() -> {
+                    for (int index = 0; index < entryCount && batchSequence + index <= lastSequence; index++) {
+                        handler.onEntry(batchSequence + index, batch, offset + index * ENTRY_LENGTH);
+                    }
+                    if (batchSequence + entryCount > lastSequence) {
+                        closeReader();
+                        onComplete.run();
+                    }
+                }));
+    }
+
+    void setReadPaused(boolean paused) {
+        if (reader != null) {
+            reader.setPaused(paused);
+        }
+    }
+
+    /** Discards the open transaction and all waiting actions. */
+    void close() {
+        closed = true;
+        closeReader();
+        waitingActions.clear();
+        if (writer != null) {
+            writer.close();
+        }
+    }
+
+    @Override
+    public void onStart(long epoch, long epochStartSequence, DirectBuffer entry, int offset) {
+        owner.runGuarded(requireNonNull(onWriterStart));
+    }
+
+    @Override
+    public void onCommit(long committedSequence) {
+        while (!waitingActions.isEmpty() && waitingActions.getFirst().lastSequence() <= committedSequence) {
+            waitingActions.removeFirst().actions().forEach(owner::runGuarded);
+        }
+    }
+
+    @Override
+    public void onFenced(long higherEpoch, int ownerPartitionId) {
+        close();
+        owner.runGuarded(owner::onFenced);
+    }
+
+    /** Searches backward from lastSequence for an entry with a payload; each one names a complete checkpoint. */
+    private void findCheckpoint(long lastSequence, Runnable onFound) {
+        long firstSequence = Math.max(1, lastSequence - SEARCH_ENTRY_COUNT);
+        checkpointSequence = 0;
+        EntryHandler handler = (sequence, batch, offset) -> {
+            if (LogEntries.hasPayload(batch, offset)) {
+                checkpointSequence = LogEntries.getCheckpointSequence(batch, offset);
+            }
+        };
+        readEntries(firstSequence, lastSequence, handler, () -> {
+            if (checkpointSequence == 0 && firstSequence > 1) {
+                findCheckpoint(firstSequence - 1, onFound);
+            } else {
+                checkpointSequence = Math.max(1, checkpointSequence);
+                onFound.run();
+            }
+        });
+    }
+
+    private void notifyIfEmpty() {
+        if (!hasOpenTransaction()) {
+            owner.onTransactionOpen();
+        }
+    }
+
+    private void finishRecord() {
+        if (transaction.position > 0) {
+            transaction.bytes.putInt(
+                    recordFieldsStart - Integer.BYTES, transaction.position - recordFieldsStart, LITTLE_ENDIAN);
+        }
+    }
+
+    private void closeReader() {
+        if (reader != null) {
+            reader.close();
+            reader = null;
+        }
+    }
+
+    private LogWriter getWriter() {
+        return requireNonNull(writer);
+    }
+}

@@ -1,0 +1,256 @@
+package io.beacon.fix;
+
+import static java.util.Objects.requireNonNull;
+
+import io.beacon.gateway.LoginRequest;
+import io.beacon.gateway.PairCursor;
+import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import quickfix.field.OrdStatus;
+
+/**
+ * The durable state of a trading session: its orders, its unanswered requests, and what the session core needs for a
+ * resume. It is a function of the logged requests, outcomes, refusals and logins, so recovery applies them again with a
+ * listener that does nothing. Requests are answered in the order in which they arrived.
+ */
+final class TradingState {
+    interface Listener {
+        /** A request had no effect. */
+        default void onFailure(Request request, Failure failure) {}
+
+        default void onStatus(Request request, Order order) {}
+
+        default void onMassCancel(Request request) {}
+
+        /** An outcome has changed an order. request is null unless the outcome is its ack. */
+        default void onOrderEvent(Order order, @Nullable Request request, OutcomeDecoder outcome) {}
+    }
+
+    private static final Failure UNKNOWN_ORDER =
+            new Failure(Failure.UNKNOWN_ORDER, false, "ClOrdID (11) names no order that the session remembers");
+
+    final OrderTable orders;
+
+    private final ArrayDeque<Request> requests = new ArrayDeque<>();
+    private final Map<Integer, Long> cursorsByPairId = new TreeMap<>();
+    private int generation;
+    private long nextRequestSequence;
+    private int unresolvedCount;
+    private int unacknowledgedOrderCount;
+    private long orderCount;
+    private long answerCount;
+
+    TradingState(int retainedIdCount) {
+        orders = new OrderTable(retainedIdCount);
+    }
+
+    long getNextRequestSequence() {
+        return nextRequestSequence;
+    }
+
+    long getNextOrderNumber() {
+        return orderCount + 1;
+    }
+
+    /** Returns the number of answered requests, including the one whose answer is being reported. */
+    long getAnswerCount() {
+        return answerCount;
+    }
+
+    int getUnansweredCount() {
+        return requests.size();
+    }
+
+    int getActiveOrderCount() {
+        return orders.getOpenOrderCount() + unacknowledgedOrderCount;
+    }
+
+    LoginRequest createLoginRequest(String apiKey, boolean cancelOnDisconnect) {
+        List<PairCursor> cursors = new ArrayList<>();
+        cursorsByPairId.forEach((pairId, sequence) -> cursors.add(new PairCursor(pairId, sequence)));
+        return new LoginRequest(
+                apiKey,
+                cancelOnDisconnect,
+                generation,
+                nextRequestSequence - unresolvedCount,
+                unresolvedCount,
+                cursors);
+    }
+
+    void applyLogin(long firstRequestSequence, List<PairCursor> cursors) {
+        if (unresolvedCount > 0) {
+            throw new IllegalStateException("login accepted with unresolvedCount=" + unresolvedCount);
+        }
+        generation = RequestSequences.getGeneration(firstRequestSequence);
+        nextRequestSequence = firstRequestSequence;
+        cursors.forEach(cursor -> cursorsByPairId.putIfAbsent(cursor.pairId(), cursor.sequence()));
+    }
+
+    /** A command takes the next request sequence. */
+    void applyRequest(Request request, Listener listener) {
+        if (createsOrder(request)) {
+            request.order = createOrder(request);
+            unacknowledgedOrderCount++;
+        } else if (request.type != 'q' && (request.type != 'D' || request.statusRequested)) {
+            request.order = orders.findById(request.statusRequested ? request.clOrdId : request.origClOrdId);
+        }
+        if (request.reservesClOrdId) {
+            orders.activateId(request.clOrdId, request.order);
+        }
+        if (request.isCommand()) {
+            cursorsByPairId.putIfAbsent(request.pairId, 0L);
+            nextRequestSequence++;
+            unresolvedCount++;
+        }
+        requests.addLast(request);
+        answerLocalRequests(listener);
+    }
+
+    void applyRefusal(long requestSequence, Failure failure, Listener listener) {
+        if (!isOldestCommand(requestSequence)) {
+            throw new IllegalStateException("refusal out of order: requestSequence=" + requestSequence
+                    + ", nextRequestSequence=" + nextRequestSequence + ", unresolvedCount=" + unresolvedCount);
+        }
+        failRequest(removeOldestRequest(), failure, listener);
+        answerLocalRequests(listener);
+    }
+
+    void applyOutcome(int pairId, OutcomeDecoder outcome, Listener listener) {
+        cursorsByPairId.put(pairId, outcome.sequence());
+        OutcomeType type = outcome.outcomeType();
+        boolean ack = type == OutcomeType.ACCEPTED || type == OutcomeType.REJECTED;
+        // Any other ack answers a client that used the same key through another protocol.
+        Request request = ack && isOldestCommand(outcome.requestSequence()) ? removeOldestRequest() : null;
+        if (request != null && type == OutcomeType.REJECTED) {
+            failRequest(request, new Failure(outcome.reason().name(), false, ""), listener);
+        } else if (request != null && request.type == 'q') {
+            orders.retireId(request.clOrdId);
+            listener.onMassCancel(request);
+        } else if (changesOrder(outcome)) {
+            updateOrder(pairId, request, outcome, listener);
+        }
+        answerLocalRequests(listener);
+    }
+
+    void encodeState(RecordBuffer record) {
+        record.writeInt(generation).writeLong(nextRequestSequence).writeInt(unresolvedCount);
+        record.writeInt(unacknowledgedOrderCount)
+                .writeLong(orderCount)
+                .writeLong(answerCount)
+                .writeInt(cursorsByPairId.size());
+        cursorsByPairId.forEach((pairId, sequence) -> record.writeInt(pairId).writeLong(sequence));
+        CheckpointOrders references = new CheckpointOrders();
+        orders.encodeTable(references, record);
+        record.writeInt(requests.size());
+        for (Request request : requests) {
+            request.encodeRequest(record);
+            references.encodeReference(request.order, record);
+        }
+    }
+
+    void decodeState(RecordBuffer record) {
+        generation = record.readInt();
+        nextRequestSequence = record.readLong();
+        unresolvedCount = record.readInt();
+        unacknowledgedOrderCount = record.readInt();
+        orderCount = record.readLong();
+        answerCount = record.readLong();
+        cursorsByPairId.clear();
+        for (int count = record.readInt(); count > 0; count--) {
+            cursorsByPairId.put(record.readInt(), record.readLong());
+        }
+        CheckpointOrders references = new CheckpointOrders();
+        orders.decodeTable(references, record);
+        requests.clear();
+        for (int count = record.readInt(); count > 0; count--) {
+            Request request = Request.decodeRequest(record);
+            request.order = references.decodeReference(record);
+            requests.addLast(request);
+        }
+    }
+
+    private static boolean createsOrder(Request request) {
+        return request.type == 'D' && request.reservesClOrdId;
+    }
+
+    private static boolean changesOrder(OutcomeDecoder outcome) {
+        return switch (outcome.outcomeType()) {
+            case ACCEPTED ->
+                outcome.entryType() != EntryType.MASS_CANCEL && outcome.entryType() != EntryType.LIST_ORDERS;
+            case FILL, CANCELLED, RESTED, REPLACED -> true;
+            default -> false;
+        };
+    }
+
+    private Order createOrder(Request request) {
+        Order order = new Order(++orderCount, request.isCommand() ? request.pairId : 0, request.clOrdId);
+        order.clientOrderId = request.clientOrderId;
+        order.side = request.side;
+        order.orderType = request.orderType;
+        order.price = request.price;
+        order.quantity = request.quantity;
+        return order;
+    }
+
+    private void updateOrder(int pairId, @Nullable Request request, OutcomeDecoder outcome, Listener listener) {
+        Order order = request != null && request.order != null
+                ? request.order
+                : orders.findOpenOrder(pairId, outcome.orderId());
+        if (order == null) {
+            // The key placed the order through another protocol.
+            order = new Order(++orderCount, pairId, Long.toString(outcome.clientOrderId()));
+        }
+        order.applyOutcome(outcome);
+        if (request != null && request.type != 'D') {
+            if (order.equals(orders.findById(order.clOrdId))) {
+                orders.retireId(order.clOrdId);
+            }
+            order.clOrdId = request.clOrdId;
+        }
+        orders.updateOrder(order);
+        listener.onOrderEvent(order, request, outcome);
+    }
+
+    private boolean isOldestCommand(long requestSequence) {
+        return unresolvedCount > 0 && requestSequence == nextRequestSequence - unresolvedCount;
+    }
+
+    private Request removeOldestRequest() {
+        Request request = requests.removeFirst();
+        unresolvedCount -= request.isCommand() ? 1 : 0;
+        unacknowledgedOrderCount -= createsOrder(request) ? 1 : 0;
+        answerCount++;
+        return request;
+    }
+
+    /** Afterwards the oldest request, if there is one, is a command. */
+    private void answerLocalRequests(Listener listener) {
+        while (!requests.isEmpty() && !requests.getFirst().isCommand()) {
+            Request request = removeOldestRequest();
+            if (request.failure == null && request.order != null) {
+                listener.onStatus(request, request.order);
+            } else {
+                failRequest(request, Objects.requireNonNullElse(request.failure, UNKNOWN_ORDER), listener);
+            }
+        }
+    }
+
+    private void failRequest(Request request, Failure failure, Listener listener) {
+        if (createsOrder(request)) {
+            requireNonNull(request.order).status = OrdStatus.REJECTED;
+        }
+        if (request.reservesClOrdId) {
+            orders.retireId(request.clOrdId);
+        }
+        listener.onFailure(request, failure);
+    }
+}

@@ -1,0 +1,46 @@
+package io.beacon.fix;
+
+import org.agrona.DirectBuffer;
+
+/** Reassembles the entries of a session log, from the start of a transaction. It discards an unfinished transaction. */
+final class TransactionDecoder implements SessionLog.EntryHandler {
+    interface RecordHandler {
+        /** record is positioned at the first field. transactionSequence is that of the transaction's first entry. */
+        void onRecord(RecordType type, RecordBuffer record, long transactionSequence);
+    }
+
+    private final RecordHandler handler;
+    private final RecordBuffer transaction = new RecordBuffer();
+    private long transactionSequence;
+
+    TransactionDecoder(RecordHandler handler) {
+        this.handler = handler;
+    }
+
+    @Override
+    public void onEntry(long sequence, DirectBuffer entries, int offset) {
+        if (!LogEntries.hasPayload(entries, offset)) {
+            transaction.position = 0;
+            return;
+        }
+        if (transaction.position == 0) {
+            transactionSequence = sequence;
+        }
+        transaction.writeBytes(
+                entries, offset + LogEntries.PAYLOAD_OFFSET, LogEntries.getPayloadLength(entries, offset));
+        if (LogEntries.endsTransaction(entries, offset)) {
+            dispatchRecords(transaction.position);
+            transaction.position = 0;
+        }
+    }
+
+    private void dispatchRecords(int transactionLength) {
+        for (int recordStart = 0; recordStart < transactionLength; ) {
+            transaction.position = recordStart;
+            RecordType type = RecordType.fromCode(transaction.readByte());
+            int length = transaction.readInt();
+            recordStart = transaction.position + length;
+            handler.onRecord(type, transaction, transactionSequence);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package io.beacon.fix;
+
+import io.beacon.cluster.Role;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FailoverTest extends VenueTest {
+    private static final String ORDER = "11=3f2b8c1e-9d4a-4e7b-a6c5-0b1d2e3f4a5b|40=2|44=100|38=1|" + BUY;
+    private static final String POSSIBLE_DUPLICATE = "43=Y|122=<TIME>|";
+
+    private final String apiKey = venue.createKey(1, 1);
+    private final RawClient seller = sendLogon(1, venue.createKey(2, 2), 1, "");
+
+    @BeforeEach
+    void placeAsk() {
+        seller.expectMessage("35=A");
+        placeOrder(seller, "ask", SELL + "|44=100|38=10");
+    }
+
+    @Test
+    void shouldResendReportsAndIgnoreDuplicatesOfAFilledOrderOnAnotherGateway() {
+        RawClient first = logOn(1);
+        first.sendMessage("D", ORDER);
+        seller.expectMessage("150=F|14=1.00000000");
+        first.expectMessage("150=0");
+        first.expectMessage("150=F");
+        venue.getProcess(venue.getGateway(0)).kill();
+
+        RawClient second = sendLogon(1, apiKey, 3, "");
+        second.expectMessage("35=A|34=4");
+        second.sendMessage("2", "7=1|16=0");
+        second.expectMessage("35=4|34=1|36=2");
+        second.expectMessage("34=2|43=Y|150=0|11=3f2b8c1e-9d4a-4e7b-a6c5-0b1d2e3f4a5b");
+        second.expectMessage("34=3|43=Y|150=F|39=2");
+        second.expectMessage("35=4|34=4|36=5");
+        second.nextNumber = 2;
+        second.sendMessage("D", POSSIBLE_DUPLICATE + ORDER);
+        second.expectNoMessage();
+        second.nextNumber = 5;
+        second.sendMessage("D", "97=Y|" + ORDER);
+        second.expectMessage("150=I|39=2|14=1.00000000");
+        second.sendMessage("D", POSSIBLE_DUPLICATE + ORDER);
+        second.expectMessage("150=I|39=2");
+        second.sendMessage("D", ORDER);
+        second.expectMessage("150=8|103=6");
+        seller.expectNoMessage();
+    }
+
+    @Test
+    void shouldRequestAndExecuteAMessageThatTheLostGatewayNeverStored() {
+        RawClient first = logOn(1);
+        venue.getProcess(venue.getGateway(0)).pause();
+        first.sendMessage("D", ORDER);
+
+        RawClient second = sendLogon(1, apiKey, 3, "");
+        second.expectMessage("35=A|34=2");
+        second.expectMessage("35=2|7=2");
+        second.nextNumber = 2;
+        second.sendMessage("D", POSSIBLE_DUPLICATE + ORDER);
+        second.expectMessage("150=0");
+        seller.expectMessage("150=F|14=1.00000000");
+
+        venue.getProcess(venue.getGateway(0)).resume();
+        first.expectMessage("35=5|34=0|58=SUPERSEDED...");
+        first.expectClose();
+        seller.expectNoMessage();
+    }
+
+    @Test
+    void shouldKeepOrdersAndDeliverLaterReportsAfterASequenceReset() {
+        RawClient first = logOn(1);
+        placeOrder(first, "bid", BUY + "|44=99|38=2");
+        first.disconnect();
+        placeOrder(seller, "hit", SELL + "|44=99|38=1");
+
+        RawClient second = sendLogon(1, apiKey, 1, "|141=Y");
+        second.expectMessage("35=A|34=1|141=Y");
+        second.expectMessage("34=2|11=bid|150=F|39=1");
+        second.sendMessage("2", "7=2|16=2");
+        second.expectMessage("34=2|43=Y|150=F");
+        second.sendMessage("F", "11=c|41=bid|" + BUY);
+        second.expectMessage("150=4|14=1.00000000|6=99");
+    }
+
+    @Test
+    void shouldResendFromNextExpectedMsgSeqNum() {
+        placeOrder(logOn(1), "bid", BUY + "|44=99|38=2");
+        RawClient second = sendLogon(1, apiKey, 3, "|789=2");
+        second.expectMessage("35=A|34=3|789=4");
+        second.expectMessage("34=2|43=Y|11=bid");
+        second.expectMessage("35=4|34=3|36=4");
+        second.expectNoMessage();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldCancelOnDisconnect(boolean gatewayKilled) {
+        RawClient first = sendLogon(0, apiKey, 1, "|8013=Y");
+        first.expectMessage("35=A");
+        placeOrder(first, "bid", BUY + "|44=99|38=1");
+        if (gatewayKilled) {
+            venue.getProcess(venue.getGateway(0)).kill();
+            venue.runForMillis(15_000);
+        } else {
+            first.disconnect();
+        }
+        placeOrder(seller, "hit", SELL + "|44=99|38=1");
+        seller.expectNoMessage();
+        RawClient second = sendLogon(1, apiKey, 3, "");
+        second.expectMessage("35=A");
+        second.expectMessage("11=bid|150=4|58=DISCONNECTED");
+    }
+
+    @Test
+    void shouldResendOldMessagesAndRefuseAResendThatIsNoLongerRemembered() {
+        RawClient first = logOn(1);
+        first.sendMessage("D", ORDER);
+        seller.expectMessage("150=F");
+        first.expectMessage("150=0");
+        first.expectMessage("150=F");
+        placeOrder(first, "old", BUY + "|44=50|38=1");
+        int orderCount = 1500;
+        for (int index = 0; index < orderCount; index++) {
+            placeOrder(first, "n" + index, BUY + "|44=1|38=1|59=3");
+            first.expectMessage("150=4");
+        }
+        venue.getProcess(venue.getGateway(0)).kill();
+
+        RawClient second = sendLogon(1, apiKey, first.nextNumber, "");
+        second.expectMessage("35=A|34=" + (5 + 2 * orderCount));
+        second.sendMessage("2", "7=5|16=" + (4 + 2 * orderCount));
+        second.sendMessage("2", "7=2005|16=2005");
+        second.sendMessage("D", "97=Y|" + ORDER);
+        second.sendMessage("F", "11=c|41=old|" + BUY);
+        for (int index = 0; index < 2 * orderCount; index++) {
+            second.expectMessage("43=Y|34=" + (5 + index) + "|11=n" + index / 2);
+        }
+        second.expectMessage("43=Y|34=2005|11=n1000");
+        second.expectMessage("150=8|58=UNVERIFIABLE_RESEND retryable=false...");
+        second.expectMessage("150=4|41=old|44=50.00");
+        seller.expectNoMessage();
+    }
+
+    @Test
+    void shouldSendNoAnswerWithoutAJournalQuorum() {
+        RawClient client = logOn(1);
+        venue.runForMillis(100);
+        venue.catalog.getMembers(Role.JOURNAL).subList(0, 2).forEach(member -> venue.getProcess(member)
+                .pause());
+        client.sendMessage("D", "11=a|40=2|44=1|38=1|55=NONE|54=1|60=<TIME>");
+        client.expectNoMessage();
+        venue.catalog.getMembers(Role.JOURNAL).subList(0, 2).forEach(member -> venue.getProcess(member)
+                .resume());
+        client.expectMessage("11=a|150=8");
+    }
+}
