@@ -88,10 +88,13 @@ final class NettyNetwork {
                 failure -> connectResolved(address, resolved.get(), kind, handler));
     }
 
-    /** Takes over an accepted channel. Callable from any thread. */
-    void adoptChannel(
-            Channel channel, Address listenAddress, ConnectionKind kind, Supplier<ConnectionHandler> handlerFactory) {
-        loop.execute(() -> {
+    /** Takes over accepted channels in one task, because a round runs tasks only briefly. Callable from any thread. */
+    void adoptChannels(
+            List<Channel> channels,
+            Address listenAddress,
+            ConnectionKind kind,
+            Supplier<ConnectionHandler> handlerFactory) {
+        loop.execute(() -> channels.forEach(channel -> {
             try {
                 ServerTls tls = security.allowsTls(kind) ? security.serverTls() : null;
                 if (tls != null) {
@@ -104,7 +107,7 @@ final class NettyNetwork {
                 LOG.debug("accepted connection is unusable: cause={}", e.toString());
                 channel.unsafe().closeForcibly();
             }
-        });
+        }));
     }
 
     void requestFlush(NettyConnection connection) {

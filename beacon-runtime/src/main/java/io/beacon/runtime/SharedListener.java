@@ -1,10 +1,13 @@
 package io.beacon.runtime;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.util.UncheckedBooleanSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -28,12 +31,19 @@ final class SharedListener extends ChannelInboundHandlerAdapter {
 
     private static final Logger LOG = LoggerFactory.getLogger(SharedListener.class);
     private static final long ACCEPT_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /**
+     * When a gateway fails, thousands of its clients reach another at once, while that one's rounds take tens of
+     * milliseconds. With few accepts per round they time out in the backlog, and their retries lengthen it.
+     */
+    private static final int MAX_ROUND_ACCEPT_COUNT = 1024;
+
     /** Also the lock for every listener's shares. */
     private static final Map<Address, SharedListener> LISTENERS = new HashMap<>();
 
     private final Address address;
     private final NettyNetwork owner;
     private final List<Share> shares = new ArrayList<>();
+    private final Map<Share, List<Channel>> acceptedChannels = new HashMap<>();
     private int nextShareIndex;
 
     private SharedListener(Address address, NettyNetwork owner) {
@@ -65,7 +75,14 @@ final class SharedListener extends ChannelInboundHandlerAdapter {
             nextShareIndex %= shares.size();
             share = shares.get(nextShareIndex++);
         }
-        share.network().adoptChannel((Channel) accepted, address, share.kind(), share.handlerFactory());
+        acceptedChannels.computeIfAbsent(share, key -> new ArrayList<>()).add((Channel) accepted);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        acceptedChannels.forEach((share, channels) ->
+                share.network().adoptChannels(channels, address, share.kind(), share.handlerFactory()));
+        acceptedChannels.clear();
     }
 
     /** Accepting fails when the process has no file descriptor left; retrying at once would spin. */
@@ -80,6 +97,7 @@ final class SharedListener extends ChannelInboundHandlerAdapter {
         SharedListener listener = new SharedListener(address, owner);
         Channel channel = Transport.createServerChannel();
         channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+        channel.config().setRecvByteBufAllocator(new AcceptAllocator());
         channel.pipeline().addLast(listener);
         // On the event loop's own thread both operations complete before they return.
         ChannelFuture result = owner.loop.register(channel);
@@ -92,5 +110,31 @@ final class SharedListener extends ChannelInboundHandlerAdapter {
             throw new UncheckedIOException(message, new IOException(result.cause()));
         }
         return listener;
+    }
+
+    /** Accepts until the backlog is empty. With epoll, Netty's own allocator stops after one connection. */
+    private static final class AcceptAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
+        @Override
+        public ExtendedHandle newHandle() {
+            return new MaxMessageHandle() {
+                private int acceptCount;
+
+                @Override
+                public void reset(ChannelConfig config) {
+                    super.reset(config);
+                    acceptCount = 0;
+                }
+
+                @Override
+                public boolean continueReading(UncheckedBooleanSupplier unused) {
+                    return ++acceptCount < MAX_ROUND_ACCEPT_COUNT;
+                }
+
+                @Override
+                public int guess() {
+                    return 0;
+                }
+            };
+        }
     }
 }

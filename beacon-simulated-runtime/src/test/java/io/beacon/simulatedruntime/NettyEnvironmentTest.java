@@ -9,15 +9,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.FreePorts;
 import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.TransportTimeouts;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
@@ -69,6 +73,38 @@ class NettyEnvironmentTest extends EnvironmentContract {
                 .getTermination()
                 .handle((ignored, failure) -> failure == null ? null : failure.getCause())
                 .getNow(null);
+    }
+
+    @Test
+    void shouldOpenABacklogOfConnectionsInOneRound() throws IOException {
+        int connectionCount = 100;
+        NettyEnvironment environment = (NettyEnvironment) startEnvironment("busy");
+        Address address = new Address(FreePorts.LOOPBACK_HOST, FreePorts.findRange(1));
+        AtomicInteger roundCount = new AtomicInteger();
+        List<Integer> openingRounds = new CopyOnWriteArrayList<>();
+        List<Socket> sockets = new ArrayList<>();
+        runTask(environment, () -> {
+            environment.addPoller(() -> roundCount.incrementAndGet() < 0);
+            environment.listen(address, ConnectionKind.CLIENT, () -> {
+                openingRounds.add(roundCount.get());
+                LockSupport.parkNanos(100_000);
+                return (connection, buffer, offset, length) -> {};
+            });
+            try {
+                while (sockets.size() < connectionCount) {
+                    sockets.add(new Socket(address.host(), address.port()));
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+
+        waitUntil(() -> openingRounds.size() == connectionCount);
+
+        assertThat(openingRounds).containsOnly(openingRounds.get(0));
+        for (Socket socket : sockets) {
+            socket.close();
+        }
     }
 
     @Test
