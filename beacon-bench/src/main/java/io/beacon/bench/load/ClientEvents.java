@@ -66,6 +66,7 @@ final class ClientEvents {
             case LIST_ORDERS -> command.kind = CommandKind.LIST_ORDERS;
             case MARKET_BUY -> trader.prepareMarketOrder(command, Side.BUY, event.quantity);
             case MARKET_SELL -> trader.prepareMarketOrder(command, Side.SELL, event.quantity);
+            case FILL_OR_KILL_BUY -> trader.prepareFillOrKillBuy(command, event.quantity);
             default -> throw new IllegalArgumentException("not a command: action=" + event.action);
         }
         tracker.submitCommand(command);

@@ -30,6 +30,7 @@ final class Command {
 
     long retryNanos;
     int refusalCount;
+    long firstRefusalNanos;
 
     /** A preload order is retried without limit, because the book must reach its size. */
     boolean preload;

@@ -1,6 +1,7 @@
 package io.beacon.bench.load;
 
 import io.beacon.bench.report.Sample;
+import io.beacon.bench.scenario.CommandKind;
 import io.beacon.bench.scenario.GeneratorSettings;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,7 @@ final class CommandTracker {
     Command createCommand(Trader trader, long intendedNanos, long nowNanos) {
         Command command = pool.acquireCommand(trader.index, intendedNanos);
         if (command == null) {
-            recordSample(trader, intendedNanos, nowNanos - intendedNanos, Sample.INFINITE_MICROS, false, false);
+            recordSample(trader, intendedNanos, nowNanos - intendedNanos, Sample.INFINITE_MICROS, null, false);
         } else {
             command.sendLagNanos = nowNanos - intendedNanos;
         }
@@ -59,6 +60,9 @@ final class CommandTracker {
     }
 
     void refuseCommand(Command command, boolean retryable, long nowNanos) {
+        if (command.refusalCount == 0) {
+            command.firstRefusalNanos = nowNanos;
+        }
         int retryIndex = Math.min(command.refusalCount++, retryQueues.length - 1);
         if (retryable && (command.preload || command.refusalCount < retryQueues.length)) {
             command.retryNanos = nowNanos + (firstRetryDelayNanos << retryIndex);
@@ -86,8 +90,7 @@ final class CommandTracker {
         if (command.kind.canRest() && (rejected || latencyMicros == Sample.INFINITE_MICROS)) {
             trader.orders.removeOrder(command.clientOrderId);
         }
-        recordSample(
-                trader, command.intendedNanos, command.sendLagNanos, latencyMicros, command.refusalCount > 0, rejected);
+        recordSample(trader, command.intendedNanos, command.sendLagNanos, latencyMicros, command, rejected);
         pool.releaseCommand(command);
     }
 
@@ -97,7 +100,7 @@ final class CommandTracker {
             long intendedNanos,
             long sendLagNanos,
             int latencyMicros,
-            boolean refused,
+            @Nullable Command command,
             boolean rejected) {
         if (trader.measured) {
             sample.intendedMicros = Math.floorDiv(intendedNanos - context.originNanos, 1000);
@@ -105,7 +108,12 @@ final class CommandTracker {
             sample.sendLagMicros = Sample.convertToMicros(sendLagNanos);
             sample.pairIndex = trader.pairIndex;
             sample.population = trader.population;
-            sample.refused = refused;
+            sample.refused = command != null && command.refusalCount > 0;
+            sample.refusalMicros = command != null && sample.refused
+                    ? Sample.convertToMicros(command.firstRefusalNanos - intendedNanos)
+                    : 0;
+            sample.cancel =
+                    command != null && (command.kind == CommandKind.CANCEL || command.kind == CommandKind.MASS_CANCEL);
             sample.rejected = rejected;
             context.sampleSink.accept(sample);
         }

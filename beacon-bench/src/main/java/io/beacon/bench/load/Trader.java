@@ -88,6 +88,13 @@ final class Trader {
         command.quantity = quantity;
     }
 
+    /** The limit is the highest price, so the matcher has to consider every sell order. */
+    void prepareFillOrKillBuy(Command command, long quantity) {
+        prepareMarketOrder(command, Side.BUY, quantity);
+        command.kind = CommandKind.FILL_OR_KILL;
+        command.price = pair.definition().maxPrice();
+    }
+
     private CommandKind adjustKind(CommandKind kind) {
         int count = orders.getCount();
         return switch (kind) {

@@ -119,6 +119,8 @@ public record Report(
             long intendedCount,
             long acceptedCount,
             @Nullable Double sendLagP99Ms,
+            Percentiles cancels,
+            Percentiles refusals,
             Map<String, Percentiles> populations) {}
 
     public record Percentiles(

@@ -182,6 +182,8 @@ public final class ReportBuilder {
                     lags.getCount(),
                     statistics.resultCountBySecond[second],
                     lags.getPercentileMillis(99),
+                    listPercentiles(statistics.cancelLatencies.mergeSecond(second)),
+                    listPercentiles(statistics.refusalDelays.mergeSecond(second)),
                     mapPopulations(group -> listPercentiles(group.latencies.mergeSecond(second)))));
         }
         return series;

@@ -8,12 +8,13 @@ public final class Sample {
     /** The latency of a command that was never accepted. */
     public static final int INFINITE_MICROS = Integer.MAX_VALUE;
 
-    static final int ENCODED_LENGTH = 20;
+    static final int ENCODED_LENGTH = 24;
 
     private static final Population[] POPULATIONS = Population.values();
     private static final int POPULATION_MASK = 3;
     private static final int REFUSED_FLAG = 4;
     private static final int REJECTED_FLAG = 8;
+    private static final int CANCEL_FLAG = 16;
     private static final int PAIR_INDEX_SHIFT = 8;
 
     public long intendedMicros;
@@ -24,6 +25,12 @@ public final class Sample {
 
     /** Whether a gateway refused the command at least once. */
     public boolean refused;
+
+    /** If refused, the time from intendedMicros to the first refusal. */
+    public int refusalMicros;
+
+    /** Whether the command is a cancel or a mass cancel. */
+    public boolean cancel;
 
     /** Whether the matcher's result was REJECTED. */
     public boolean rejected;
@@ -43,10 +50,14 @@ public final class Sample {
 
     @SuppressWarnings("EnumOrdinal") // A sample file is read only by the build that wrote it.
     void encodeTo(ByteBuffer buffer) {
-        int flags = population.ordinal() | (refused ? REFUSED_FLAG : 0) | (rejected ? REJECTED_FLAG : 0);
+        int flags = population.ordinal()
+                | (refused ? REFUSED_FLAG : 0)
+                | (rejected ? REJECTED_FLAG : 0)
+                | (cancel ? CANCEL_FLAG : 0);
         buffer.putLong(intendedMicros)
                 .putInt(latencyMicros)
                 .putInt(sendLagMicros)
+                .putInt(refusalMicros)
                 .putInt(pairIndex << PAIR_INDEX_SHIFT | flags);
     }
 
@@ -54,10 +65,12 @@ public final class Sample {
         intendedMicros = buffer.getLong();
         latencyMicros = buffer.getInt();
         sendLagMicros = buffer.getInt();
+        refusalMicros = buffer.getInt();
         int bits = buffer.getInt();
         pairIndex = bits >>> PAIR_INDEX_SHIFT;
         population = POPULATIONS[bits & POPULATION_MASK];
         refused = (bits & REFUSED_FLAG) != 0;
+        cancel = (bits & CANCEL_FLAG) != 0;
         rejected = (bits & REJECTED_FLAG) != 0;
     }
 }

@@ -31,6 +31,10 @@ final class SampleStatistics {
     final Group all;
     final Map<Population, Group> groups = new EnumMap<>(Population.class);
     final LatencySeries sendLags;
+    final LatencySeries cancelLatencies;
+
+    /** The time to the first refusal of each refused command. */
+    final LatencySeries refusalDelays;
 
     /** By the time of the result, unlike the latencies. */
     final long[] resultCountBySecond;
@@ -48,6 +52,8 @@ final class SampleStatistics {
         for (Population population : Population.values()) {
             groups.put(population, new Group(durationSeconds));
         }
+        cancelLatencies = new LatencySeries(durationSeconds);
+        refusalDelays = new LatencySeries(durationSeconds);
         sendLags = new LatencySeries(durationSeconds);
         resultCountBySecond = new long[(int) Math.ceil(durationSeconds)];
         windowsByPair = IntStream.range(0, pairCount)
@@ -78,6 +84,12 @@ final class SampleStatistics {
         all.recordSample(sample);
         getGroup(sample.population).recordSample(sample);
         sendLags.recordMicros(sample.intendedMicros, sample.sendLagMicros);
+        if (sample.cancel) {
+            cancelLatencies.recordMicros(sample.intendedMicros, sample.latencyMicros);
+        }
+        if (sample.refused) {
+            refusalDelays.recordMicros(sample.intendedMicros, sample.refusalMicros);
+        }
         rejectedCount += sample.rejected ? 1 : 0;
         if (sample.isAccepted() && sample.getResultMicros() < durationMicros) {
             resultCountBySecond[(int) (sample.getResultMicros() / 1_000_000)]++;

@@ -1,5 +1,6 @@
 package io.beacon.bench.run;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.beacon.bench.fault.FaultControlFile;
 import io.beacon.bench.load.LoadTarget;
 import io.beacon.bench.scenario.Fault;
@@ -8,13 +9,21 @@ import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.ConfigurationException;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.YamlFiles;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
+import io.beacon.coordinator.admin.AdminMessages;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.launcher.LocalCluster;
+import io.beacon.runtime.FreePorts;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +44,7 @@ final class BenchCluster implements AutoCloseable {
     private final LocalCluster processes;
     private final @Nullable FaultControlFile faultControl;
     private final Thread shutdownHook = new Thread(this::releaseCluster, "bench-shutdown");
+    private final List<LocalCluster> addedSpares = new ArrayList<>();
     private @Nullable AdminClient admin;
     private boolean policyEnabledBefore;
     private boolean released;
@@ -101,6 +111,25 @@ final class BenchCluster implements AutoCloseable {
         return client;
     }
 
+    /** Follows the operator's procedure: announces a spare, appends it to the cluster file and starts its process. */
+    synchronized void addSpare(AdminClient client) {
+        if (isAttached() || released) {
+            throw new IllegalStateException("a spare can be added only to the running cluster of the scenario");
+        }
+        int port = FreePorts.findRange(Member.PORT_COUNT);
+        Member spare = client.addPartition(new AdminMessages.AddPartitionRequest(FreePorts.LOOPBACK_HOST, port, true));
+        ObjectNode content = YamlFiles.readTree(file.getPath());
+        content.withArray("spares").add(FreePorts.LOOPBACK_HOST + ":" + port);
+        try {
+            YamlFiles.writeFile(file.getPath(), content);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        LocalCluster process = new LocalCluster(ClusterFile.readFile(file.getPath()));
+        addedSpares.add(process);
+        process.restartMember(spare);
+    }
+
     /** On an attached cluster the sessions get a random block of identifiers, so that they have no earlier orders. */
     LoadTarget createLoadTarget() {
         int block = isAttached() ? ThreadLocalRandom.current().nextInt(1, SESSION_ID_BLOCK_COUNT) : 0;
@@ -133,6 +162,7 @@ final class BenchCluster implements AutoCloseable {
             }
             return;
         }
+        addedSpares.forEach(LocalCluster::close);
         processes.close();
         DiskImages.deleteImages(file);
         if (!options.keepClusterData()) {

@@ -68,7 +68,7 @@ final class LoadDriver {
         RunRecord.GeneratorUsage usage;
         try (faults;
                 timeline) {
-            new OperatorEvents(plan, admin, timeline, migrationEnabled).scheduleEvents();
+            new OperatorEvents(plan, cluster, admin, timeline, migrationEnabled).scheduleEvents();
             faults.scheduleFaults(migrationEnabled);
             clock.sleepUntil(-POLICY_LEAD_SECONDS);
             admin.setPolicyEnabled(migrationEnabled);

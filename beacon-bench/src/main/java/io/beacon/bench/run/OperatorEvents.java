@@ -16,12 +16,15 @@ final class OperatorEvents {
     private static final int MAX_ATTEMPT_COUNT = 100;
 
     private final LoadPlan plan;
+    private final BenchCluster cluster;
     private final AdminClient admin;
     private final Timeline timeline;
     private final boolean migrationEnabled;
 
-    OperatorEvents(LoadPlan plan, AdminClient admin, Timeline timeline, boolean migrationEnabled) {
+    OperatorEvents(
+            LoadPlan plan, BenchCluster cluster, AdminClient admin, Timeline timeline, boolean migrationEnabled) {
         this.plan = plan;
+        this.cluster = cluster;
         this.admin = admin;
         this.timeline = timeline;
         this.migrationEnabled = migrationEnabled;
@@ -63,6 +66,7 @@ final class OperatorEvents {
                         "partition-" + partitionId,
                         () -> admin.setDraining(partitionId, event.action == Event.Action.DRAIN));
             }
+            case ADD_SPARE -> timeline.scheduleAction(seconds, name, "", () -> cluster.addSpare(admin));
             default -> throw new IllegalArgumentException("not an operator event: action=" + name);
         }
     }

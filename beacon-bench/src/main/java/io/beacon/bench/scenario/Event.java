@@ -21,12 +21,14 @@ public final class Event {
         OPEN(false),
         DRAIN(false),
         UNDRAIN(false),
+        ADD_SPARE(false),
         RECONNECT(true),
         STOP_READING(true),
         MASS_CANCEL(true),
         LIST_ORDERS(true),
         MARKET_BUY(true),
-        MARKET_SELL(true);
+        MARKET_SELL(true),
+        FILL_OR_KILL_BUY(true);
 
         private final boolean clientAction;
 
