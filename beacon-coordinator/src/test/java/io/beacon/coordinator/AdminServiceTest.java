@@ -113,6 +113,23 @@ class AdminServiceTest {
     }
 
     @Test
+    void shouldNotRepeatSessionIdsAfterTheStoreIsRestored() {
+        Map<String, String> oldRecords = cluster.ensemble.copyRecords();
+        int lastSessionId = 0;
+        for (int index = 0; index < 1_100; index++) {
+            lastSessionId =
+                    cluster.completeRequest(admin -> admin.createKey(7, false)).sessionId();
+        }
+
+        cluster.restartMembers(Role.COORDINATOR);
+        cluster.ensemble.restoreRecords(oldRecords);
+        cluster.waitUntilReady();
+
+        assertThat(cluster.completeRequest(admin -> admin.createKey(8, false)).sessionId())
+                .isGreaterThan(lastSessionId);
+    }
+
+    @Test
     void shouldFinishCancellingAnAccountAfterItsLeaderAndAnOwnerFail() {
         cluster.getProcess("partition-0").pause();
         var result = cluster.callAdmin(admin -> admin.setAccountDisabled(42, true));

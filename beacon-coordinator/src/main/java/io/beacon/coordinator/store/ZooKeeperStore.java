@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -24,6 +25,7 @@ import org.apache.curator.framework.recipes.leader.LeaderLatch;
 import org.apache.curator.framework.recipes.leader.LeaderLatchListener;
 import org.apache.curator.framework.state.SessionConnectionStateErrorPolicy;
 import org.apache.curator.retry.RetryNTimes;
+import org.apache.zookeeper.Watcher.Event.KeeperState;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,6 +85,14 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
     @Override
     public void start(Listener listener) {
         storeThread.execute(() -> {
+            client.getCuratorListenable().addListener((source, event) -> {
+                if (event.getWatchedEvent() != null && event.getWatchedEvent().getState() == KeeperState.AuthFailed) {
+                    LOG.warn(
+                            "ZooKeeper authentication failed; it may have a different cluster secret: coordinator={}",
+                            coordinatorName);
+                    CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(this::replaceSession);
+                }
+            });
             client.start();
             new Candidacy(listener).joinElection();
         });
@@ -109,6 +119,17 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
     public void close() {
         storeThread.shutdownNow();
         client.close();
+    }
+
+    /** A ZooKeeper handle never reconnects after a failed authentication, even if a lost connection caused that. */
+    private void replaceSession() {
+        try {
+            if (!storeThread.isShutdown()) {
+                client.getZookeeperClient().reset();
+            }
+        } catch (Exception e) {
+            LOG.warn("cannot start a new ZooKeeper session: coordinator={}", coordinatorName, e);
+        }
     }
 
     private static byte[] compressValue(String value) throws IOException {

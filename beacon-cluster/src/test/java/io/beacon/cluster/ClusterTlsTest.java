@@ -1,0 +1,112 @@
+package io.beacon.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a node checks about its TLS files before it listens. */
+@SuppressWarnings("NullAway.Init") // Set by JUnit and createCluster.
+class ClusterTlsTest {
+    @TempDir
+    Path directory;
+
+    private ClusterFile file;
+    private ClusterTls tls;
+
+    @BeforeEach
+    void createCluster() {
+        file = ClusterFile.createTemporary("tls: {enabled: true}", directory);
+        tls = file.getTls();
+    }
+
+    @Test
+    void shouldKeepTheCaOnRenewalAndRestrictPrivateKeysToTheOwner() throws IOException {
+        String ca = Files.readString(directory.resolve("tls/ca.pem"));
+        String certificate = Files.readString(tls.getCertificateFile());
+
+        tls.createCertificate(List.of("gateway.example"), Duration.ofDays(30));
+
+        assertThat(directory.resolve("tls/ca.pem")).hasContent(ca);
+        assertThat(Files.readString(tls.getCertificateFile())).isNotEqualTo(certificate);
+        assertThat(file.createNodeSecurity(file.getMember("gateway-0")).serverTls())
+                .isNotNull();
+        for (String name : List.of("tls/key.pem", "tls/ca-key.pem")) {
+            assertThat(Files.getPosixFilePermissions(directory.resolve(name)))
+                    .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        }
+    }
+
+    @Test
+    void shouldNeedTheKeyOnlyOnNodesWithATlsPort() throws IOException {
+        Files.delete(tls.getKeyFile());
+
+        assertThat(file.createClientSecurity().clientTls()).isNotNull();
+        assertThat(file.createNodeSecurity(file.getMember("journal-0")).linkKey())
+                .isNotNull();
+        assertGatewayRefused("tls.key_file", "does not exist");
+    }
+
+    @Test
+    void shouldRefuseMissingCertificate() throws IOException {
+        Files.delete(tls.getCertificateFile());
+
+        assertGatewayRefused("tls.certificate_file", "does not exist", "beacon tls create");
+    }
+
+    @Test
+    void shouldRefuseMalformedKeyWithoutQuotingIt() throws IOException {
+        Files.writeString(tls.getKeyFile(), "private-text");
+
+        assertThatThrownBy(() -> file.createNodeSecurity(file.getMember("gateway-0")))
+                .hasMessageContainingAll("private key", "key.pem")
+                .hasMessageNotContaining("private-text");
+    }
+
+    @Test
+    void shouldRefuseExpiredCertificate() throws IOException {
+        tls.createCertificate(List.of(), Duration.ofHours(-1));
+
+        assertGatewayRefused("tls.certificate_file", "has expired");
+    }
+
+    @Test
+    void shouldRefuseKeyOfAnotherCertificate() throws IOException {
+        Files.writeString(tls.getKeyFile(), Files.readString(directory.resolve("tls/ca-key.pem")));
+
+        assertGatewayRefused("key.pem is not the certificate's key");
+    }
+
+    @Test
+    void shouldRefuseCertificateForAnotherHost() throws IOException {
+        Files.writeString(file.getPath(), "{tls: {enabled: true}, host: 127.0.0.2}");
+        file = ClusterFile.readFile(file.getPath());
+
+        assertGatewayRefused("not valid for this host", "127.0.0.2");
+    }
+
+    @Test
+    void shouldAllowPlaintextOnOtherAddressesOnlyWithTheOptOut() throws IOException {
+        Files.writeString(file.getPath(), "host: 192.0.2.1\nsecret_file: secret\n");
+        assertThatThrownBy(() -> ClusterFile.readFile(file.getPath()))
+                .hasMessageContaining("allow_plaintext_on_trusted_network");
+
+        Files.writeString(
+                file.getPath(), "host: 192.0.2.1\nsecret_file: secret\nallow_plaintext_on_trusted_network: true\n");
+        assertThat(ClusterFile.readFile(file.getPath()).getTls().isEnabled()).isFalse();
+    }
+
+    private void assertGatewayRefused(String... expectedTexts) {
+        assertThatThrownBy(() -> file.createNodeSecurity(file.getMember("gateway-0")))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContainingAll(expectedTexts);
+    }
+}
