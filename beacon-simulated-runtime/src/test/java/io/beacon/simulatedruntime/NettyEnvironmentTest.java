@@ -17,6 +17,8 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,6 +107,39 @@ class NettyEnvironmentTest extends EnvironmentContract {
         for (Socket socket : sockets) {
             socket.close();
         }
+    }
+
+    @Test
+    void shouldReadAServersBacklogInOneRound() throws IOException {
+        int frameCount = 40;
+        ByteBuffer frames = ByteBuffer.allocate(frameCount * 1024).order(ByteOrder.LITTLE_ENDIAN);
+        for (int index = 0; index < frameCount; index++) {
+            frames.putInt(index * 1024, 1024 - Integer.BYTES);
+        }
+        Environment environment = startEnvironment("subscriber");
+        AtomicInteger roundCount = new AtomicInteger();
+        List<Integer> frameRounds = new CopyOnWriteArrayList<>();
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            runTask(environment, () -> {
+                environment.addPoller(() -> roundCount.incrementAndGet() < 0);
+                environment.connect(
+                        new Address(FreePorts.LOOPBACK_HOST, server.getLocalPort()),
+                        ConnectionKind.CLIENT,
+                        (connection, buffer, offset, length) -> frameRounds.add(roundCount.get()));
+            });
+            try (Socket socket = server.accept()) {
+                runTask(environment, () -> {
+                    try {
+                        socket.getOutputStream().write(frames.array());
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                    LockSupport.parkNanos(MILLISECONDS.toNanos(100));
+                });
+                waitUntil(() -> frameRounds.size() == frameCount);
+            }
+        }
+        assertThat(frameRounds).containsOnly(frameRounds.get(0));
     }
 
     @Test
