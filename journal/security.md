@@ -34,6 +34,12 @@ including their overhead. JDK 17.0.15, the best of 6 passes, on a 32-core AMD EP
 A command with its own socket read and write costs a gateway about 22 µs, so 0.8 µs does not justify a native library. The
 JDK's garbage is the reason to reconsider, if collections show in the latency of `slice-tls`.
 
+A full handshake costs the server 1.7 ms and the client 3.4 ms with the JDK, and 0.3 ms and 0.7 ms with BoringSSL. All but
+the client's first 1 ms runs off the event loop. With 6,000 sessions on one load thread, that millisecond made rounds so long
+that heartbeats were late, the gateways closed idle sessions, and the reconnections kept the thread busy: logging in took
+122 s, with 16,167 idle timeouts on one gateway. `ClientContext` now catches up on late ticks: 29 s and none. Both figures are
+single runs of `slice-tls` with `--scale 0.05`, at nice 19 under a load average of about 60.
+
 A client abandoned a connection attempt after 800 ms. With TLS, the attempt includes a handshake that may wait behind
 thousands of others after a gateway failure, and abandoning it wastes the server's work. That timeout now doubles with each
 consecutive expiry.

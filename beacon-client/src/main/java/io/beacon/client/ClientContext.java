@@ -46,6 +46,7 @@ public final class ClientContext {
     private final Runnable sliceTask = this::runSlice;
     private int nextLinkIndex;
     private boolean timerScheduled;
+    private long sliceScheduledNanos;
 
     public ClientContext(Environment environment, ClientSettings settings) {
         this.environment = environment;
@@ -65,12 +66,20 @@ public final class ClientContext {
 
     private void scheduleSlice() {
         timerScheduled = true;
+        sliceScheduledNanos = environment.getMonotonicNanos();
         environment.schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS) / getSliceCount(), sliceTask);
     }
 
+    /**
+     * A late timer runs the missed slices too, but at most one tick. Otherwise long rounds, as during thousands of TLS
+     * handshakes, would delay heartbeats until the server closes the sessions.
+     */
     private void runSlice() {
         int sliceCount = getSliceCount();
-        int endIndex = Math.min(links.size(), nextLinkIndex + (links.size() + sliceCount - 1) / sliceCount);
+        long elapsedNanos = environment.getMonotonicNanos() - sliceScheduledNanos;
+        long elapsedSliceCount = Math.max(1, elapsedNanos * sliceCount / TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS));
+        int sliceLength = (links.size() + sliceCount - 1) / sliceCount;
+        int endIndex = (int) Math.min(links.size(), nextLinkIndex + elapsedSliceCount * sliceLength);
         while (nextLinkIndex < endIndex) {
             links.get(nextLinkIndex++).onTick();
         }
