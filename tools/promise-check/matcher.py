@@ -1,0 +1,290 @@
+"""A matcher written from docs/matching-rules.md. An entry is an Outcome that has only the entry's fields."""
+from bisect import bisect_left, insort
+from collections import defaultdict
+from dataclasses import dataclass
+
+import protocol as p
+from protocol import Outcome
+
+(INVALID_ENTRY_TYPE, PAIR_NOT_CONFIGURED, PAIR_HALTED, PAIR_CANCEL_ONLY, INVALID_SIDE, INVALID_ORDER_TYPE,
+ INVALID_SELF_TRADE_PREVENTION, INVALID_CLIENT_ORDER_ID, INVALID_PRICE, INVALID_QUANTITY, NOTIONAL_OVERFLOW,
+ DUPLICATE_CLIENT_ORDER_ID, UNKNOWN_ORDER, QUANTITY_NOT_ABOVE_FILLED, ACCOUNT_ORDER_LIMIT, BOOK_FULL,
+ POST_ONLY_WOULD_TRADE, ACCOUNT_MISMATCH, REQUESTED, UNFILLED, SELF_TRADE, MASS_CANCEL, DISCONNECTED,
+ OPERATOR) = range(1, 25)
+OPEN, CANCEL_ONLY, HALTED = range(3)
+RESTING_TYPES = (p.GOOD_TILL_CANCELLED, p.POST_ONLY)
+
+
+@dataclass
+class SessionState:
+    account_id: int
+    request_sequence: int = 0
+    gateway_id: int = 0
+    cancel_on_disconnect: bool = False
+    chain_end: int = 0
+
+
+@dataclass
+class Order:
+    order_id: int
+    session_id: int
+    account_id: int
+    client_order_id: int
+    side: int
+    order_type: int
+    self_trade_prevention: int
+    price: int
+    quantity: int
+    filled_quantity: int = 0
+    priority: tuple = ()
+
+    @property
+    def remaining_quantity(self):
+        return self.quantity - self.filled_quantity
+
+    def get_fields(self, **overrides):
+        return dict(order_id=self.order_id, client_order_id=self.client_order_id, side=self.side,
+                    order_type=self.order_type, self_trade_prevention=self.self_trade_prevention, price=self.price,
+                    quantity=self.quantity, remaining_quantity=self.remaining_quantity,
+                    filled_quantity=self.filled_quantity) | overrides
+
+
+class Rejection(Exception):
+    """Its argument is the reason."""
+
+
+def require_condition(condition, reason):
+    if not condition:
+        raise Rejection(reason)
+
+
+class Matcher:
+    def __init__(self):
+        self.sequence = self.entry_sequence = 0
+        self.configuration, self.status = None, OPEN
+        self.sessions = {}
+        self.account_orders = defaultdict(dict)  # accountId: {orderId: Order}, in the order of entering the book
+        self.client_orders = {}  # (accountId, clientOrderId): Order
+        self.books = {p.BUY: [], p.SELL: []}  # (priority, Order), best last
+        self.entry, self.outcomes = None, []
+
+    def apply_entry(self, entry, entry_sequence):
+        """Returns the entry's outcomes."""
+        self.entry, self.entry_sequence, self.outcomes = entry, entry_sequence, []
+        if p.NEW_ORDER <= entry.entry_type <= p.LIST_ORDERS or entry.entry_type in (p.SESSION_FENCE, p.SESSION_END):
+            self.apply_session_entry(entry)
+        else:
+            self.apply_control_entry(entry)
+        return self.outcomes
+
+    def emit_outcome(self, template, is_chained, **fields):
+        self.sequence += 1
+        if is_chained:
+            session = self.sessions[fields.get("session_id", template.session_id)]
+            fields["previous_session_sequence"], session.chain_end = session.chain_end, self.sequence
+        self.outcomes.append(template._replace(
+            sequence=self.sequence, entry_sequence=self.entry_sequence, entry_type=self.entry.entry_type,
+            timestamp_nanos=self.entry.timestamp_nanos, **fields))
+
+    def emit_ack(self, **fields):
+        self.emit_outcome(self.entry, True, outcome_type=p.ACCEPTED, **fields)
+
+    def emit_report(self, outcome_type, order, placement, session_id=None, **overrides):
+        session_id = order.session_id if session_id is None else session_id
+        self.emit_outcome(Outcome(), True, outcome_type=outcome_type, placement=placement, session_id=session_id,
+                          account_id=order.account_id, gateway_id=self.sessions[session_id].gateway_id,
+                          **order.get_fields(**overrides))
+
+    def apply_control_entry(self, entry):
+        is_known = p.NEW_ORDER <= entry.entry_type <= p.CANCEL_ACCOUNT
+        self.emit_outcome(entry, False, outcome_type=p.CONTROL, reason=0 if is_known else INVALID_ENTRY_TYPE)
+        if entry.entry_type == p.PAIR_CONFIGURATION:
+            self.configuration = dict(
+                max_price=entry.request_sequence, min_quantity=entry.client_order_id, max_quantity=entry.price,
+                max_account_order_count=entry.quantity & 0xFFFFFFFF, max_resting_order_count=entry.quantity >> 32)
+        elif entry.entry_type == p.TRADING_STATUS and entry.side <= HALTED:
+            self.status = entry.side
+        elif entry.entry_type == p.CANCEL_ACCOUNT:
+            for order in list(self.account_orders[entry.account_id].values()):
+                self.cancel_resting_order(order, OPERATOR)
+        elif entry.entry_type == p.GATEWAY_LOST:
+            for session_id, session in self.sessions.items():
+                if session.gateway_id == entry.gateway_id and session.cancel_on_disconnect:
+                    session.cancel_on_disconnect = False
+                    self.cancel_session_orders(session_id)
+
+    def apply_session_entry(self, entry):
+        session = self.sessions.setdefault(entry.session_id, SessionState(entry.account_id))
+        generation = session.request_sequence >> p.GENERATION_SHIFT
+        if entry.request_sequence >> p.GENERATION_SHIFT < generation:
+            self.emit_outcome(Outcome(), False, outcome_type=p.SESSION_SUPERSEDED, session_id=entry.session_id,
+                              gateway_id=entry.gateway_id, request_sequence=generation << p.GENERATION_SHIFT)
+            return
+        if entry.request_sequence <= session.request_sequence:
+            return
+        had_cancel_on_disconnect = session.cancel_on_disconnect
+        session.request_sequence, session.gateway_id = entry.request_sequence, entry.gateway_id
+        session.cancel_on_disconnect = entry.cancel_on_disconnect == 1
+        if entry.entry_type == p.SESSION_FENCE:
+            self.emit_outcome(entry, False, outcome_type=p.CONTROL, previous_session_sequence=session.chain_end)
+            if had_cancel_on_disconnect:
+                self.cancel_session_orders(entry.session_id)
+        elif entry.entry_type == p.SESSION_END:
+            self.emit_outcome(entry, False, outcome_type=p.CONTROL)
+            if session.cancel_on_disconnect:
+                self.cancel_session_orders(entry.session_id)
+            session.cancel_on_disconnect = False
+        else:
+            try:
+                self.apply_command(entry, session.account_id)
+            except Rejection as rejection:
+                self.emit_outcome(entry, True, outcome_type=p.REJECTED, reason=rejection.args[0])
+
+    def apply_command(self, entry, account_id):
+        require_condition(self.configuration, PAIR_NOT_CONFIGURED)
+        require_condition(self.status != HALTED or entry.entry_type == p.LIST_ORDERS, PAIR_HALTED)
+        require_condition(self.status == OPEN or entry.entry_type not in (p.NEW_ORDER, p.REPLACE), PAIR_CANCEL_ONLY)
+        handlers = self.place_order, self.cancel_order, self.replace_order, self.cancel_all_orders, self.list_orders
+        handlers[entry.entry_type - p.NEW_ORDER](entry, account_id)
+
+    def validate_amounts(self, price, quantity, is_market=False):
+        limits = self.configuration
+        require_condition(price == 0 if is_market else 1 <= price <= limits["max_price"], INVALID_PRICE)
+        require_condition(max(1, limits["min_quantity"]) <= quantity <= limits["max_quantity"], INVALID_QUANTITY)
+        require_condition(price * quantity < 1 << 63, NOTIONAL_OVERFLOW)
+
+    def find_order(self, account_id, client_order_id):
+        require_condition((account_id, client_order_id) in self.client_orders, UNKNOWN_ORDER)
+        return self.client_orders[account_id, client_order_id]
+
+    def iterate_makers(self, side, price):
+        """Yields the opposite orders within the limit, best first. A price of 0 has no limit."""
+        for _, maker in reversed(self.books[p.BUY + p.SELL - side]):
+            if price and (maker.price > price if side == p.BUY else maker.price < price):
+                return
+            yield maker
+
+    def find_maker(self, side, price):
+        return next(self.iterate_makers(side, price), None)
+
+    def insert_order(self, order):
+        order.priority = (order.price if order.side == p.BUY else -order.price, -self.entry_sequence)
+        insort(self.books[order.side], (order.priority, order))
+        self.account_orders[order.account_id][order.order_id] = order
+        self.client_orders[order.account_id, order.client_order_id] = order
+
+    def remove_order(self, order):
+        book = self.books[order.side]
+        del book[bisect_left(book, (order.priority,))]
+        del self.account_orders[order.account_id][order.order_id]
+        del self.client_orders[order.account_id, order.client_order_id]
+
+    def cancel_resting_order(self, order, reason):
+        self.remove_order(order)
+        self.emit_report(p.CANCELLED, order, 1, reason=reason, remaining_quantity=0)
+
+    def cancel_session_orders(self, session_id):
+        for order in list(self.account_orders[self.sessions[session_id].account_id].values()):
+            if order.session_id == session_id:
+                self.cancel_resting_order(order, DISCONNECTED)
+
+    def place_order(self, entry, account_id):
+        require_condition(entry.side in (p.BUY, p.SELL), INVALID_SIDE)
+        require_condition(p.GOOD_TILL_CANCELLED <= entry.order_type <= p.MARKET, INVALID_ORDER_TYPE)
+        require_condition(entry.self_trade_prevention <= p.CANCEL_BOTH, INVALID_SELF_TRADE_PREVENTION)
+        require_condition(entry.client_order_id > 0, INVALID_CLIENT_ORDER_ID)
+        self.validate_amounts(entry.price, entry.quantity, entry.order_type == p.MARKET)
+        require_condition((account_id, entry.client_order_id) not in self.client_orders, DUPLICATE_CLIENT_ORDER_ID)
+        can_rest, limits = entry.order_type in RESTING_TYPES, self.configuration
+        if can_rest:
+            require_condition(len(self.account_orders[account_id]) < limits["max_account_order_count"], ACCOUNT_ORDER_LIMIT)
+            require_condition(len(self.client_orders) < limits["max_resting_order_count"], BOOK_FULL)
+        crosses = self.find_maker(entry.side, entry.price) is not None
+        require_condition(not (crosses and entry.order_type == p.POST_ONLY), POST_ONLY_WOULD_TRADE)
+        order = Order(self.entry_sequence, entry.session_id, account_id, entry.client_order_id, entry.side,
+                      entry.order_type, entry.self_trade_prevention, entry.price, entry.quantity)
+        rests = can_rest and not crosses
+        self.emit_ack(order_id=order.order_id, remaining_quantity=order.quantity, placement=int(rests))
+        if rests:
+            self.insert_order(order)
+        else:
+            self.match_order(order)
+
+    def can_fill_order(self, taker):
+        available_quantity = 0
+        for maker in self.iterate_makers(taker.side, taker.price):
+            if maker.account_id != taker.account_id:
+                available_quantity += maker.remaining_quantity
+                if available_quantity >= taker.quantity:
+                    return True
+            elif taker.self_trade_prevention != p.CANCEL_MAKER:
+                break
+        return False
+
+    def match_order(self, taker):
+        can_trade = taker.order_type != p.FILL_OR_KILL or self.can_fill_order(taker)
+        while can_trade and taker.remaining_quantity and (maker := self.find_maker(taker.side, taker.price)):
+            if maker.account_id == taker.account_id:
+                if taker.self_trade_prevention != p.CANCEL_TAKER:
+                    self.cancel_resting_order(maker, SELF_TRADE)
+                if taker.self_trade_prevention != p.CANCEL_MAKER:
+                    self.emit_report(p.CANCELLED, taker, 0, reason=SELF_TRADE, remaining_quantity=0)
+                    return
+                continue
+            quantity = min(maker.remaining_quantity, taker.remaining_quantity)
+            for order, other, placement in ((maker, taker, 1), (taker, maker, 0)):
+                order.filled_quantity += quantity
+                self.emit_report(p.FILL, order, placement, price=maker.price, quantity=quantity, related_id=other.order_id)
+            if not maker.remaining_quantity:
+                self.remove_order(maker)
+        if taker.remaining_quantity and taker.order_type == p.GOOD_TILL_CANCELLED:
+            self.insert_order(taker)
+            self.emit_report(p.RESTED, taker, 1)
+        elif taker.remaining_quantity:
+            self.emit_report(p.CANCELLED, taker, 0, reason=UNFILLED, remaining_quantity=0)
+
+    def cancel_order(self, entry, account_id):
+        order = self.find_order(account_id, entry.client_order_id)
+        self.remove_order(order)
+        self.emit_ack(placement=1, **order.get_fields(remaining_quantity=0))
+        if order.session_id != entry.session_id:
+            self.emit_report(p.CANCELLED, order, 1, reason=REQUESTED, remaining_quantity=0)
+
+    def replace_order(self, entry, account_id):
+        order = self.find_order(account_id, entry.client_order_id)
+        require_condition(entry.related_id >= 0, INVALID_CLIENT_ORDER_ID)
+        self.validate_amounts(entry.price, entry.quantity)
+        require_condition(entry.quantity > order.filled_quantity, QUANTITY_NOT_ABOVE_FILLED)
+        new_id = entry.related_id or entry.client_order_id
+        require_condition(self.client_orders.get((account_id, new_id), order) is order, DUPLICATE_CLIENT_ORDER_ID)
+        crosses = self.find_maker(order.side, entry.price) is not None
+        require_condition(not (crosses and order.order_type == p.POST_ONLY), POST_ONLY_WOULD_TRADE)
+        keeps_priority = entry.price == order.price and entry.quantity <= order.quantity
+        if keeps_priority:
+            self.client_orders[account_id, new_id] = self.client_orders.pop((account_id, order.client_order_id))
+        else:
+            self.remove_order(order)
+        order.client_order_id, order.price, order.quantity = new_id, entry.price, entry.quantity
+        self.emit_ack(placement=int(not crosses), **order.get_fields(client_order_id=entry.client_order_id))
+        if order.session_id != entry.session_id:
+            self.emit_report(p.REPLACED, order, int(not crosses), related_id=entry.client_order_id)
+        if crosses:
+            self.match_order(order)
+        elif not keeps_priority:
+            self.insert_order(order)
+
+    def cancel_all_orders(self, entry, account_id):
+        require_condition(entry.side <= p.SELL, INVALID_SIDE)
+        self.emit_ack()
+        for order in list(self.account_orders[account_id].values()):
+            if entry.side in (0, order.side):
+                self.cancel_resting_order(order, MASS_CANCEL)
+
+    def list_orders(self, entry, account_id):
+        if entry.client_order_id:
+            orders = [self.find_order(account_id, entry.client_order_id)]
+        else:
+            orders = self.account_orders[account_id].values()
+        self.emit_ack(remaining_quantity=len(orders))
+        for order in orders:
+            self.emit_report(p.OPEN_ORDER, order, 1, session_id=entry.session_id)
