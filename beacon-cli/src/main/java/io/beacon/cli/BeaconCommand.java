@@ -12,6 +12,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             DemoCommand.class,
             BenchCommand.class,
+            GenerateCommand.class,
             ClusterCommand.class,
             JournalCommand.class,
             NodeCommand.class,

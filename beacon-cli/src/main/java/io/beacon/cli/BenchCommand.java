@@ -7,6 +7,7 @@ import io.beacon.bench.run.BenchRun;
 import io.beacon.bench.run.OutputDirectory;
 import io.beacon.bench.scenario.Scenario;
 import io.beacon.cli.node.NodeRole;
+import io.beacon.runtime.Address;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -63,15 +65,35 @@ final class BenchCommand implements Callable<Integer> {
             description = "Multiply the rates and preloads by a factor up to 1. The report labels the run as reduced.")
     double loadScale = 1;
 
+    @Option(
+            names = "--generators",
+            paramLabel = "N",
+            description = "Let N processes of 'beacon generate' on the gateways' machines send the load.")
+    int generatorCount;
+
+    @Option(
+            names = "--barrier",
+            paramLabel = "HOST:PORT",
+            converter = AddressConverter.class,
+            description = "The address of this machine to which those processes connect.")
+    @Nullable
+    Address barrierAddress;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if ((generatorCount != 0 || barrierAddress != null)
+                && (generatorCount <= 0 || barrierAddress == null || attachedClusterFile == null)) {
+            throw new ParameterException(
+                    spec.commandLine(), "a positive --generators, --barrier and --attach are required together");
+        }
         BenchOptions options = new BenchOptions(
                 scenarioFile.toString(),
                 outputDirectory,
                 seed,
                 !migrationDisabled,
                 attachedClusterFile,
-                keepClusterData);
+                keepClusterData,
+                barrierAddress == null ? null : new BenchOptions.RemoteGenerators(generatorCount, barrierAddress));
         Scenario scenario = Scenario.readFile(scenarioFile);
         scenario.scaleLoad(loadScale);
         Report report = runScenario(scenario, options, spec.commandLine().getOut());

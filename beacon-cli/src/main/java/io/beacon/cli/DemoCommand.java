@@ -45,7 +45,8 @@ final class DemoCommand implements Callable<Integer> {
                     DemoScenario.FULL_CORE_COUNT,
                     DemoScenario.FULL_MEMORY_GIBIBYTES);
         }
-        BenchOptions options = new BenchOptions("demo", outputDirectory, BenchCommand.createSeed(), true, null, false);
+        BenchOptions options =
+                new BenchOptions("demo", outputDirectory, BenchCommand.createSeed(), true, null, false, null);
         Report report = BenchCommand.runScenario(demo.scenario(), options, output);
         if (!report.isPassed()) {
             return ExitCode.SOFTWARE;

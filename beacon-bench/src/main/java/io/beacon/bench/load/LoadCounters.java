@@ -26,7 +26,7 @@ public final class LoadCounters {
     /** Why a gateway ended a session permanently, or null. */
     public @Nullable String termination;
 
-    void addCounters(LoadCounters other) {
+    public void addCounters(LoadCounters other) {
         loggedInCount += other.loggedInCount;
         connectionLossCount += other.connectionLossCount;
         pendingCount += other.pendingCount;

@@ -3,10 +3,13 @@ package io.beacon.bench.load;
 import io.beacon.bench.report.EpochChange;
 import io.beacon.bench.report.SampleFile;
 import io.beacon.bench.scenario.LoadPlan;
+import io.beacon.bench.scenario.SessionPlan;
 import io.beacon.history.HistoryFile;
 import io.beacon.history.HistoryWriter;
 import io.beacon.runtime.NettyEnvironment;
 import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,18 +21,12 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * The load threads and stream recorders of one process. A run may consist of several processes: each takes every
- * processCount-th shard and pair, and writes its own history and sample files. One thread calls the methods.
+ * The load threads and stream recorders of one process. A run may consist of several processes: each takes some of the
+ * sessions and every processCount-th stream, and writes its own history and sample files. One thread calls the methods.
  */
-public final class LoadGenerator implements AutoCloseable {
-    /** With one write and one read per command, a thread is about half busy at this rate. */
-    private static final double COMMANDS_PER_SECOND_PER_THREAD = 30_000;
-
+public final class LoadGenerator implements LoadSource {
     private static final double COMMANDS_PER_SECOND_PER_RECORDER = 700_000;
     private static final int RECORDER_BATCH_MICROS = 2000;
-
-    /** This process's part of a run, in which each process has threadCount load threads. */
-    public record Placement(int processIndex, int processCount, int threadCount) {}
 
     private record Hosted<T>(NettyEnvironment environment, T value) {}
 
@@ -45,16 +42,6 @@ public final class LoadGenerator implements AutoCloseable {
         this.placement = placement;
         this.sampleDirectory = sampleDirectory;
         history = HistoryFile.create(historyDirectory, placement.processIndex(), placement.processCount());
-    }
-
-    /** Returns the scenario's thread count, or one that suits its rate and leaves most cores to a local cluster. */
-    public static int chooseThreadCount(LoadPlan plan, int coreCount) {
-        int threadCount = plan.getScenario().generator.threadCount;
-        if (threadCount == 0) {
-            threadCount = (int)
-                    Math.min(coreCount / 4.0, Math.ceil(plan.getPeakPerSecond() / COMMANDS_PER_SECOND_PER_THREAD));
-        }
-        return Math.max(1, Math.min(threadCount, plan.getSessions().size()));
     }
 
     /** Starts the threads, which subscribe to the streams and log in. */
@@ -77,8 +64,11 @@ public final class LoadGenerator implements AutoCloseable {
                     environment -> new StreamRecorder(
                             environment, target, plan.getSessions().size(), pairIds, writer)));
         }
-        int shardCount = placement.threadCount() * processCount;
-        for (int index = 0; index < placement.threadCount(); index++) {
+        List<List<SessionPlan>> sessionsByThread =
+                placement.divideSessions(plan, target, Runtime.getRuntime().availableProcessors());
+        int shardCount = sessionsByThread.size() * processCount;
+        for (int index = 0; index < sessionsByThread.size(); index++) {
+            List<SessionPlan> sessions = sessionsByThread.get(index);
             int shardIndex = index * processCount + placement.processIndex();
             HistoryWriter writer = history.createWriter();
             SampleFile samples = new SampleFile(sampleDirectory, shardIndex);
@@ -88,64 +78,101 @@ public final class LoadGenerator implements AutoCloseable {
                     plan.getScenario().generator.pacingMicros,
                     target,
                     environment -> new LoadShard(
-                            environment, plan, target, shardIndex, shardCount, writer, samples::appendSample)));
+                            environment,
+                            plan,
+                            target,
+                            sessions,
+                            shardIndex,
+                            shardCount,
+                            writer,
+                            samples::appendSample)));
         }
     }
 
+    @Override
     public void startPreload() {
         runOnEach(shards, LoadShard::startPreload);
     }
 
-    /** Starts the schedule. originEpochNanos is the end of the warm-up, which must not have begun yet. */
+    @Override
+    public void prepareLoad() {
+        System.gc();
+    }
+
+    @Override
     public void startLoad(long originEpochNanos) {
         runOnEach(shards, shard -> shard.startLoad(originEpochNanos));
     }
 
+    @Override
     public boolean isLoadFinished() {
         return !callOnEach(shards, LoadShard::isLoadFinished).contains(false);
     }
 
+    @Override
     public LoadCounters sumCounters() {
         LoadCounters sum = new LoadCounters();
         callOnEach(shards, LoadShard::copyCounters).forEach(sum::addCounters);
         return sum;
     }
 
-    /** Returns the total working time of each load thread. */
-    public List<Long> listBusyNanos() {
-        return shards.stream()
-                .map(shard -> shard.environment()
-                        .call(shard.environment()::getBusyNanos)
-                        .join())
-                .toList();
+    @Override
+    public Usage getUsage() {
+        List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans();
+        return new Usage(
+                shards.stream()
+                        .map(shard -> shard.environment()
+                                .call(shard.environment()::getBusyNanos)
+                                .join())
+                        .toList(),
+                collectors.stream()
+                        .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+                        .sum(),
+                collectors.stream()
+                        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                        .sum());
     }
 
-    /** Returns how many reports for the run's sessions the streams hold. At rest, the sessions have received as many. */
+    @Override
     public long countStreamReports() {
         return callOnEach(recorders, StreamRecorder::getReportCount).stream()
                 .mapToLong(Long::longValue)
                 .sum();
     }
 
-    /** Tells the subscribers how far their streams reach, so that they leave a feed that is stalled. */
+    @Override
     public void requireReportedSequences() {
+        requireSequences(findHighestSequences());
+    }
+
+    /** Returns the highest outcome sequence that a session of this process has received, by pairId. */
+    public Map<Integer, Long> findHighestSequences() {
         Map<Integer, Long> sequences = new HashMap<>();
         for (Map<Integer, Long> shardSequences : callOnEach(shards, LoadShard::findHighestSequences)) {
             shardSequences.forEach((pairId, sequence) -> sequences.merge(pairId, sequence, Math::max));
         }
+        return sequences;
+    }
+
+    /** Makes each subscriber leave a feed that stalls before the sequence that the map has for its pairId. */
+    public void requireSequences(Map<Integer, Long> sequences) {
         runOnEach(recorders, recorder -> recorder.requireSequences(pairId -> sequences.getOrDefault(pairId, 0L)));
     }
 
-    /** Returns the changes that the streams have shown so far; those of one pair are in stream order. */
+    @Override
     public List<EpochChange> listEpochChanges() {
         return callOnEach(recorders, StreamRecorder::copyEpochChanges).stream()
                 .flatMap(List::stream)
                 .toList();
     }
 
-    /** Ends the recording. The streams end first, so they lack the cancellations that closing the sessions causes. */
-    public void stopClients() {
+    public void stopStreams() {
         runOnEach(recorders, StreamRecorder::stop);
+    }
+
+    @Override
+    public void stopClients() {
+        stopStreams();
         runOnEach(shards, LoadShard::stop);
     }
 

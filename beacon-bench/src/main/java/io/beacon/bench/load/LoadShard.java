@@ -44,6 +44,7 @@ final class LoadShard {
             Environment environment,
             LoadPlan plan,
             LoadTarget target,
+            List<SessionPlan> sessions,
             int shardIndex,
             int shardCount,
             HistoryWriter history,
@@ -52,7 +53,7 @@ final class LoadShard {
         pacingNanos = TimeUnit.MICROSECONDS.toNanos(plan.getScenario().generator.pacingMicros);
         context = new ShardContext(environment, plan, history, sampleSink);
         tracker = new CommandTracker(context);
-        plan.divideSessions(shardCount).get(shardIndex).forEach(session -> addSession(target, session));
+        sessions.forEach(session -> addSession(target, session));
         SplittableRandom random =
                 new SplittableRandom(new SplittableRandom(plan.getSeed()).nextLong() + shardIndex).split();
         preloader = new Preloader(context.traders, tracker, random.split());

@@ -31,24 +31,26 @@ public record LoadTarget(Catalog catalog, ApiKeys apiKeys, int firstSessionId, N
         return apiKeys.createKey(new ApiKeys.Identity(firstSessionId - 1, firstSessionId - 1, true));
     }
 
-    /** Returns the group's gateways, rotated so that the sessions spread evenly over them. */
     List<Address> listGateways(SessionPlan session) {
-        List<Address> addresses = new ArrayList<>();
+        return listGatewayMembers(session).stream()
+                .map(gateway -> session.group().protocol.getAddress(gateway))
+                .toList();
+    }
+
+    /** Returns the group's gateways, ordered so that the sessions spread evenly over them, also after a failover. */
+    List<Member> listGatewayMembers(SessionPlan session) {
         List<Integer> indexes = session.group().gateways;
-        for (Member gateway : catalog.getMembers(Role.GATEWAY)) {
-            if (indexes.isEmpty() || indexes.contains(gateway.index())) {
-                addresses.add(session.group().protocol.getAddress(gateway));
-            }
-        }
-        if (addresses.isEmpty()) {
+        List<Member> gateways = new ArrayList<>(catalog.getMembers(Role.GATEWAY));
+        gateways.removeIf(gateway -> !indexes.isEmpty() && !indexes.contains(gateway.index()));
+        if (gateways.isEmpty()) {
             throw new IllegalArgumentException("the cluster has none of the gateways " + indexes
                     + " of the session group " + session.group().name);
         }
-        // Pairs are assigned round robin too; the second term keeps a gateway from getting only some of
-        // them.
-        int index = session.index();
-        Collections.rotate(addresses, index + Integer.bitCount(index / addresses.size()));
-        return addresses;
+        // Pairs are assigned round robin too; the second term keeps a gateway from getting only some of them.
+        int cycleIndex = session.index() / gateways.size();
+        Collections.rotate(gateways, session.index() + Integer.bitCount(cycleIndex));
+        Collections.rotate(gateways.subList(1, gateways.size()), cycleIndex);
+        return gateways;
     }
 
     List<Address> listFeeds(int pairId) {

@@ -43,6 +43,7 @@ public record Report(
         Generator generator,
         Machine machine,
         VerificationResult verification,
+        List<ResourceSample> resources,
         List<Second> timeSeries) {
 
     /** partitionCount excludes the spares. */
@@ -111,6 +112,20 @@ public record Report(
             @Nullable Double sendLagMaxMs,
             long garbageCollectionCount,
             long garbageCollectionMs) {}
+
+    /** The nodes that run on the bench process's machine, by role. */
+    public record ResourceSample(double atSeconds, Map<String, RoleResources> roles) {}
+
+    /** Sums over a role's processes. cpuCores is the mean since the previous sample. */
+    public record RoleResources(int processCount, long anonymousMebibytes, double cpuCores, long threadCount) {
+        public RoleResources addResources(RoleResources other) {
+            return new RoleResources(
+                    processCount + other.processCount,
+                    anonymousMebibytes + other.anonymousMebibytes,
+                    cpuCores + other.cpuCores,
+                    threadCount + other.threadCount);
+        }
+    }
 
     public record Machine(int coreCount, String operatingSystem, String javaVersion) {}
 

@@ -80,6 +80,7 @@ public final class ReportBuilder {
                         System.getProperty("os.name") + " " + System.getProperty("os.arch"),
                         Runtime.version().toString()),
                 verification,
+                run.resources(),
                 createTimeSeries());
     }
 

@@ -18,7 +18,8 @@ public record RunRecord(
         List<ObservedMigration> migrations,
         List<EpochChange> epochChanges,
         List<InjectedFault> faults,
-        List<Report.EventResult> events) {
+        List<Report.EventResult> events,
+        List<Report.ResourceSample> resources) {
 
     public record GeneratorUsage(int threadCount, double utilization, long collectionCount, long collectionMillis) {}
 

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class BenchCluster implements AutoCloseable {
     private static final String FAULT_HOOK_MAIN_CLASS = "io.beacon.cli.FaultHookMain";
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
-    private static final Duration ATTACH_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration ATTACH_TIMEOUT = Duration.ofSeconds(60);
 
     /** All blocks end below 500,000,000, where the identifiers that the coordinator assigns start. */
     private static final int FIRST_SESSION_ID = 100_000_001;

@@ -1,6 +1,10 @@
 package io.beacon.bench.run;
 
+import io.beacon.bench.distributed.BarrierServer;
+import io.beacon.bench.distributed.RunParameters;
 import io.beacon.bench.load.LoadGenerator;
+import io.beacon.bench.load.LoadTarget;
+import io.beacon.bench.load.Placement;
 import io.beacon.bench.report.Report;
 import io.beacon.bench.report.ReportBuilder;
 import io.beacon.bench.report.RunRecord;
@@ -13,12 +17,18 @@ import io.beacon.cluster.ConfigurationException;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.history.HistoryVerifier;
 import io.beacon.history.VerificationResult;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.FreePorts;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.function.Consumer;
 
 /** Runs a scenario from start to report: cluster, load, verification. */
 public final class BenchRun {
+    private static final Duration GENERATOR_TIMEOUT = Duration.ofMinutes(5);
+
     private final Scenario scenario;
     private final BenchOptions options;
     private final OutputDirectory output;
@@ -59,7 +69,7 @@ public final class BenchRun {
                 catalog,
                 verification);
         report.writeFile(output.getReportFile());
-        OutputDirectory.deleteRecursively(output.getSampleDirectory());
+        output.deleteSamples();
         return report;
     }
 
@@ -87,14 +97,45 @@ public final class BenchRun {
 
     private RunRecord generateLoad(LoadPlan plan, BenchCluster cluster, AdminClient admin)
             throws IOException, InterruptedException {
-        int threadCount =
-                LoadGenerator.chooseThreadCount(plan, Runtime.getRuntime().availableProcessors());
-        LoadGenerator.Placement placement = new LoadGenerator.Placement(0, 1, threadCount);
-        try (LoadGenerator generator =
-                new LoadGenerator(placement, output.getHistoryDirectory(), output.getSampleDirectory())) {
-            generator.startClients(plan, cluster.createLoadTarget());
-            return new LoadDriver(plan, cluster, admin, generator, progress)
-                    .driveLoad(threadCount, options.migrationEnabled());
+        LoadTarget target = cluster.createLoadTarget();
+        BenchOptions.RemoteGenerators remote = options.remoteGenerators();
+        int processCount = remote == null ? GeneratorLauncher.chooseProcessCount(plan) : remote.processCount();
+        if (remote == null && processCount == 1) {
+            try (LoadGenerator generator = new LoadGenerator(
+                    Placement.SINGLE_PROCESS, output.getHistoryDirectory(), output.getSampleDirectory())) {
+                generator.startClients(plan, target);
+                return new LoadDriver(plan, cluster, admin, generator, progress).driveLoad(options.migrationEnabled());
+            }
+        }
+        RunParameters parameters = new RunParameters(
+                plan.getSeed(), scenario.getLoadScale(), target.firstSessionId(), processCount, remote != null);
+        Address address = remote == null ? new Address(FreePorts.LOOPBACK_HOST, 0) : remote.barrierAddress();
+        Path scenarioFile = Path.of(options.scenarioName());
+        try (BarrierServer barrier = new BarrierServer(address, parameters);
+                GeneratorLauncher launcher =
+                        new GeneratorLauncher(cluster.getProcesses().getLogDirectory())) {
+            progress.accept("Waiting for " + processCount + " generator processes");
+            if (remote == null) {
+                launcher.startProcesses(
+                        processCount,
+                        scenarioFile,
+                        cluster.getFile().getPath(),
+                        new Address(address.host(), barrier.getPort()),
+                        output.root());
+            }
+            barrier.acceptGenerators(
+                    cluster.getFile().readSecret(),
+                    scenarioFile,
+                    GENERATOR_TIMEOUT,
+                    launcher::requireAllRunning,
+                    progress);
+            RunRecord run =
+                    new LoadDriver(plan, cluster, admin, barrier, progress).driveLoad(options.migrationEnabled());
+            if (remote != null) {
+                progress.accept("Collecting the generators' records");
+                barrier.receiveRecords(output.getHistoryDirectory(), output.getSampleDirectory());
+            }
+            return run;
         }
     }
 }

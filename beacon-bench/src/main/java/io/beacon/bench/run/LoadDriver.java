@@ -1,14 +1,11 @@
 package io.beacon.bench.run;
 
 import io.beacon.bench.load.LoadCounters;
-import io.beacon.bench.load.LoadGenerator;
+import io.beacon.bench.load.LoadSource;
 import io.beacon.bench.report.RunRecord;
 import io.beacon.bench.scenario.LoadPlan;
 import io.beacon.bench.scenario.Scenario;
 import io.beacon.coordinator.admin.AdminClient;
-import java.lang.management.GarbageCollectorMXBean;
-import java.lang.management.ManagementFactory;
-import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -34,15 +31,11 @@ final class LoadDriver {
     private final Scenario scenario;
     private final BenchCluster cluster;
     private final AdminClient admin;
-    private final LoadGenerator generator;
+    private final LoadSource generator;
     private final Consumer<String> progress;
 
     LoadDriver(
-            LoadPlan plan,
-            BenchCluster cluster,
-            AdminClient admin,
-            LoadGenerator generator,
-            Consumer<String> progress) {
+            LoadPlan plan, BenchCluster cluster, AdminClient admin, LoadSource generator, Consumer<String> progress) {
         this.plan = plan;
         this.scenario = plan.getScenario();
         this.cluster = cluster;
@@ -51,19 +44,20 @@ final class LoadDriver {
         this.progress = progress;
     }
 
-    RunRecord driveLoad(int threadCount, boolean migrationEnabled) throws InterruptedException {
+    RunRecord driveLoad(boolean migrationEnabled) throws InterruptedException {
         int sessionCount = plan.getSessions().size();
         double loginSeconds = waitUntilZero("logins", counters -> sessionCount - counters.loggedInCount);
         reportProgress("Logged in %,d sessions in %.1f s", sessionCount, loginSeconds);
         preloadBooks();
         DiskImages.copyOldDisks(scenario.faults, cluster.getProcesses());
         MigrationMonitor monitor = new MigrationMonitor(admin, progress);
-        System.gc(); // Leaves the young generation empty, so that the load rarely needs a collection.
+        generator.prepareLoad();
         RunClock clock = new RunClock(START_DELAY_SECONDS + scenario.warmupSeconds);
         generator.startLoad(clock.getOriginEpochNanos());
         reportProgress("Warming up for %.0f s", scenario.warmupSeconds);
         Timeline timeline = new Timeline(clock, progress);
         FaultInjector faults = new FaultInjector(plan, cluster, admin, clock, timeline, progress);
+        ResourceMonitor resources = new ResourceMonitor(cluster.getProcesses());
         LoadCounters first;
         RunRecord.GeneratorUsage usage;
         try (faults;
@@ -76,7 +70,7 @@ final class LoadDriver {
             timeline.startBackgroundTask(() -> monitorMigrations(monitor, clock));
             clock.sleepUntil(0);
             first = generator.sumCounters();
-            usage = runLoad(clock, first, threadCount);
+            usage = runLoad(clock, first, resources);
         }
         drainLoad(monitor);
         try {
@@ -94,7 +88,8 @@ final class LoadDriver {
                 monitor.listMigrations(),
                 generator.listEpochChanges(),
                 faults.listFaults(),
-                timeline.listResults());
+                timeline.listResults(),
+                resources.listSamples());
     }
 
     private void preloadBooks() throws InterruptedException {
@@ -151,11 +146,10 @@ final class LoadDriver {
         }
     }
 
-    private RunRecord.GeneratorUsage runLoad(RunClock clock, LoadCounters first, int threadCount)
+    private RunRecord.GeneratorUsage runLoad(RunClock clock, LoadCounters first, ResourceMonitor resources)
             throws InterruptedException {
-        long firstCollectionCount = sumCollectors(GarbageCollectorMXBean::getCollectionCount);
-        long firstCollectionMillis = sumCollectors(GarbageCollectorMXBean::getCollectionTime);
-        List<Long> firstBusyNanos = generator.listBusyNanos();
+        LoadSource.Usage firstUsage = generator.getUsage();
+        resources.recordSample(0);
         double stepSeconds = Math.ceil(scenario.durationSeconds / 20);
         LoadCounters previous = first;
         for (double seconds = stepSeconds; seconds <= scenario.durationSeconds; seconds += stepSeconds) {
@@ -173,18 +167,21 @@ final class LoadDriver {
                             : ", " + (counters.connectionLossCount - previous.connectionLossCount)
                                     + " connections lost (" + counters.lastConnectionLoss + ")");
             previous = counters;
+            resources.recordSample(seconds);
         }
         clock.sleepUntil(scenario.durationSeconds);
-        List<Long> lastBusyNanos = generator.listBusyNanos();
+        LoadSource.Usage lastUsage = generator.getUsage();
+        int threadCount = lastUsage.busyNanos().size();
         long maxBusyNanos = IntStream.range(0, threadCount)
-                .mapToLong(index -> lastBusyNanos.get(index) - firstBusyNanos.get(index))
+                .mapToLong(index -> lastUsage.busyNanos().get(index)
+                        - firstUsage.busyNanos().get(index))
                 .max()
                 .orElseThrow();
         return new RunRecord.GeneratorUsage(
                 threadCount,
                 maxBusyNanos / 1e9 / clock.getSeconds(),
-                sumCollectors(GarbageCollectorMXBean::getCollectionCount) - firstCollectionCount,
-                sumCollectors(GarbageCollectorMXBean::getCollectionTime) - firstCollectionMillis);
+                lastUsage.collectionCount() - firstUsage.collectionCount(),
+                lastUsage.collectionMillis() - firstUsage.collectionMillis());
     }
 
     /** Waits until every command has its result, and the sessions and the streams have received the same reports. */
@@ -212,12 +209,6 @@ final class LoadDriver {
             }
             TimeUnit.MILLISECONDS.sleep(POLL_MILLIS);
         }
-    }
-
-    private static long sumCollectors(ToLongFunction<GarbageCollectorMXBean> getValue) {
-        return ManagementFactory.getGarbageCollectorMXBeans().stream()
-                .mapToLong(getValue)
-                .sum();
     }
 
     @SuppressWarnings("AnnotateFormatMethod") // The annotation is not a dependency.

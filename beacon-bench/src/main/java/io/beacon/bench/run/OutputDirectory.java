@@ -25,7 +25,11 @@ public record OutputDirectory(Path root) {
         deleteRecursively(getHistoryDirectory());
     }
 
-    Path getSampleDirectory() {
+    public void deleteSamples() {
+        deleteRecursively(getSampleDirectory());
+    }
+
+    public Path getSampleDirectory() {
         return root.resolve("samples");
     }
 
@@ -34,7 +38,7 @@ public record OutputDirectory(Path root) {
     }
 
     /** Creates the directory, or removes an earlier run from it. The cluster directory stays if the run attaches. */
-    void prepareDirectory(boolean attached) throws IOException {
+    public void prepareDirectory(boolean attached) throws IOException {
         Path marker = Files.createDirectories(root).resolve(MARKER_NAME);
         boolean usedBefore = Files.exists(marker);
         for (Path path : List.of(getHistoryDirectory(), getSampleDirectory(), getClusterDirectory())) {

@@ -4,7 +4,10 @@ import static io.beacon.bench.scenario.Checks.requireRange;
 
 /** How the load generator runs. */
 public final class GeneratorSettings {
-    /** 0 derives the count from the peak rate and the machine's cores. */
+    /** Processes on the bench process's machine. 0 derives the count from the sessions and the limit of open files. */
+    public int processCount;
+
+    /** Per process. 0 derives the count from the peak rate and the machine's cores. */
     public int threadCount;
 
     /** The shortest interval between two rounds of sending and reading. 0 spins, which uses one core per thread. */
@@ -17,6 +20,7 @@ public final class GeneratorSettings {
     public int retryDelayMillis = 5;
 
     void validateValues(String key) {
+        requireRange(key + "process_count", processCount, 0, 256);
         requireRange(key + "thread_count", threadCount, 0, 1024);
         requireRange(key + "pacing_micros", pacingMicros, 0, 100_000);
         requireRange(key + "max_attempt_count", maxAttemptCount, 1, 16);

@@ -83,22 +83,21 @@ public final class LoadPlan {
                 .sum());
     }
 
+    /** Returns the sum of the sessions' peak rates. */
+    public double getPeakPerSecond(List<SessionPlan> selectedSessions) {
+        double[] sessionPeaks = computeSessionPeaks();
+        return selectedSessions.stream()
+                .mapToDouble(session -> sessionPeaks[session.index()])
+                .sum();
+    }
+
     /**
      * Divides the sessions into shards of about equal peak rate: the busiest remaining session goes to the least loaded
      * shard. Round robin would overload the thread that gets the head of a skewed group.
      */
-    public List<List<SessionPlan>> divideSessions(int shardCount) {
-        double[] pairPeaks = pairs.stream()
-                .mapToDouble(pair -> findPeak(pair::getMeanPerSecondAt))
-                .toArray();
-        // The 1 stands for an idle session's heartbeats.
-        double[] sessionPeaks = sessions.stream()
-                .mapToDouble(session -> 1
-                        + session.pairIndexes().stream()
-                                .mapToDouble(index -> getShare(session, index) * pairPeaks[index])
-                                .sum())
-                .toArray();
-        List<SessionPlan> busiestFirst = new ArrayList<>(sessions);
+    public List<List<SessionPlan>> divideSessions(List<SessionPlan> selectedSessions, int shardCount) {
+        double[] sessionPeaks = computeSessionPeaks();
+        List<SessionPlan> busiestFirst = new ArrayList<>(selectedSessions);
         busiestFirst.sort(Comparator.comparingDouble(session -> -sessionPeaks[session.index()]));
         List<List<SessionPlan>> shards = Stream.<List<SessionPlan>>generate(ArrayList::new)
                 .limit(shardCount)
@@ -117,6 +116,19 @@ public final class LoadPlan {
 
     public long getPreloadOrderCount() {
         return pairs.stream().mapToLong(PairPlan::preloadOrderCount).sum();
+    }
+
+    private double[] computeSessionPeaks() {
+        double[] pairPeaks = pairs.stream()
+                .mapToDouble(pair -> findPeak(pair::getMeanPerSecondAt))
+                .toArray();
+        // The 1 stands for an idle session's heartbeats.
+        return sessions.stream()
+                .mapToDouble(session -> 1
+                        + session.pairIndexes().stream()
+                                .mapToDouble(index -> getShare(session, index) * pairPeaks[index])
+                                .sum())
+                .toArray();
     }
 
     private double findPeak(DoubleUnaryOperator rateAtSeconds) {

@@ -129,6 +129,7 @@ class LoadShardTest {
                         environment,
                         plan,
                         target,
+                        plan.divideSessions(plan.getSessions(), SHARD_COUNT).get(index),
                         index,
                         SHARD_COUNT,
                         new MemoryHistory().createWriter(),

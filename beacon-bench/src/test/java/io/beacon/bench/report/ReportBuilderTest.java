@@ -175,6 +175,7 @@ class ReportBuilderTest {
                 migrations,
                 epochChanges,
                 faults,
+                List.of(),
                 List.of());
         ReportBuilder builder = new ReportBuilder(plan, run);
         SampleFile.readSamples(directory, builder::recordSample);

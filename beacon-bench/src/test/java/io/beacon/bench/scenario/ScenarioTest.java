@@ -65,8 +65,8 @@ class ScenarioTest {
 
     @Test
     void givesADominantSessionItsOwnShard() {
-        List<List<SessionPlan>> shards = createPlan("sessions: [{count: 1, weight: 100}, {count: 30, skew: 0}]")
-                .divideSessions(4);
+        LoadPlan plan = createPlan("sessions: [{count: 1, weight: 100}, {count: 30, skew: 0}]");
+        List<List<SessionPlan>> shards = plan.divideSessions(plan.getSessions(), 4);
         assertThat(shards).extracting(List::size).containsExactly(1, 10, 10, 10);
         assertThat(shards.stream().flatMap(List::stream).map(SessionPlan::index))
                 .doesNotHaveDuplicates();

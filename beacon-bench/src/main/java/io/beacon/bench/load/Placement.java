@@ -1,0 +1,45 @@
+package io.beacon.bench.load;
+
+import io.beacon.bench.scenario.LoadPlan;
+import io.beacon.bench.scenario.SessionPlan;
+import io.beacon.cluster.Role;
+import java.util.List;
+
+/**
+ * One process's part of a run.
+ *
+ * @param onGatewayMachines whether process i runs on the machine of gateway i, and so takes that gateway's sessions.
+ *     The sessions of a gateway without a process are divided among all processes.
+ */
+public record Placement(int processIndex, int processCount, boolean onGatewayMachines) {
+    public static final Placement SINGLE_PROCESS = new Placement(0, 1, false);
+
+    /** With one write and one read per command, a thread is about half busy at this rate. */
+    private static final double COMMANDS_PER_SECOND_PER_THREAD = 30_000;
+
+    /** Returns this process's sessions, divided among its load threads. */
+    List<List<SessionPlan>> divideSessions(LoadPlan plan, LoadTarget target, int coreCount) {
+        List<SessionPlan> sessions = plan.getSessions().stream()
+                .filter(session -> findProcessIndex(session, target) == processIndex)
+                .toList();
+        int threadCount = plan.getScenario().generator.threadCount;
+        if (threadCount == 0) {
+            // Most cores are left to the nodes on the same machine.
+            double maxThreadCount = onGatewayMachines ? coreCount / 2.0 : coreCount / 4.0 / processCount;
+            threadCount = (int) Math.min(
+                    maxThreadCount, Math.ceil(plan.getPeakPerSecond(sessions) / COMMANDS_PER_SECOND_PER_THREAD));
+        }
+        return plan.divideSessions(sessions, Math.max(1, Math.min(threadCount, sessions.size())));
+    }
+
+    private int findProcessIndex(SessionPlan session, LoadTarget target) {
+        if (!onGatewayMachines) {
+            return session.index() % processCount;
+        }
+        int gatewayIndex = target.listGatewayMembers(session).get(0).index();
+        int gatewayCount = target.catalog().getMembers(Role.GATEWAY).size();
+        return gatewayIndex < processCount && processCount <= gatewayCount
+                ? gatewayIndex
+                : (session.index() / gatewayCount + session.index()) % processCount;
+    }
+}
