@@ -159,6 +159,13 @@ public final class ClusterFile {
         return applySection("settings", document.settings, section, defaults);
     }
 
+    /** Returns the value of settings.section.key as the file gives it, or a missing node. */
+    public JsonNode findSetting(String section, String key) {
+        return document.settings
+                .getOrDefault(section, MissingNode.getInstance())
+                .path(key);
+    }
+
     public ProcessSettings getProcessSettings(Role role) {
         ProcessSettings common = applySection(
                 "processes", document.processes, ALL_PROCESSES_SECTION, ProcessSettings.createDefault(role));

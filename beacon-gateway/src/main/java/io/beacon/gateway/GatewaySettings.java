@@ -3,7 +3,8 @@ package io.beacon.gateway;
 /**
  * Limits and timeouts of a gateway. docs/binary-protocol.md describes what a client sees of them.
  *
- * @param shardCount threads of one gateway process, each with its own sessions and partition links
+ * @param shardCount threads of one gateway process, each with its own sessions and partition links. A process whose
+ *     cluster file does not set it derives it from its share of the cores.
  * @param maxQueueDelayMillis how long a new order may wait for a credit or a route before it is refused
  * @param overloadIntervalMillis a session whose queue on a pair has not been empty for this long is overloading it
  * @param overloadQueueDelayMillis replaces maxQueueDelayMillis while the session is overloading the pair

@@ -30,7 +30,7 @@ public final class JvmOptions {
 
     public static List<String> createOptions(ClusterFile file, Member member, Machine machine) {
         ProcessSettings settings = file.getProcessSettings(member.role());
-        long heapMebibytes = getHeapMebibytes(file, member.role());
+        long heapMebibytes = getHeapMebibytes(file, member, machine);
         long directMebibytes =
                 settings.directMemoryMebibytes() > 0 ? settings.directMemoryMebibytes() : machine.memoryMebibytes() / 2;
         List<String> options = new ArrayList<>(List.of(
@@ -68,7 +68,7 @@ public final class JvmOptions {
         options.add("-XX:CICompilerCount=" + (largeMachine ? 3 : 2));
         long hostHeapMebibytes = file.getCatalog().members().stream()
                 .filter(other -> other.host().equals(member.host()) && carriesOrders(other.role()))
-                .mapToLong(other -> getHeapMebibytes(file, other.role()))
+                .mapToLong(other -> getHeapMebibytes(file, other, machine))
                 .sum();
         // Touching costs seconds of CPU per GiB, which on a small machine would delay the start of every node.
         if (largeMachine && hostHeapMebibytes * 100 <= machine.memoryMebibytes() * MAX_PRE_TOUCHED_PERCENT) {
@@ -82,7 +82,8 @@ public final class JvmOptions {
     }
 
     /** Books, journal entries and outcomes are off the heap. A feed's cache and a gateway's buffers are on it. */
-    private static long getHeapMebibytes(ClusterFile file, Role role) {
+    private static long getHeapMebibytes(ClusterFile file, Member member, Machine machine) {
+        Role role = member.role();
         int configuredMebibytes = file.getProcessSettings(role).heapMebibytes();
         if (configuredMebibytes > 0) {
             return configuredMebibytes;
@@ -91,7 +92,7 @@ public final class JvmOptions {
             case ZOOKEEPER -> 128;
             case COORDINATOR, JOURNAL, PARTITION -> 256;
             case FEED -> 512;
-            case GATEWAY -> 1024;
+            case GATEWAY -> 256 + 192L * GatewayShards.chooseShardCount(file, member, machine);
         };
     }
 }

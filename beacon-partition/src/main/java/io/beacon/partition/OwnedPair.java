@@ -23,6 +23,9 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     /** A new owner keeps its outcomes this long, so that consumers can resume from their cursors. */
     private static final long RESUBSCRIPTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Idle cursors cost a message per pair and gateway shard. The interval must stay well below the outcome retention. */
+    private static final int IDLE_CURSOR_TICK_COUNT = 4;
+
     private static final long NO_SAMPLE = Long.MAX_VALUE;
 
     final PairReplica replica;
@@ -40,6 +43,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     private @Nullable SourceMigration migration;
     private boolean active;
     private boolean sealed;
+    private long tickCount;
     private long sampledSequence = NO_SAMPLE;
     private long sampledCommitNanos;
     private long queueDelayNanos;
@@ -139,7 +143,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
             return;
         }
         intake.addSample(context.getNanos(), sequencer.getCommandCount());
-        publisher.publishOutcomes(true);
+        publisher.publishOutcomes(++tickCount % IDLE_CURSOR_TICK_COUNT == 0);
         if (context.getNanos() - startNanos > RESUBSCRIPTION_NANOS) {
             replica.trimOutcomes(publisher.getRequiredSequence());
         }

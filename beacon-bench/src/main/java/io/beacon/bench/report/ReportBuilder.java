@@ -1,6 +1,7 @@
 package io.beacon.bench.report;
 
 import io.beacon.bench.report.RunRecord.InjectedFault;
+import io.beacon.bench.scenario.Fault;
 import io.beacon.bench.scenario.LoadPlan;
 import io.beacon.bench.scenario.PairPlan;
 import io.beacon.bench.scenario.Population;
@@ -143,6 +144,15 @@ public final class ReportBuilder {
                 .mapToDouble(gaps -> gaps.findLongestGapMillis(startMillis, endMillis))
                 .max()
                 .orElse(0);
+        Double maxLatencyMillis = statistics
+                .all
+                .latencies
+                .mergeBuckets(seconds -> seconds > fault.atSeconds() - 0.1 && seconds < endMillis / 1000.0)
+                .getPercentileMillis(100);
+        if (fault.fault().role == Fault.Victim.GATEWAY && maxLatencyMillis != null) {
+            // The other gateways keep delivering each pair's results, so only the latencies show the outage.
+            recoveryMillis = Math.max(recoveryMillis, maxLatencyMillis);
+        }
         return new Report.FaultResult(
                 fault.fault().role.getLabel(),
                 fault.fault().action.getLabel(),
@@ -151,11 +161,7 @@ public final class ReportBuilder {
                 fault.node(),
                 fault.atSeconds(),
                 recoveryMillis,
-                statistics
-                        .all
-                        .latencies
-                        .mergeBuckets(seconds -> seconds > fault.atSeconds() - 0.1 && seconds < endMillis / 1000.0)
-                        .getPercentileMillis(100));
+                maxLatencyMillis);
     }
 
     private Report.Generator describeGenerator() {

@@ -7,17 +7,21 @@ import io.beacon.fix.FixGateway;
 import io.beacon.fix.FixSettings;
 import io.beacon.gateway.GatewayNode;
 import io.beacon.gateway.GatewaySettings;
+import io.beacon.launcher.GatewayShards;
+import io.beacon.launcher.Machine;
 import java.security.SecureRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Runs each shard of a gateway, and each of its FIX threads, on its own event loop. */
 final class GatewayRole implements NodeRole {
+    private final ClusterFile file;
     private final GatewaySettings settings;
     private final FixSettings fixSettings;
     private final AtomicReference<@Nullable GatewayNode> anyShard = new AtomicReference<>();
 
     GatewayRole(ClusterFile file) {
+        this.file = file;
         settings = file.getSettings(Role.GATEWAY.getLabel(), GatewaySettings.createDefault());
         fixSettings = file.getSettings(ClusterFile.FIX_SECTION, FixSettings.createDefault());
     }
@@ -26,7 +30,8 @@ final class GatewayRole implements NodeRole {
     public void start(NodeContext context) {
         long incarnation = new SecureRandom().nextLong(1, Long.MAX_VALUE);
         startFixThreads(context, incarnation);
-        for (int shardIndex = 0; shardIndex < settings.shardCount(); shardIndex++) {
+        int shardCount = GatewayShards.chooseShardCount(file, context.getMember(), Machine.detectMachine());
+        for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
             startShard(context, shardIndex, incarnation);
         }
     }
