@@ -1,6 +1,6 @@
 description: >
-  FIX sessions on one gateway at a steady rate, with one migration. Raise the rate with --scale to find the gateway's
-  capacity.
+  FIX sessions on one gateway at a steady rate, with one migration. Raise per_second, which is per pair, to find the
+  gateway's capacity.
 
 cluster:
   pairs: 8
@@ -12,6 +12,9 @@ cluster:
 
 duration_seconds: 20
 warmup_seconds: 15
+
+# A QuickFIX/J client costs far more CPU per command than the derived thread count assumes.
+generator: {thread_count: 8}
 
 sessions:
   - {name: fix, protocol: fix, count: 32, pairs_per_session: 2, skew: 0}
