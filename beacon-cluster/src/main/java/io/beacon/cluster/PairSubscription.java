@@ -222,6 +222,10 @@ public final class PairSubscription {
     }
 
     private void startRecovery(long retainedSequence) {
+        if (cursor == NEWEST_CURSOR) {
+            retryLater(); // The consumer has received nothing, so it has missed nothing.
+            return;
+        }
         if (cursor + 1 >= retainedSequence) {
             requestOutcomes(false); // The consumer advanced the cursor while the request was in flight.
             return;

@@ -30,6 +30,7 @@ final class Regeneration {
     private long neededSequence;
 
     private long targetSequence;
+    private long checkpointSequence;
 
     private boolean progressed = true;
 
@@ -54,6 +55,7 @@ final class Regeneration {
                     pairId,
                     sequence,
                     state.getOutcomeSequence());
+            checkpointSequence = state.getOutcomeSequence();
             replayer = new JournalReplayer(journal, pairId, state, pools, this::storeOutcomes);
             progressed = true;
         });
@@ -76,11 +78,14 @@ final class Regeneration {
         return replayer == null || replayer.getState().getOutcomeSequence() < neededSequence;
     }
 
-    /** Returns whether sequence is ahead of this replay, and so near that a newer checkpoint would gain little. */
+    /**
+     * Returns whether sequence is ahead of this replay, and so near that a newer checkpoint would gain little. The
+     * distance grows with the work so far, because there may be no newer checkpoint.
+     */
     boolean canReach(long sequence) {
         return replayer != null
                 && replayer.getState().getOutcomeSequence() < sequence
-                && sequence <= targetSequence + readAheadCount;
+                && sequence <= targetSequence + Math.max(readAheadCount, targetSequence - checkpointSequence);
     }
 
     /** Makes the replay produce the missing outcome sequence, and those that its reader will need next. */

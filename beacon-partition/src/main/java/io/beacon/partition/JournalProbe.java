@@ -3,8 +3,8 @@ package io.beacon.partition;
 import io.beacon.journal.JournalClient;
 
 /**
- * Measures how long a journal group has left this partition without an answer. An owner that receives nothing gets no
- * command whose commit could stall, while its heartbeats still leave, so only this shows that it is cut off.
+ * Measures how long a journal group has left this partition without an answer. An owner that reaches only the
+ * coordinators gets no command whose commit could stall, so nothing else shows that it is cut off.
  */
 final class JournalProbe {
     private static final int INTERVAL_TICK_COUNT = 4;

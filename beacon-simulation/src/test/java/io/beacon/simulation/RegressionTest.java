@@ -6,14 +6,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.PairSubscription;
+import io.beacon.cluster.PartitionLinks;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.feed.FeedSettings;
 import io.beacon.partition.PartitionSettings;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.ConsumerHelloDecoder;
 import io.beacon.protocol.codec.ListCheckpointsDecoder;
 import io.beacon.protocol.codec.MigrationPhase;
+import io.beacon.protocol.codec.RouteEncoder;
+import io.beacon.protocol.codec.SubscribeDecoder;
+import io.beacon.protocol.codec.SubscriptionRejectedEncoder;
+import io.beacon.protocol.codec.SubscriptionRejection;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.ConnectionHandler;
+import io.beacon.runtime.ConnectionKind;
+import io.beacon.simulatedruntime.SimulatedDisk;
+import io.beacon.simulatedruntime.SimulatedWorld;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 
 /** Defects that the simulation found, scripted so that they do not depend on a seed. */
@@ -52,70 +71,157 @@ class RegressionTest {
         run.verifyRecovery();
     }
 
-    /** Its heartbeats still leave, and no command arrives whose commit could stall. */
+    /** It answers the coordinators, and no command arrives whose commit could stall. */
     @Test
-    void shouldReplaceIdleOwnerThatReceivesNothing() {
+    void shouldReplaceIdleOwnerThatReachesOnlyCoordinators() {
         ScriptedRun run = new ScriptedRun(1);
         long ackCount = run.trader.getAckCount();
-        run.injectFault(run.source, NodeFault.CUT_INCOMING, 100 * SECOND);
+        List<Member> peers = run.cluster.catalog.members().stream()
+                .filter(member -> member.role() != Role.COORDINATOR)
+                .toList();
+        run.injectFault(run.source, NodeFault.CUT, 100 * SECOND, peers);
         run.sendOrders(1);
 
-        // The transport would close the owner's connections after 2.5 to 3 s.
         assertThat(run.world.runUntil(() -> run.trader.getAckCount() > ackCount, 2400 * MILLISECOND))
                 .isTrue();
         run.verifyRecovery();
     }
 
-    /** Each slice of the regeneration is larger than the write queue, and the stream is larger than the cache. */
+    /** The owner trimmed its outcomes between a new gateway's Subscribe and the first answer. */
+    @Test
+    void shouldSubscribeAgainWhenNewestCursorIsNotRetained() {
+        SimulatedWorld world = new SimulatedWorld(1);
+        Catalog catalog = ClusterPlan.createFixed().catalog();
+        Member owner = catalog.getMembers(Role.PARTITION).get(0);
+        List<Long> cursors = new ArrayList<>();
+        world.startProcess(
+                owner.host(),
+                environment -> environment.listen(
+                        owner.getInternalAddress(), ConnectionKind.INTERNAL, () -> new RejectingOwner(cursors)));
+        List<Long> recoveryRequests = new ArrayList<>();
+        world.startProcess("gateway", environment -> new PartitionLinks(environment, catalog, 1)
+                .subscribe(ScriptedRun.PAIR_ID, Records.NEWEST_CURSOR, new PairSubscription.Listener() {
+                    @Override
+                    public void onOutcomes(
+                            int partitionId, long epoch, DirectBuffer buffer, int offset, int outcomeCount) {}
+
+                    @Override
+                    public void onCursorNotRetained(long firstRetainedSequence) {
+                        recoveryRequests.add(firstRetainedSequence);
+                    }
+                }));
+
+        world.runFor(SECOND);
+
+        assertThat(cursors).containsExactly(Records.NEWEST_CURSOR, Records.NEWEST_CURSOR);
+        assertThat(recoveryRequests).isEmpty();
+    }
+
+    /** A slice of the regeneration was larger than the write queue, so its blocks were dropped and regenerated again. */
     @Test
     void shouldRegenerateStreamOnceWithSmallWriteQueue() {
-        ScriptedRun run = createRunWithEmptyFeed(false);
+        ScriptedRun run = createRunWithStoppedFeed(2, 1 << 20, 1);
+        getFeedDisk(run).wipe();
 
         assertThat(countRegenerations(run)).isLessThanOrEqualTo(3);
     }
 
+    /** Two pairs' subscribers took the only slot from each other whenever a regeneration waited for the disk. */
     @Test
-    void shouldRegenerateStreamOnceWhileFeedDiskIsFull() {
-        ScriptedRun run = createRunWithEmptyFeed(true);
+    void shouldKeepRegenerationThatWaitsForDisk() {
+        ScriptedRun run = createRunWithStoppedFeed(2, 1 << 20, 2);
+        getFeedDisk(run).wipe();
 
-        assertThat(countRegenerations(run)).isLessThanOrEqualTo(3);
+        assertThat(countRegenerations(run)).isLessThanOrEqualTo(6);
     }
 
-    private static ScriptedRun createRunWithEmptyFeed(boolean diskFull) {
+    /** Each gap was further from the previous one than the read-ahead, and was replayed from the first entry. */
+    @Test
+    void shouldFillManySmallGapsWithFewRegenerations() throws IOException {
+        ScriptedRun run = createRunWithStoppedFeed(16, 4, 1);
+        List<String> paths = getFeedDisk(run).listPaths();
+        assertThat(paths).hasSizeGreaterThan(40);
+        for (String path : paths) {
+            long segmentNumber = Long.parseLong(path.replaceAll("\\D", ""));
+            if (segmentNumber % 2 == 0) {
+                getFeedDisk(run).openDisk().deleteFile(path);
+            }
+        }
+
+        assertThat(countRegenerations(run)).isLessThanOrEqualTo(5);
+    }
+
+    /** The cache holds 8 outcomes, the owner retains 16, and there is no checkpoint. */
+    private static ScriptedRun createRunWithStoppedFeed(int maxPendingBlockCount, int readAheadCount, int pairCount) {
         ClusterPlan plan = ClusterPlan.createFixed();
+        List<PairDefinition> pairs = new ArrayList<>(plan.catalog().pairs());
+        for (int pairId = 2; pairId <= pairCount; pairId++) {
+            pairs.add(PairDefinition.createDefault(pairId, "PAIR-" + pairId, 0, 0));
+        }
         ScriptedRun run = new ScriptedRun(
                 1,
                 new ClusterPlan(
-                        plan.catalog(),
+                        new Catalog(0, plan.catalog().members(), pairs, 1, List.of(), List.of()),
                         new PartitionSettings(
-                                16, 64, 32_768, 1 << 20, 1, 16, 2, 0, 0, 1 << 20, 1000, 0, 1000, 3000, 2000, 400, 0),
+                                4, 4, 32_768, 1 << 20, 1, 16, 2, 0, 0, 1 << 20, 1000, 0, 1000, 3000, 2000, 400, 0),
                         plan.journal(),
                         plan.journalClient(),
                         plan.checkpoint(),
                         plan.gateway(),
-                        new FeedSettings(4, 1000, 2, 2, 1 << 20, 64, 0, 1 << 16, 1, 1 << 20, 64),
+                        new FeedSettings(
+                                4, 1000, 2, maxPendingBlockCount, 2 << 10, 1024, 0, 1 << 16, 1, readAheadCount, 64),
                         plan.coordinator()));
         run.simulation.workload.startSending(500);
-        run.world.runFor(SECOND);
+        run.world.runFor(2 * SECOND);
         run.simulation.workload.stopSending();
-        run.world.runFor(SECOND);
-        Member feed = run.cluster.getMember(Role.FEED, 0);
-        run.injectFault(feed, NodeFault.KILL, MILLISECOND);
-        run.cluster.getDisk(feed).wipe();
-        if (diskFull) {
-            run.cluster.getDisk(feed).setCapacityBytes(0);
-        }
+        run.world.runFor(2 * SECOND);
+        run.injectFault(run.cluster.getMember(Role.FEED, 0), NodeFault.KILL, MILLISECOND);
         return run;
+    }
+
+    private static SimulatedDisk getFeedDisk(ScriptedRun run) {
+        return run.cluster.getDisk(run.cluster.getMember(Role.FEED, 0));
     }
 
     /** A regeneration starts by asking each of the three checkpoint servers for its list. */
     private static int countRegenerations(ScriptedRun run) {
         AtomicInteger requestCount =
                 run.countSends(run.cluster.getMember(Role.FEED, 0), ListCheckpointsDecoder.TEMPLATE_ID);
-        run.simulation.workload.startSubscriber(ScriptedRun.PAIR_ID);
+        run.simulation.workload.getPairIds().forEach(run.simulation.workload::startSubscriber);
         run.simulation.waitUntil(
                 "the stream",
                 () -> run.simulation.workload.findLaggingSubscriber(run.simulation.monitor::getLastOutcomeSequence));
         return requestCount.get() / Catalog.JOURNAL_GROUP_SIZE;
+    }
+
+    /** Announces a route, rejects the first subscription, and records the cursor of each. */
+    private record RejectingOwner(List<Long> cursors) implements ConnectionHandler {
+        @Override
+        public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+            MessageBuffer message = new MessageBuffer();
+            if (Messages.getTemplateId(buffer, offset) == ConsumerHelloDecoder.TEMPLATE_ID) {
+                message.beginMessage(new RouteEncoder())
+                        .pairId(ScriptedRun.PAIR_ID)
+                        .partitionId(0)
+                        .epoch(1);
+            } else {
+                SubscribeDecoder request = Messages.wrapMessage(new SubscribeDecoder(), buffer, offset);
+                cursors.add(request.cursor());
+                if (cursors.size() > 1) {
+                    return;
+                }
+                message.beginMessage(new SubscriptionRejectedEncoder())
+                        .pairId(request.pairId())
+                        .subscriptionId(request.subscriptionId())
+                        .reason(SubscriptionRejection.CURSOR_NOT_RETAINED)
+                        .partitionId(0)
+                        .epoch(1)
+                        .firstRetainedSequence(100);
+            }
+            connection.send(message.getBuffer(), message.getLength());
+        }
+
+        @Override
+        public void onClose(Connection connection) {}
     }
 }

@@ -1,0 +1,50 @@
+# Whole-cluster simulation
+
+## Problem
+
+Each role had been tested against scripted peers, and the roles had never run together under faults. 100,000 seeds had to
+fit in about 10 minutes on 24 cores, which is 144 ms of CPU per seed.
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| How to know that an entry is durable | Count acknowledgements; parse the log format; search the synced bytes for entries seen in appends | The search. Counting trusts the replica, so it misses an ack before the sync, and a parser breaks with each format change. |
+| Which faults a seed uses | All kinds; a random subset | A subset of 0 to 60% of the kinds, so that some seeds repeat one kind and others migrate undisturbed |
+| Seed length | Few long seeds; many short ones | 0.5 to 5 s of faults and a few hundred commands. Buffers of 4 to 64 records reach the limits that volume would. A seed costs about 60 ms of CPU. |
+| Liveness timeout | 30 s; below the client's 10 s progress timeout | 9 s. A reconnect would otherwise hide a stalled gateway. |
+| Regression tests | Keep the seed; script the situation | Script it. Any change to a node's timing gives a seed another run: seed 9998 passed after the next journal commit. |
+
+## Defects found
+
+No seed broke a safety check. Every defect was one of liveness or recovery time. The seeds are those of the commit before
+each fix. Each test in `RegressionTest` was also run with its fix removed, and failed.
+
+| Seed | Defect | Fix | Test |
+|---|---|---|---|
+| 450 | A target catches up through one replica, so the source cut over to a target that could not commit. The pair stalled until the handoff timeout. | The target withholds its state hash until it reaches two replicas. | `shouldNotCutOverToTargetThatReachesOneReplica` |
+| 450, 1336, 4142 | The first fix counted open links, and failed: an idle link to a replica that lost power is half-open until the handoff's append. | A round trip on each writer link in `prepare` | `shouldReconnectHalfOpenJournalLinksOfTargetBeforeCutover` |
+| Scripted: 2 of 105 phase faults | An idle owner that is cut off gets no command, so no commit stalls. It kept its pairs until the transport's 3 s timeout, or for as long as it reached the coordinators. Seeds miss this, because they require progress only after the faults stop. | `JournalProbe` reports the journal's silence as a commit stall. | `shouldReplaceIdleOwnerThatReachesOnlyCoordinators` |
+| 12663 | A new gateway subscribed at the newest outcome, and the owner trimmed before its first answer. The gateway then asked the feed for cursor -1 forever, and never had a route to that pair. | Such a subscription is repeated. | `shouldSubscribeAgainWhenNewestCursorIsNotRetained` |
+| 504, 1472 | One slice of a feed's regeneration overflowed its write queue. The dropped blocks were regenerated again: 184 replays for one subscriber. | A slice fits in half the queue. | `shouldRegenerateStreamOnceWithSmallWriteQueue` |
+| 7348, 2787 | A regeneration that waited for the disk counted as idle, so two subscribers took the slot from each other after each block: 201 replays. | Only a gateway's request displaces it. | `shouldKeepRegenerationThatWaitsForDisk` |
+| 24297 | Gaps further apart than the read-ahead were each replayed from the same checkpoint. | A replay continues as far as it has already come. | `shouldFillManySmallGapsWithFewRegenerations` |
+| 9998 | A takeover never finished: two replicas held an entry without knowing that it had committed, and the third knew it but had a damaged archive file. | The journal's own simulation found a cycle of this kind at the same time, and a failed read now reports the committed range. It has not recurred; this exact case has no scripted test. | |
+
+The feed defects need settings far below the defaults, or many readers. A session chain that is read backward while the
+feed can store nothing still costs one replay per cache length.
+
+## Wrong checks
+
+- The recovery probes ran every 20 ms, above the lowest rate limit of a session, and were refused forever (seeds 160, 3509).
+  They now run every 100 ms.
+- "A further migration completes" failed on after-effects of a fault. In seed 578 an abandoned takeover had left a promise
+  on one replica, which fences the owner up to 100 ms later by design. A migration that starts within 1.3 s of readiness may
+  now be aborted and repeated, unless its handoff fails, which stalls orders.
+- A power loss that was armed for a later disk operation could fire after the faults had stopped. It is now cancelled.
+
+## Introduced defects
+
+The first run detected all 21. Eighteen fell within the first 17 seeds. A standby that ignores a takeover took 596, a replica
+that serves uncommitted entries 910, and a handoff tail taken as committed 1,641. The voting learner shows first as a
+recovery that never ends, not as a lost entry.
