@@ -21,12 +21,14 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -73,6 +75,26 @@ class CoordinatorServerTest {
         assertThat(status.findPair(1).symbol()).isEqualTo("SOL-USD");
         assertThat(status.problems()).contains("partition-0: has not connected");
         assertThat(client.createKey(1, false).sessionId()).isGreaterThan(firstSessionId);
+    }
+
+    @Test
+    void shouldKeepRecordsWhenPowerLossEmptiesEverySnapshot() throws Exception {
+        AdminClient client = startCluster(3);
+        client.setPolicyEnabled(false);
+        stopMembers();
+        try (Stream<Path> paths = Files.walk(directory)) {
+            List<Path> snapshots = paths.filter(
+                            path -> path.getFileName().toString().startsWith("snapshot."))
+                    .toList();
+            assertThat(snapshots).hasSizeGreaterThanOrEqualTo(3);
+            for (Path snapshot : snapshots) {
+                Files.write(snapshot, new byte[0]);
+            }
+        }
+
+        startMembers();
+
+        assertThat(waitForLeader(client).policyEnabled()).isFalse();
     }
 
     @Test

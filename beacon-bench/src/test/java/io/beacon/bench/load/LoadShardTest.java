@@ -44,6 +44,7 @@ class LoadShardTest {
                 duration_seconds: 3
                 warmup_seconds: 0
                 sessions: [{count: 10, pairs: 1}]
+                generator: {pacing_micros: 100}
                 flows: [{pairs: 1, per_second: 4000, prices: {drift_per_second: 10}}]
                 preloads: [{pairs: 1, order_count: 3000}]
                 surges: [{pairs: 1, at_seconds: 1, ramp_seconds: 1, per_second: 20000}]

@@ -9,10 +9,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.ServerConfig;
 import org.apache.zookeeper.server.ZooKeeperServerMain;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 
@@ -70,6 +74,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
         } catch (QuorumPeerConfig.ConfigException e) {
             throw new IOException("invalid ZooKeeper configuration: member=" + self.getName(), e);
         }
+        restoreInitialSnapshot(config);
         if (config.isDistributed()) {
             QuorumPeerMain peer = new QuorumPeerMain();
             return new EmbeddedZooKeeper(config, () -> peer.runFromConfig(config), peer::close);
@@ -96,6 +101,26 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
     public void close() {
         cleanup.shutdown();
         stopServer.run();
+    }
+
+    /**
+     * ZooKeeper syncs its log but not its snapshots, and does not start without a valid one. Until a second snapshot
+     * exists, power loss can therefore disable a member for good. The first snapshot is the empty tree by definition,
+     * and all logs are kept for as long as it is, so it can be written again.
+     */
+    private static void restoreInitialSnapshot(QuorumPeerConfig config) throws IOException {
+        FileTxnSnapLog files = new FileTxnSnapLog(config.getDataLogDir(), config.getDataDir());
+        try {
+            if (files.getSnapDir()
+                    .toPath()
+                    .resolve(Util.makeSnapshotName(0))
+                    .toFile()
+                    .exists()) {
+                files.save(new DataTree(), new ConcurrentHashMap<>(), true);
+            }
+        } finally {
+            files.close();
+        }
     }
 
     private static Properties createProperties(List<Member> members, Member self, Path dataDirectory) {
