@@ -7,9 +7,9 @@ cluster:
   partitions: 4
   spares: 2
   gateways: 2
-  settings: {partition: {snapshot_bytes_per_second: 22000000}}
+  settings: {partition: {snapshot_bytes_per_second: 24000000}}
 
-duration_seconds: 40
+duration_seconds: 50
 warmup_seconds: 5
 
 sessions:
@@ -29,8 +29,8 @@ surges:
   - {pairs: 1, at_seconds: 6, ramp_seconds: 2, per_second: 200000}
 
 events:
-  - {at_seconds: 25, action: migrate, pairs: 1}
+  - {at_seconds: 28, action: migrate, pairs: 1}
 
 faults:
-  - {at_seconds: 0, pairs: 1, phase: catch_up, role: target, action: restrict_cpu, cpu_fraction: 0.1}
-  - {at_seconds: 24, pairs: 1, phase: catch_up, role: target, action: restrict_cpu, cpu_fraction: 0.1}
+  - {at_seconds: 0, pairs: 1, phase: catch_up, role: target, action: restrict_cpu, cpu_fraction: 0.2, replay_per_second: 160000}
+  - {at_seconds: 27, pairs: 1, phase: catch_up, role: target, action: restrict_cpu, cpu_fraction: 0.2, replay_per_second: 160000}

@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 /** A fault's effect on one node, from its start until the node is restarted, continued or reconnected. */
 final class ActiveFault {
     /** Well below every failure timeout, so that a restricted node is slow but never suspected. */
-    private static final long CPU_PERIOD_NANOS = 20_000_000;
+    private static final long CPU_PERIOD_NANOS = 10_000_000;
 
     private static final long POLL_INTERVAL_NANOS = 200_000;
 
@@ -19,12 +19,14 @@ final class ActiveFault {
     private final BenchCluster cluster;
     private final SignalSender signals;
     private final ProcessHandle process;
+    final CpuShare cpuShare;
 
     ActiveFault(Fault fault, Member victim, BenchCluster cluster, SignalSender signals) {
         this.fault = fault;
         this.victim = victim;
         this.cluster = cluster;
         this.signals = signals;
+        cpuShare = new CpuShare(fault.cpuFraction);
         process = ProcessHandle.of(cluster.getProcesses().getProcessId(victim))
                 .orElseThrow(() -> new IllegalStateException(victim.getName() + " is not running on this machine"));
     }
@@ -79,10 +81,10 @@ final class ActiveFault {
 
     /** Alternates SIGSTOP and SIGCONT, which needs no privilege. A late SIGSTOP lengthens the following stop. */
     private void restrictCpu(BooleanSupplier isEnding) {
-        long runNanos = (long) (fault.cpuFraction * CPU_PERIOD_NANOS);
-        long measuredRunNanos = runNanos;
+        long measuredRunNanos = 0;
         while (true) {
-            long stopNanos = Math.min(5 * CPU_PERIOD_NANOS, (long) (measuredRunNanos * (1 / fault.cpuFraction - 1)));
+            double fraction = cpuShare.getFraction();
+            long stopNanos = Math.min(10 * CPU_PERIOD_NANOS, (long) (measuredRunNanos * (1 / fraction - 1)));
             long deadlineNanos = System.nanoTime() + stopNanos;
             waitUntil(() -> isEnding.getAsBoolean() || System.nanoTime() - deadlineNanos > 0, POLL_INTERVAL_NANOS);
             signals.continueProcess(process);
@@ -90,7 +92,7 @@ final class ActiveFault {
                 return;
             }
             long startNanos = System.nanoTime();
-            LockSupport.parkNanos(runNanos);
+            LockSupport.parkNanos((long) (fraction * CPU_PERIOD_NANOS));
             signals.stopProcess(process);
             measuredRunNanos = System.nanoTime() - startNanos;
         }

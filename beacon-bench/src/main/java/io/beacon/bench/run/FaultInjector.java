@@ -176,6 +176,7 @@ final class FaultInjector implements AutoCloseable {
             int point = migration == null ? 0 : cluster.getFaultControl().getLastPoint(migration.pairId());
             active.startFault();
             activeFaultCount.incrementAndGet();
+            BooleanSupplier isOver = createEndCondition(fault, atSeconds, migration);
             timeline.runCleanup(fault.action.getLabel(), victim.getName(), () -> {
                 recordFault(new InjectedFault(
                         fault,
@@ -184,14 +185,32 @@ final class FaultInjector implements AutoCloseable {
                         point == FaultControlFile.AFTER_SEAL_POINT,
                         atSeconds,
                         FaultVictims.listAffectedPairs(victim, cluster.getCatalog(), status, migration)));
-                active.finishFault(createEndCondition(fault, atSeconds, migration));
+                active.finishFault(isOver);
                 activeFaultCount.decrementAndGet();
             });
+            Double replayPerSecond = fault.replayPerSecond;
+            if (replayPerSecond != null && migration != null) {
+                timeline.startBackgroundTask(
+                        () -> controlReplayRate(active.cpuShare, migration.pairId(), replayPerSecond, isOver));
+            }
         } catch (RuntimeException e) {
             timeline.recordResult(
                     atSeconds, "fault", describeFault(fault), e.getMessage() == null ? e.toString() : e.getMessage());
         } finally {
             started.countDown();
+        }
+    }
+
+    private void controlReplayRate(CpuShare share, int pairId, double replayPerSecond, BooleanSupplier isOver)
+            throws InterruptedException {
+        while (!isOver.getAsBoolean()) {
+            TimeUnit.MILLISECONDS.sleep(STATUS_POLL_MILLIS);
+            ClusterStatus status = refreshStatus();
+            if (status != null) {
+                status.activeMigrations().stream()
+                        .filter(migration -> migration.pairId() == pairId)
+                        .forEach(migration -> share.adjustFraction(migration.progress(), replayPerSecond));
+            }
         }
     }
 

@@ -113,6 +113,9 @@ public final class Fault {
     public DiskState disk = DiskState.INTACT;
     public double cpuFraction = 0.1;
 
+    /** If set, cpuFraction is only the initial value, and is adjusted until a target replays at this rate. */
+    public @Nullable Double replayPerSecond;
+
     /** The roles on the other side of a network cut. */
     public List<Role> peers = List.of(Role.values());
 
@@ -144,6 +147,12 @@ public final class Fault {
         requireCondition(
                 role != Victim.ZOOKEEPER || !action.isNetworkCut(),
                 key + "action cannot be a network cut for the role zookeeper; pause silences it");
+        if (replayPerSecond != null) {
+            requireRange(key + "replay_per_second", replayPerSecond, 1, Scenario.MAX_PER_SECOND);
+            requireCondition(
+                    action == Action.RESTRICT_CPU && role == Victim.TARGET && phase == Phase.CATCH_UP,
+                    key + "replay_per_second requires the action restrict_cpu, the role target and the phase catch_up");
+        }
         if (durationSeconds != null) {
             requireRange(key + "duration_seconds", durationSeconds, 0, Scenario.MAX_SECONDS);
         }

@@ -67,7 +67,10 @@ public final class Scenario {
         }
         surges.forEach(surge -> surge.perSecond *= factor);
         preloads.forEach(preload -> preload.orderCount = (int) Math.max(1, Math.round(preload.orderCount * factor)));
-        faults.forEach(fault -> fault.cpuFraction *= factor);
+        for (Fault fault : faults) {
+            fault.cpuFraction *= factor;
+            fault.replayPerSecond = fault.replayPerSecond == null ? null : fault.replayPerSecond * factor;
+        }
     }
 
     public double getLoadScale() {
