@@ -22,6 +22,7 @@
     <module>beacon-fix</module>
     <module>beacon-coordinator</module>
     <module>beacon-client</module>
+    <module>beacon-websocket</module>
     <module>beacon-history</module>
     <module>beacon-launcher</module>
     <module>beacon-bench</module>
@@ -182,6 +183,11 @@
       <dependency>
         <groupId>io.beacon</groupId>
         <artifactId>beacon-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.beacon</groupId>
+        <artifactId>beacon-websocket</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

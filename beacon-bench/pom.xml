@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>io.beacon</groupId>
+      <artifactId>beacon-websocket</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
       <artifactId>beacon-history</artifactId>
     </dependency>
     <dependency>

@@ -9,6 +9,9 @@ import io.beacon.protocol.codec.MassCancelEncoder;
 import io.beacon.protocol.codec.NewOrderEncoder;
 import io.beacon.protocol.codec.RefusalDecoder;
 import io.beacon.protocol.codec.ReplaceOrderEncoder;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.ConnectionHandler;
+import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  * thousands of them. Used only on the environment's thread.
  */
 public final class ClientContext {
+    /** Opens a connection whose frames are those of the binary protocol, as Environment.connect does. */
+    public interface Connector {
+        void connect(Address address, ConnectionHandler handler);
+    }
+
     static final int TICK_MILLIS = 100;
 
     /** A tick is spread over several timer events, so that heartbeats do not leave in one burst. */
@@ -29,6 +37,7 @@ public final class ClientContext {
 
     final Environment environment;
     final ClientSettings settings;
+    final Connector connector;
     final MessageBuffer message = new MessageBuffer();
     final NewOrderEncoder newOrder = new NewOrderEncoder();
     final CancelOrderEncoder cancelOrder = new CancelOrderEncoder();
@@ -49,6 +58,11 @@ public final class ClientContext {
     private long sliceScheduledNanos;
 
     public ClientContext(Environment environment, ClientSettings settings) {
+        this(environment, settings, (address, handler) -> environment.connect(address, ConnectionKind.CLIENT, handler));
+    }
+
+    public ClientContext(Environment environment, ClientSettings settings, Connector connector) {
+        this.connector = connector;
         this.environment = environment;
         this.settings = settings;
     }

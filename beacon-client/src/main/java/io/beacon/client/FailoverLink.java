@@ -7,7 +7,6 @@ import io.beacon.protocol.codec.HeartbeatDecoder;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
-import io.beacon.runtime.ConnectionKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -187,7 +186,7 @@ final class FailoverLink {
             silentMillis = 0;
             stalledMillis = 0;
             awaitAnswer();
-            context.environment.connect(getAddress(), ConnectionKind.CLIENT, attempt);
+            context.connector.connect(getAddress(), attempt);
         }
     }
 

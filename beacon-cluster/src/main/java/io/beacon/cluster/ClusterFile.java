@@ -22,10 +22,13 @@ import java.util.stream.Stream;
 public final class ClusterFile {
     public static final String CHECKPOINT_SECTION = "checkpoint";
     public static final String FIX_SECTION = "fix";
+    public static final String WEBSOCKET_SECTION = "websocket";
+    public static final String MARKET_DATA_SECTION = "market_data";
 
     private static final Duration TEMPORARY_CERTIFICATE_VALIDITY = Duration.ofDays(365);
     private static final String ALL_PROCESSES_SECTION = "all";
-    private static final List<String> SETTINGS_SECTIONS = listSections(CHECKPOINT_SECTION, FIX_SECTION)
+    private static final List<String> SETTINGS_SECTIONS = listSections(
+                    CHECKPOINT_SECTION, FIX_SECTION, WEBSOCKET_SECTION, MARKET_DATA_SECTION)
             .filter(section -> !section.equals(Role.ZOOKEEPER.getLabel()))
             .toList();
     private static final List<String> PROCESS_SECTIONS =
@@ -154,7 +157,7 @@ public final class ClusterFile {
                 : new NetworkSecurity(linkKey, null, null, false);
     }
 
-    /** Returns defaults with the values of settings.section, where section is a role's label, "checkpoint" or "fix". */
+    /** Returns defaults with the values of settings.section, where section is a role's label or a constant above. */
     public <T extends Record> T getSettings(String section, T defaults) {
         return applySection("settings", document.settings, section, defaults);
     }

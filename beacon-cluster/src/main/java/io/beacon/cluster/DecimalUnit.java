@@ -54,6 +54,11 @@ public final class DecimalUnit {
         return formatValue(BigDecimal.valueOf(count).multiply(size));
     }
 
+    /** As {@link #formatCount(long)}, for a sum of counts. */
+    public String formatCount(BigInteger count) {
+        return formatValue(new BigDecimal(count).multiply(size));
+    }
+
     /**
      * Returns totalCount / divisor * size, or "0" if divisor is 0. This is the only inexact conversion: the quotient is
      * rounded half to even, to a millionth of size.

@@ -32,6 +32,11 @@ public record Member(Role role, int index, String host, int port, boolean spare)
         return new Address(host, port + 2);
     }
 
+    /** Returns the WebSocket address: order entry on a gateway, and market data on a feed. */
+    public Address getWebSocketAddress() {
+        return new Address(host, port + 4);
+    }
+
     /** Returns the address of a gateway for FIX clients. */
     public Address getFixAddress() {
         return new Address(host, port + 5);

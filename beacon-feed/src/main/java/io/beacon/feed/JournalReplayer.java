@@ -23,6 +23,11 @@ final class JournalReplayer {
                 int partitionId, long epoch, long firstSequence, DirectBuffer buffer, int offset, int outcomeCount);
     }
 
+    interface SliceLimiter {
+        /** Sees the entries that are about to be applied, and returns how many of them may be: at least 1. */
+        int limitSlice(DirectBuffer entries, int offset, int entryCount);
+    }
+
     /** Chunk pools for the replayers of one thread. */
     static final class Pools {
         private static final int CHUNK_SHIFT = 9;
@@ -72,12 +77,19 @@ final class JournalReplayer {
 
     /** One unit of maxWorkBudget yields at most two outcomes. */
     boolean replaySlice(long lastEntrySequence, long maxWorkBudget) {
+        return replaySlice(lastEntrySequence, maxWorkBudget, (buffer, offset, entryCount) -> entryCount);
+    }
+
+    boolean replaySlice(long lastEntrySequence, long maxWorkBudget, SliceLimiter limiter) {
         long sequence = entries.getFirstSequence();
         long lastSequence = Math.min(lastEntrySequence, entries.getNextSequence() - 1);
         if (sequence > lastSequence) {
             return false;
         }
-        int entryCount = entries.getContiguousCount(sequence, lastSequence);
+        int entryCount = limiter.limitSlice(
+                entries.getBuffer(sequence),
+                entries.getOffset(sequence),
+                entries.getContiguousCount(sequence, lastSequence));
         int appliedCount = state.applyEntries(
                 entries.getBuffer(sequence),
                 entries.getOffset(sequence),

@@ -154,6 +154,11 @@ public final class PairState implements AutoCloseable {
         store.close();
     }
 
+    OrderBook getBook() {
+        requireOpen();
+        return book;
+    }
+
     PageStore getStore() {
         return store;
     }

@@ -1,6 +1,7 @@
 package io.beacon.bench.load;
 
 import io.beacon.bench.scenario.SessionPlan;
+import io.beacon.client.ClientContext;
 import io.beacon.client.ClientSession;
 import io.beacon.client.SessionListener;
 import io.beacon.protocol.codec.DisconnectReason;
@@ -10,17 +11,22 @@ import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalDecoder;
 
-/** Drives a session over the binary protocol. */
+/** Drives a session over the binary protocol, or over one to which its ClientContext converts the frames. */
 final class BinaryDriver implements SessionDriver, SessionListener {
     private final ShardContext context;
     private final LoadSession session;
     private final ClientSession client;
 
-    BinaryDriver(ShardContext context, LoadTarget target, SessionPlan plan, LoadSession session) {
+    BinaryDriver(
+            ShardContext context,
+            ClientContext clientContext,
+            LoadTarget target,
+            SessionPlan plan,
+            LoadSession session) {
         this.context = context;
         this.session = session;
         client = new ClientSession(
-                context.clientContext,
+                clientContext,
                 target.listGateways(plan),
                 target.createSessionKey(plan),
                 plan.group().cancelOnDisconnect,

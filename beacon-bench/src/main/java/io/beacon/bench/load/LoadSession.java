@@ -32,7 +32,9 @@ final class LoadSession {
         history = context.history;
         backlog = tracker.getPool().createQueue();
         driver = switch (plan.group().protocol) {
-            case BINARY -> new BinaryDriver(context, target, plan, this);
+            case BINARY -> new BinaryDriver(context, context.clientContext, target, plan, this);
+            case WEBSOCKET ->
+                new BinaryDriver(context, context.getWebSocketContext(target.catalog()), target, plan, this);
             case FIX -> new FixDriver(context, target, plan, this);
         };
     }

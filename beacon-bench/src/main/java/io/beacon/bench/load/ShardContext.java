@@ -4,11 +4,14 @@ import io.beacon.bench.report.Sample;
 import io.beacon.bench.scenario.LoadPlan;
 import io.beacon.client.ClientContext;
 import io.beacon.client.ClientSettings;
+import io.beacon.cluster.Catalog;
 import io.beacon.history.HistoryWriter;
 import io.beacon.runtime.Environment;
+import io.beacon.websocket.JsonConnector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What the classes of one load thread share. */
 final class ShardContext {
@@ -27,6 +30,8 @@ final class ShardContext {
     /** The end of the warm-up on the monotonic clock; far in the future until the load starts. */
     long originNanos;
 
+    private @Nullable ClientContext webSocketContext;
+
     ShardContext(Environment environment, LoadPlan plan, HistoryWriter history, Consumer<Sample> sampleSink) {
         this.environment = environment;
         this.clientContext = new ClientContext(environment, ClientSettings.createDefault());
@@ -35,6 +40,15 @@ final class ShardContext {
         this.sampleSink = sampleSink;
         epochOffsetNanos = environment.getEpochNanos() - environment.getMonotonicNanos();
         originNanos = environment.getMonotonicNanos() + Long.MAX_VALUE / 4;
+    }
+
+    /** Returns the context of the sessions whose frames are converted to and from WebSocket JSON. */
+    ClientContext getWebSocketContext(Catalog catalog) {
+        if (webSocketContext == null) {
+            webSocketContext = new ClientContext(
+                    environment, ClientSettings.createDefault(), new JsonConnector(environment, catalog));
+        }
+        return webSocketContext;
     }
 
     long getEpochNanos() {

@@ -9,6 +9,8 @@ import io.beacon.gateway.GatewayNode;
 import io.beacon.gateway.GatewaySettings;
 import io.beacon.launcher.GatewayShards;
 import io.beacon.launcher.Machine;
+import io.beacon.websocket.WebSocketAdapter;
+import io.beacon.websocket.WebSocketSettings;
 import java.security.SecureRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +20,14 @@ final class GatewayRole implements NodeRole {
     private final ClusterFile file;
     private final GatewaySettings settings;
     private final FixSettings fixSettings;
+    private final WebSocketSettings webSocketSettings;
     private final AtomicReference<@Nullable GatewayNode> anyShard = new AtomicReference<>();
 
     GatewayRole(ClusterFile file) {
         this.file = file;
         settings = file.getSettings(Role.GATEWAY.getLabel(), GatewaySettings.createDefault());
         fixSettings = file.getSettings(ClusterFile.FIX_SECTION, FixSettings.createDefault());
+        webSocketSettings = file.getSettings(ClusterFile.WEBSOCKET_SECTION, WebSocketSettings.createDefault());
     }
 
     @Override
@@ -50,6 +54,8 @@ final class GatewayRole implements NodeRole {
                 node.setCatalogListener(StoredCatalog.createWriter(environment));
             }
             node.start();
+            new WebSocketAdapter(environment, node, webSocketSettings)
+                    .start(context.getMember().getWebSocketAddress());
             anyShard.set(node);
         });
     }

@@ -1,0 +1,208 @@
+package io.beacon.feed;
+
+import static io.beacon.protocol.Records.ENTRY_LENGTH;
+import static io.beacon.protocol.Records.OUTCOME_LENGTH;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.journal.JournalClient;
+import io.beacon.matching.BookReader;
+import io.beacon.matching.PageAllocator;
+import io.beacon.matching.PairState;
+import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.Placement;
+import io.beacon.protocol.codec.Side;
+import io.beacon.runtime.Environment;
+import io.beacon.snapshot.CheckpointClient;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows one pair from its newest checkpoint through its committed journal entries, and reports the anonymous effects:
+ * changes of resting quantity, and trades. It depends on neither the pair's owner nor the feed's disk, so migrations,
+ * failovers and disk loss do not affect it. Used on one environment's thread.
+ */
+public final class BookFollower {
+    public interface Listener {
+        /** Receives each order of the checkpoint, and then each change; quantityChange is negative for a removal. */
+        void onQuantityChange(boolean buy, long price, long quantityChange);
+
+        void onTrade(long sequence, long timestampNanos, boolean takerBuys, long price, long quantity);
+    }
+
+    /** The links and memory that the followers of one thread share. */
+    public static final class Resources {
+        private final Environment environment;
+        private final Catalog catalog;
+        private final CheckpointClient checkpoints;
+        private final JournalReplayer.Pools pools = new JournalReplayer.Pools();
+        private final Int2ObjectHashMap<JournalClient> journalsByGroup = new Int2ObjectHashMap<>();
+
+        public Resources(Environment environment, Catalog catalog) {
+            this.environment = environment;
+            this.catalog = catalog;
+            checkpoints = new CheckpointClient(
+                    environment,
+                    catalog,
+                    new PageAllocator(environment.getRandom().nextLong()));
+        }
+    }
+
+    private static final int SCAN_SLICE_ORDER_COUNT = 1024;
+    private static final int SLICE_WORK_BUDGET = 256;
+
+    private final Listener listener;
+    private final Environment.Cancellable download;
+    private final EntryDecoder entry = new EntryDecoder();
+    private final OutcomeDecoder outcome = new OutcomeDecoder();
+    private @Nullable Replay replay;
+    private boolean scanned;
+    /** The end of the log when a replica first reported it, or -1. */
+    private long catchUpSequence = -1;
+
+    private long replacedPrice;
+    private long replacedQuantity;
+
+    public BookFollower(Resources resources, PairDefinition pair, Listener listener) {
+        this.listener = listener;
+        JournalClient journal = resources.journalsByGroup.computeIfAbsent(
+                pair.journalGroup(), group -> new JournalClient(resources.environment, resources.catalog, group));
+        download = resources.checkpoints.loadCheckpoint(
+                pair, Long.MAX_VALUE, state -> replay = new Replay(journal, state, resources.pools));
+    }
+
+    /** Reports about 1,000 changes at most. Returns false if there was nothing to do. */
+    public boolean applySlice() {
+        if (replay == null) {
+            return false;
+        }
+        if (!scanned) {
+            scanned = !replay.reader.visitNextOrders(SCAN_SLICE_ORDER_COUNT, listener::onQuantityChange);
+            return true;
+        }
+        if (catchUpSequence < 0) {
+            catchUpSequence = replay.replayer.getKnownCommittedSequence();
+        }
+        return replay.replayer.replaySlice(Long.MAX_VALUE, SLICE_WORK_BUDGET, replay);
+    }
+
+    /** Returns whether every order of the checkpoint has been reported. */
+    public boolean isLoaded() {
+        return scanned;
+    }
+
+    /** Returns whether the follower has applied what was committed when it started to read the journal. */
+    public boolean isCaughtUp() {
+        return replay != null && catchUpSequence >= 0 && replay.state.getAppliedSequence() >= catchUpSequence;
+    }
+
+    public boolean isBetweenEntries() {
+        return replay == null || replay.state.isBetweenEntries();
+    }
+
+    /** Returns the sequence of the last outcome whose effects have been reported. Requires isLoaded(). */
+    public long getSequence() {
+        return replay == null ? 0 : replay.state.getOutcomeSequence();
+    }
+
+    public void close() {
+        if (replay == null) {
+            download.cancel();
+        } else {
+            replay.replayer.close();
+        }
+    }
+
+    private void applyOutcome() {
+        boolean resting = outcome.placement() == Placement.RESTING;
+        switch (outcome.outcomeType()) {
+            case ACCEPTED -> applyAck(resting);
+            case RESTED -> reportChange(outcome.price(), outcome.remainingQuantity());
+            case FILL -> {
+                if (resting) {
+                    reportChange(outcome.price(), -outcome.quantity());
+                    listener.onTrade(
+                            outcome.sequence(),
+                            outcome.timestampNanos(),
+                            outcome.side() == Side.SELL,
+                            outcome.price(),
+                            outcome.quantity());
+                }
+            }
+            case CANCELLED -> {
+                // With REQUESTED, it repeats the ack of a cancel for the session that placed the order.
+                if (resting && outcome.reason() != OutcomeReason.REQUESTED) {
+                    reportChange(outcome.price(), outcome.filledQuantity() - outcome.quantity());
+                }
+            }
+            default -> {
+                // The other outcomes leave the book unchanged.
+            }
+        }
+    }
+
+    private void applyAck(boolean resting) {
+        if (outcome.entryType() == EntryType.REPLACE) {
+            reportChange(replacedPrice, -replacedQuantity);
+        }
+        if (outcome.entryType() == EntryType.CANCEL) {
+            reportChange(outcome.price(), outcome.filledQuantity() - outcome.quantity());
+        } else if (resting) {
+            reportChange(outcome.price(), outcome.remainingQuantity());
+        }
+    }
+
+    private void reportChange(long price, long quantityChange) {
+        listener.onQuantityChange(outcome.side() == Side.BUY, price, quantityChange);
+    }
+
+    private final class Replay
+            implements JournalReplayer.OutcomeSink, JournalReplayer.SliceLimiter, BookReader.OrderVisitor {
+        private final PairState state;
+        private final BookReader reader;
+        private final JournalReplayer replayer;
+
+        Replay(JournalClient journal, PairState state, JournalReplayer.Pools pools) {
+            this.state = state;
+            reader = new BookReader(state);
+            replayer = new JournalReplayer(journal, state.getPairId(), state, pools, this);
+        }
+
+        /** No outcome has the price that a replaced order had, so a replace starts a slice and it is read first. */
+        @Override
+        public int limitSlice(DirectBuffer entries, int offset, int entryCount) {
+            if (isReplace(entries, offset) && state.isBetweenEntries()) {
+                reader.visitOrder(entry.accountId(), entry.clientOrderId(), this);
+            }
+            int count = 1;
+            while (count < Math.min(entryCount, SLICE_WORK_BUDGET)
+                    && !isReplace(entries, offset + count * ENTRY_LENGTH)) {
+                count++;
+            }
+            return count;
+        }
+
+        @Override
+        public void visitOrder(boolean buy, long price, long remainingQuantity) {
+            replacedPrice = price;
+            replacedQuantity = remainingQuantity;
+        }
+
+        @Override
+        public void onOutcomes(
+                int partitionId, long epoch, long firstSequence, DirectBuffer buffer, int offset, int outcomeCount) {
+            for (int index = 0; index < outcomeCount; index++) {
+                outcome.wrap(buffer, offset + index * OUTCOME_LENGTH);
+                applyOutcome();
+            }
+        }
+
+        private boolean isReplace(DirectBuffer entries, int offset) {
+            return entry.wrap(entries, offset).entryTypeRaw() == EntryType.REPLACE.value();
+        }
+    }
+}

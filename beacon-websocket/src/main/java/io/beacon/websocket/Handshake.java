@@ -1,0 +1,117 @@
+package io.beacon.websocket;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.beacon.runtime.Address;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.FullHttpMessage;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker;
+import io.netty.handler.codec.http.websocketx.WebSocketClientHandshakerFactory;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.netty.handler.codec.http.websocketx.WebSocketVersion;
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP upgrade of one {@link WebSocketStream}, as a server or as a client. It writes to the stream's channel. */
+@SuppressWarnings("FutureReturnValueIgnored") // A write to a channel without a socket completes at once.
+final class Handshake {
+    /** Heap buffers are parsed in place, and need no pool. */
+    private static final ByteBufAllocator ALLOCATOR = new UnpooledByteBufAllocator(false, true);
+
+    private static final String VERSION = WebSocketVersion.V13.toHttpHeaderValue();
+    private static final int MAX_BODY_BYTES = 1024;
+
+    private final int maxMessageBytes;
+    private final @Nullable WebSocketClientHandshaker client;
+
+    private Handshake(int maxMessageBytes, @Nullable WebSocketClientHandshaker client) {
+        this.maxMessageBytes = maxMessageBytes;
+        this.client = client;
+    }
+
+    static Handshake createForServer(int maxMessageBytes) {
+        return new Handshake(maxMessageBytes, null);
+    }
+
+    static Handshake createForClient(Address server, int maxMessageBytes) {
+        String host = server.host().contains(":") ? "[" + server.host() + "]" : server.host();
+        URI uri = URI.create("ws://" + host + ":" + server.port() + "/");
+        return new Handshake(
+                maxMessageBytes,
+                WebSocketClientHandshakerFactory.newHandshaker(
+                        uri, WebSocketVersion.V13, null, false, EmptyHttpHeaders.INSTANCE, maxMessageBytes));
+    }
+
+    boolean isClient() {
+        return client != null;
+    }
+
+    int getMaxMessageBytes() {
+        return maxMessageBytes;
+    }
+
+    void startHandshake(Channel channel) {
+        channel.config().setAllocator(ALLOCATOR);
+        channel.pipeline()
+                .addLast(client == null ? new HttpServerCodec() : new HttpClientCodec())
+                .addLast(new HttpObjectAggregator(MAX_BODY_BYTES));
+        if (client != null) {
+            client.handshake(channel);
+        }
+    }
+
+    /** Returns whether the peer's message is a valid upgrade; the channel then decodes WebSocket frames. */
+    boolean finishHandshake(Channel channel, FullHttpMessage message) {
+        try {
+            if (client != null) {
+                client.finishHandshake(channel, (FullHttpResponse) message);
+                return true;
+            }
+            if (message.decoderResult().isSuccess()
+                    && VERSION.equals(message.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
+                WebSocketDecoderConfig config = WebSocketDecoderConfig.newBuilder()
+                        .maxFramePayloadLength(maxMessageBytes)
+                        .closeOnProtocolViolation(false)
+                        .build();
+                return new WebSocketServerHandshaker13("", null, config)
+                        .handshake(channel, (FullHttpRequest) message)
+                        .isSuccess();
+            }
+        } catch (WebSocketHandshakeException e) {
+            return rejectUpgrade(channel);
+        }
+        return rejectUpgrade(channel);
+    }
+
+    private boolean rejectUpgrade(Channel channel) {
+        if (client == null) {
+            FullHttpResponse response = new DefaultFullHttpResponse(
+                    HttpVersion.HTTP_1_1,
+                    HttpResponseStatus.UPGRADE_REQUIRED,
+                    Unpooled.copiedBuffer("This port serves only WebSocket version " + VERSION + ".\n", UTF_8));
+            response.headers()
+                    .set(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET)
+                    .set(HttpHeaderNames.SEC_WEBSOCKET_VERSION, VERSION)
+                    .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
+                    .setInt(HttpHeaderNames.CONTENT_LENGTH, response.content().readableBytes());
+            channel.writeAndFlush(response);
+        }
+        return false;
+    }
+}

@@ -1,0 +1,150 @@
+package io.beacon.websocket;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.feed.BookFollower;
+import io.beacon.runtime.ConnectionKind;
+import io.beacon.runtime.Environment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves public trades and level-2 books (docs/market-data.md). It runs in a feed process on an environment of its own,
+ * so that it never delays the outcome stream, and it maintains a book only while the pair has subscribers.
+ */
+public final class MarketDataServer {
+    private static final Logger LOG = LoggerFactory.getLogger(MarketDataServer.class);
+    private static final int MAX_BYTES_PER_POLL = 1 << 20;
+
+    final Environment environment;
+    final MarketDataSettings settings;
+    final JsonInput input = new JsonInput();
+    final JsonOutput output = new JsonOutput();
+    final PairTable pairs;
+    final MessageLog.Retention retention;
+    final BookFollower.Resources followerResources;
+
+    private final Supplier<Catalog> catalogSource;
+    private final Member member;
+    private final List<PublishedBook> books = new ArrayList<>();
+    private final List<SubscriberConnection> connections = new ArrayList<>();
+    private int nextConnectionIndex;
+    /** The connections that have not had their turn since the books were last polled. */
+    private int unservedCount;
+
+    /** catalogSource returns the feed's newest catalog, and is called on this environment's thread. */
+    public MarketDataServer(
+            Environment environment, Supplier<Catalog> catalogSource, Member member, MarketDataSettings settings) {
+        this.environment = environment;
+        this.catalogSource = catalogSource;
+        this.member = member;
+        this.settings = settings;
+        pairs = new PairTable(catalogSource);
+        retention = new MessageLog.Retention(settings.retainedBytes());
+        followerResources = new BookFollower.Resources(environment, catalogSource.get());
+    }
+
+    public void start() {
+        environment.addPoller(this::poll);
+        environment.scheduleRepeating(TimeUnit.SECONDS.toNanos(1), this::onSecond);
+        environment.listen(
+                member.getWebSocketAddress(), ConnectionKind.CLIENT_STREAM, () -> new SubscriberConnection(this)
+                        .getStream());
+    }
+
+    int getBookCount() {
+        return books.size();
+    }
+
+    /** Returns false if the connection is beyond the limit. It is registered either way, for its timeout. */
+    boolean addConnection(SubscriberConnection connection) {
+        connections.add(connection);
+        return connections.size() <= settings.maxSubscriberCount();
+    }
+
+    void removeConnection(SubscriberConnection connection) {
+        connections.remove(connection);
+    }
+
+    boolean isPairServed(PairDefinition pair) {
+        return catalogSource.get().getFeeds(pair.pairId()).stream().anyMatch(feed -> feed.index() == member.index());
+    }
+
+    PublishedBook openBook(PairTable.Pair pair) throws MessageException {
+        for (PublishedBook book : books) {
+            if (book.pair.getPairId() == pair.getPairId()) {
+                return book;
+            }
+        }
+        if (!isPairServed(pair.definition())) {
+            throw MessageException.createForField(
+                    ErrorCode.PAIR_ON_OTHER_FEED, Field.SYMBOL, "is served by other feeds");
+        }
+        LOG.info("loading a book for market data: pairId={}", pair.getPairId());
+        PublishedBook book = new PublishedBook(this, pair);
+        books.add(book);
+        return book;
+    }
+
+    /** Every connection has a turn between two polls of the books, while they are as they were published. */
+    private boolean poll() {
+        boolean hasMore = true;
+        if (unservedCount == 0) {
+            hasMore = pollBooks();
+            unservedCount = connections.size();
+        }
+        int sentBytes = 0;
+        for (unservedCount = Math.min(unservedCount, connections.size());
+                unservedCount > 0 && sentBytes < MAX_BYTES_PER_POLL;
+                unservedCount--) {
+            nextConnectionIndex = (nextConnectionIndex + 1) % connections.size();
+            sentBytes += connections.get(nextConnectionIndex).sendMessages();
+        }
+        return hasMore || sentBytes > 0;
+    }
+
+    private boolean pollBooks() {
+        boolean hasMore = false;
+        long levelCount = 0;
+        for (int index = 0; index < books.size(); index++) {
+            hasMore |= books.get(index).poll();
+            levelCount += books.get(index).getLevelCount();
+        }
+        if (levelCount > settings.maxLevelCount()) {
+            dropLargestBook();
+        }
+        return hasMore;
+    }
+
+    private void dropLargestBook() {
+        PublishedBook book = Collections.max(books, Comparator.comparingInt(PublishedBook::getLevelCount));
+        LOG.warn(
+                "dropping a book: pairId={}, levelCount={}, maxLevelCount={}",
+                book.pair.getPairId(),
+                book.getLevelCount(),
+                settings.maxLevelCount());
+        book.close();
+        books.remove(book);
+        MessageException cause = new MessageException(
+                ErrorCode.UNAVAILABLE, null, "the feed's books are above max_level_count=" + settings.maxLevelCount());
+        connections.forEach(connection -> connection.onBookDropped(cause));
+    }
+
+    private void onSecond() {
+        connections.forEach(SubscriberConnection::onSecond);
+        for (PublishedBook book : books) {
+            book.unusedSeconds = book.subscriberCount == 0 ? book.unusedSeconds + 1 : 0;
+            if (book.unusedSeconds > settings.bookExpirySeconds()) {
+                book.close();
+            }
+        }
+        books.removeIf(PublishedBook::isClosed);
+    }
+}

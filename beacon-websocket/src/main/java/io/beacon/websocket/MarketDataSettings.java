@@ -1,0 +1,34 @@
+package io.beacon.websocket;
+
+import static io.beacon.websocket.WebSocketSettings.requirePositive;
+
+/**
+ * The settings of a {@link MarketDataServer}.
+ *
+ * @param publishIntervalMicros the least time between two updates of a pair, unless a batch is full
+ * @param retainedBytes recent messages of all pairs, for subscribers that lag or resume
+ * @param maxLevelCount price levels of all books; beyond it, the largest book is dropped
+ * @param maxSubscriberCount open connections
+ * @param timeoutSeconds how long a connection may have no subscription, or read nothing
+ * @param bookExpirySeconds how long a book without subscribers is maintained
+ */
+public record MarketDataSettings(
+        int publishIntervalMicros,
+        long retainedBytes,
+        int maxLevelCount,
+        int maxSubscriberCount,
+        int timeoutSeconds,
+        int bookExpirySeconds) {
+    public MarketDataSettings {
+        requirePositive("publish_interval_micros", publishIntervalMicros);
+        requirePositive("retained_bytes", retainedBytes);
+        requirePositive("max_level_count", maxLevelCount);
+        requirePositive("max_subscriber_count", maxSubscriberCount);
+        requirePositive("timeout_seconds", timeoutSeconds);
+        requirePositive("book_expiry_seconds", bookExpirySeconds);
+    }
+
+    public static MarketDataSettings createDefault() {
+        return new MarketDataSettings(5000, 64L << 20, 2_500_000, 4096, 10, 60);
+    }
+}

@@ -1,0 +1,180 @@
+package io.beacon.websocket;
+
+import io.beacon.feed.BookFollower;
+import io.beacon.protocol.codec.Side;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.LongHashSet;
+
+/**
+ * The level-2 book of one pair, and the logs of its updates and trades. An update has the new total of every level that
+ * was touched since the previous one, even if it is unchanged. It therefore gives the right book when applied to the book
+ * of any sequence in between, which is what lets a client continue on a feed that batches differently.
+ */
+final class PublishedBook implements BookFollower.Listener {
+    private record Trade(long sequence, long timestampNanos, boolean takerBuys, long price, long quantity) {}
+
+    /** Levels or trades at which a batch is published without waiting, and levels per side in a snapshot message. */
+    private static final int BATCH_SIZE = 500;
+
+    private static final int MAX_OUTCOMES_PER_POLL = 8192;
+
+    final PairTable.Pair pair;
+    final MessageLog updateLog;
+    final MessageLog tradeLog;
+    int subscriberCount;
+    int unusedSeconds;
+
+    private final MarketDataServer server;
+    private final JsonOutput output;
+    private final BookFollower follower;
+    private final LevelTable bids = new LevelTable(true);
+    private final LevelTable asks = new LevelTable(false);
+    private final LongHashSet touchedBidPrices = new LongHashSet();
+    private final LongHashSet touchedAskPrices = new LongHashSet();
+    private final List<Trade> trades = new ArrayList<>();
+    private long nextPublishNanos;
+    private boolean timerScheduled;
+    private boolean closed;
+
+    PublishedBook(MarketDataServer server, PairTable.Pair pair) {
+        this.server = server;
+        this.pair = pair;
+        output = server.output;
+        updateLog = new MessageLog(server.retention);
+        tradeLog = new MessageLog(server.retention);
+        follower = new BookFollower(server.followerResources, pair.definition(), this);
+        nextPublishNanos = server.environment.getMonotonicNanos();
+    }
+
+    boolean isReady() {
+        return follower.isCaughtUp();
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    long getSequence() {
+        return follower.getSequence();
+    }
+
+    int getLevelCount() {
+        return bids.getLevelCount() + asks.getLevelCount();
+    }
+
+    /** Returns whether the logs have every change, so that a message for getSequence() may follow them. */
+    boolean isFullyPublished() {
+        return getUnpublishedCount() == 0;
+    }
+
+    /** Applies a bounded number of entries, and publishes a batch if one is due. Returns true if more may remain. */
+    boolean poll() {
+        if (!follower.isLoaded()) {
+            boolean progressed = follower.applySlice();
+            updateLog.startAfter(getSequence());
+            tradeLog.startAfter(getSequence());
+            return progressed;
+        }
+        boolean hasMore = true;
+        long endSequence = getSequence() + MAX_OUTCOMES_PER_POLL;
+        while (hasMore && getSequence() < endSequence && getUnpublishedCount() < BATCH_SIZE) {
+            hasMore = follower.applySlice();
+        }
+        if (getUnpublishedCount() > 0) {
+            long delayNanos = nextPublishNanos - server.environment.getMonotonicNanos();
+            if (getUnpublishedCount() >= BATCH_SIZE || (delayNanos <= 0 && follower.isBetweenEntries())) {
+                publishBatch();
+            } else if (!timerScheduled) {
+                // Pollers run after each timer.
+                timerScheduled = true;
+                server.environment.schedule(Math.max(0, delayNanos), () -> timerScheduled = false);
+            }
+        }
+        return hasMore;
+    }
+
+    /** Writes one side of a snapshot message. The prices are those of LevelTable.visitLevels; -1 writes no level. */
+    long writeLevels(boolean buy, long firstPrice) {
+        output.beginArray(buy ? Field.BIDS : Field.ASKS);
+        long nextPrice =
+                firstPrice < 0 ? -1 : (buy ? bids : asks).visitLevels(firstPrice, BATCH_SIZE, this::writeLevel);
+        output.endArray();
+        return nextPrice;
+    }
+
+    void close() {
+        closed = true;
+        follower.close();
+    }
+
+    @Override
+    public void onQuantityChange(boolean buy, long price, long quantityChange) {
+        (buy ? bids : asks).addQuantity(price, quantityChange);
+        if (follower.isLoaded()) {
+            (buy ? touchedBidPrices : touchedAskPrices).add(price);
+        }
+    }
+
+    @Override
+    public void onTrade(long sequence, long timestampNanos, boolean takerBuys, long price, long quantity) {
+        trades.add(new Trade(sequence, timestampNanos, takerBuys, price, quantity));
+    }
+
+    private int getUnpublishedCount() {
+        return touchedBidPrices.size() + touchedAskPrices.size() + trades.size();
+    }
+
+    private void publishBatch() {
+        nextPublishNanos = server.environment.getMonotonicNanos()
+                + TimeUnit.MICROSECONDS.toNanos(server.settings.publishIntervalMicros());
+        if (!trades.isEmpty()) {
+            beginLogMessage("trades", tradeLog).beginArray(Field.TRADES);
+            trades.forEach(this::writeTrade);
+            trades.clear();
+            tradeLog.appendMessage(getSequence(), output.endArray().copyMessage());
+        }
+        beginLogMessage("update", updateLog);
+        writeTouchedLevels(true, bids, touchedBidPrices);
+        writeTouchedLevels(false, asks, touchedAskPrices);
+        updateLog.appendMessage(getSequence(), output.copyMessage());
+    }
+
+    private JsonOutput beginLogMessage(String type, MessageLog log) {
+        return output.beginMessage(type)
+                .writeString(Field.SYMBOL, pair.getSymbol())
+                .writeInteger(Field.SEQUENCE, getSequence())
+                .writeInteger(Field.PREVIOUS_SEQUENCE, log.getLastSequence());
+    }
+
+    private void writeTrade(Trade trade) {
+        output.beginObject()
+                .writeInteger(Field.SEQUENCE, trade.sequence)
+                .writeIdentifier(Field.TIMESTAMP_NANOS, trade.timestampNanos)
+                .writeLabel(Field.TAKER_SIDE, Labels.SIDES.getLabel((trade.takerBuys ? Side.BUY : Side.SELL).value()))
+                .writeString(Field.PRICE, pair.tick().formatCount(trade.price))
+                .writeString(Field.QUANTITY, pair.lot().formatCount(trade.quantity))
+                .endObject();
+    }
+
+    private void writeTouchedLevels(boolean buy, LevelTable levels, LongHashSet touchedPrices) {
+        long[] prices = new long[touchedPrices.size()];
+        LongHashSet.LongIterator iterator = touchedPrices.iterator();
+        Arrays.setAll(prices, index -> iterator.nextValue());
+        Arrays.sort(prices);
+        touchedPrices.clear();
+        output.beginArray(buy ? Field.BIDS : Field.ASKS);
+        for (int index = 0; index < prices.length; index++) {
+            long price = prices[buy ? prices.length - 1 - index : index];
+            writeLevel(price, levels.getQuantity(price));
+        }
+        output.endArray();
+    }
+
+    private void writeLevel(long price, BigInteger quantity) {
+        output.writeLevel(pair.tick().formatCount(price), pair.lot().formatCount(quantity));
+    }
+}

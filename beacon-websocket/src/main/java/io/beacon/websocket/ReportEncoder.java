@@ -1,0 +1,152 @@
+package io.beacon.websocket;
+
+import io.beacon.protocol.Epochs;
+import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.Placement;
+import io.beacon.protocol.codec.RefusalReason;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes acks, order reports and refusals. A report has all of its outcome except the recipient's own session and
+ * account, so {@link ReportDecoder} can restore the outcome's bytes, and the history checker verifies this protocol too.
+ */
+final class ReportEncoder {
+    private final JsonOutput output;
+    private final OutcomeDecoder outcome = new OutcomeDecoder();
+
+    ReportEncoder(JsonOutput output) {
+        this.output = output;
+    }
+
+    /** Returns the name that the outcome's relatedId has in a message of this type. */
+    static Field getRelatedIdField(OutcomeType type) {
+        return switch (type) {
+            case FILL -> Field.COUNTER_ORDER_ID;
+            case REPLACED -> Field.PREVIOUS_CLIENT_ORDER_ID;
+            default -> Field.NEW_CLIENT_ORDER_ID;
+        };
+    }
+
+    JsonOutput writeReport(PairTable.Pair pair, int partitionId, long epoch, DirectBuffer buffer, int offset) {
+        OutcomeType type = outcome.wrap(buffer, offset).outcomeType();
+        boolean ack = type == OutcomeType.ACCEPTED || type == OutcomeType.REJECTED;
+        output.beginMessage(Labels.OUTCOME_TYPES.getLabel(type.value()).getValue());
+        if (ack) {
+            writeRequestId(outcome.requestSequence());
+        }
+        output.writeLabel(Field.COMMAND, Labels.ENTRY_TYPES.getLabel(outcome.entryTypeRaw()))
+                .writeString(Field.SYMBOL, pair.getSymbol());
+        if (type == OutcomeType.REJECTED) {
+            writeRejection(outcome.reason());
+        } else if (outcome.reason() != OutcomeReason.NONE) {
+            output.writeLabel(Field.REASON, Labels.OUTCOME_REASONS.getLabel(outcome.reasonRaw()));
+        }
+        writeOptionalIdentifier(Field.ORDER_ID, outcome.orderId());
+        writeOptionalIdentifier(Field.CLIENT_ORDER_ID, outcome.clientOrderId());
+        writeOptionalIdentifier(getRelatedIdField(type), outcome.relatedId());
+        writeOrderFields(pair, type, ack);
+        if (outcome.cancelOnDisconnectRaw() != 0) {
+            output.writeBoolean(Field.CANCEL_ON_DISCONNECT, true);
+        }
+        return output.writeInteger(Field.SEQUENCE, outcome.sequence())
+                .writeInteger(Field.PREVIOUS_SEQUENCE, outcome.previousSessionSequence())
+                .writeInteger(Field.ENTRY_SEQUENCE, outcome.entrySequence())
+                .writeIdentifier(Field.TIMESTAMP_NANOS, outcome.timestampNanos())
+                .writeString(Field.EPOCH, Epochs.formatEpoch(epoch))
+                .writeInteger(Field.PARTITION_ID, partitionId)
+                .writeInteger(Field.GATEWAY_ID, outcome.gatewayId());
+    }
+
+    JsonOutput writeRefusal(long requestSequence, RefusalReason reason, boolean retryable) {
+        String message =
+                switch (reason) {
+                    case OVERLOADED -> "the command waited too long for the capacity of its pair";
+                    case PAIR_UNAVAILABLE -> "the command waited too long for an owner of its pair";
+                    case NOT_SEQUENCED -> "the command did not reach its pair before the connection ended";
+                    case RATE_LIMIT -> "the session is above max_orders_per_second";
+                    case ACCOUNT_DISABLED -> "the account may only cancel and list orders";
+                    default -> "the command was not sequenced";
+                };
+        return beginRefusal(requestSequence).writeError(Labels.formatLabel(reason), retryable, null, message);
+    }
+
+    JsonOutput beginRefusal(long requestSequence) {
+        output.beginMessage("refused");
+        writeRequestId(requestSequence);
+        return output;
+    }
+
+    private void writeRequestId(long requestSequence) {
+        output.writeInteger(Field.REQUEST_ID, RequestSequences.getCounter(requestSequence))
+                .writeInteger(Field.GENERATION, RequestSequences.getGeneration(requestSequence));
+    }
+
+    private void writeOrderFields(PairTable.Pair pair, OutcomeType type, boolean ack) {
+        if (outcome.sideRaw() != 0) {
+            output.writeLabel(Field.SIDE, Labels.SIDES.getLabel(outcome.sideRaw()));
+        }
+        if (outcome.orderTypeRaw() != 0) {
+            output.writeLabel(Field.ORDER_TYPE, Labels.ORDER_TYPES.getLabel(outcome.orderTypeRaw()))
+                    .writeLabel(
+                            Field.SELF_TRADE_PREVENTION,
+                            Labels.SELF_TRADE_PREVENTIONS.getLabel(outcome.selfTradePreventionRaw()));
+        }
+        if (outcome.price() != 0) {
+            output.writeString(Field.PRICE, pair.tick().formatCount(outcome.price()));
+        }
+        if (outcome.quantity() != 0) {
+            output.writeString(Field.QUANTITY, pair.lot().formatCount(outcome.quantity()));
+        }
+        if (ack && outcome.entryType() == EntryType.LIST_ORDERS) {
+            output.writeInteger(Field.ORDER_COUNT, outcome.remainingQuantity());
+        } else if (type != OutcomeType.REJECTED && outcome.orderId() != 0) {
+            output.writeString(Field.REMAINING_QUANTITY, pair.lot().formatCount(outcome.remainingQuantity()))
+                    .writeString(Field.FILLED_QUANTITY, pair.lot().formatCount(outcome.filledQuantity()))
+                    .writeBoolean(Field.RESTING, outcome.placement() == Placement.RESTING);
+        }
+    }
+
+    private void writeOptionalIdentifier(Field field, long value) {
+        if (value != 0) {
+            output.writeIdentifier(field, value);
+        }
+    }
+
+    private void writeRejection(OutcomeReason reason) {
+        Field newIdField = outcome.relatedId() == 0 ? Field.CLIENT_ORDER_ID : Field.NEW_CLIENT_ORDER_ID;
+        switch (reason) {
+            case PAIR_NOT_CONFIGURED -> writeError(true, Field.SYMBOL, "is not open for trading yet");
+            case PAIR_HALTED -> writeError(true, Field.SYMBOL, "is halted");
+            case PAIR_CANCEL_ONLY -> writeError(true, Field.SYMBOL, "accepts only cancels");
+            case INVALID_SIDE -> writeError(false, Field.SIDE, "is not valid");
+            case INVALID_ORDER_TYPE -> writeError(false, Field.ORDER_TYPE, "is not valid");
+            case INVALID_SELF_TRADE_PREVENTION -> writeError(false, Field.SELF_TRADE_PREVENTION, "is not valid");
+            case INVALID_CLIENT_ORDER_ID -> writeError(false, newIdField, "must be positive");
+            case INVALID_PRICE ->
+                writeError(false, Field.PRICE, "must be from tick_size to max_price, or absent in a market order");
+            case INVALID_QUANTITY -> writeError(false, Field.QUANTITY, "must be from min_quantity to max_quantity");
+            case NOTIONAL_OVERFLOW ->
+                writeError(false, Field.QUANTITY, "in lots times price in ticks must be below 2^63");
+            case DUPLICATE_CLIENT_ORDER_ID -> writeError(false, newIdField, "is that of another open order");
+            case UNKNOWN_ORDER -> writeError(false, Field.CLIENT_ORDER_ID, "is not that of an open order");
+            case QUANTITY_NOT_ABOVE_FILLED -> writeError(false, Field.QUANTITY, "must be above the filled quantity");
+            case POST_ONLY_WOULD_TRADE -> writeError(false, Field.PRICE, "would make a post_only order trade");
+            case ACCOUNT_ORDER_LIMIT -> writeError(true, null, "the account has its limit of open orders on the pair");
+            case BOOK_FULL -> writeError(true, null, "the book has its limit of resting orders");
+            default -> writeError(false, null, "the matcher rejected the command");
+        }
+    }
+
+    private void writeError(boolean retryable, @Nullable Field field, String text) {
+        output.writeError(
+                Labels.OUTCOME_REASONS.getLabel(outcome.reasonRaw()).getValue(),
+                retryable,
+                field == null ? null : field.label,
+                field == null ? text : field.label + " " + text);
+    }
+}

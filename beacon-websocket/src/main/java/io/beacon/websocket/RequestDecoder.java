@@ -1,0 +1,137 @@
+package io.beacon.websocket;
+
+import static io.beacon.websocket.Field.API_KEY;
+import static io.beacon.websocket.Field.CANCEL_ON_DISCONNECT;
+import static io.beacon.websocket.Field.CLIENT_ORDER_ID;
+import static io.beacon.websocket.Field.CURSORS;
+import static io.beacon.websocket.Field.FIRST_UNRESOLVED_REQUEST_ID;
+import static io.beacon.websocket.Field.NEW_CLIENT_ORDER_ID;
+import static io.beacon.websocket.Field.ORDER_TYPE;
+import static io.beacon.websocket.Field.PREVIOUS_GENERATION;
+import static io.beacon.websocket.Field.PRICE;
+import static io.beacon.websocket.Field.QUANTITY;
+import static io.beacon.websocket.Field.REQUEST_ID;
+import static io.beacon.websocket.Field.SELF_TRADE_PREVENTION;
+import static io.beacon.websocket.Field.SIDE;
+import static io.beacon.websocket.Field.SYMBOL;
+import static io.beacon.websocket.Field.TYPE;
+import static io.beacon.websocket.Field.UNRESOLVED_COUNT;
+
+import io.beacon.gateway.CommandFields;
+import io.beacon.gateway.LoginRequest;
+import io.beacon.gateway.PairCursor;
+import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Converts a parsed message to a login or a command. It checks representation; the matcher checks ranges. */
+final class RequestDecoder {
+    private static final int NO_PAIR_ID = -1;
+    private static final long COMMAND_FIELDS = Field.createSet(TYPE, REQUEST_ID, SYMBOL);
+    private static final long NEW_ORDER_FIELDS =
+            Field.createSet(SIDE, ORDER_TYPE, SELF_TRADE_PREVENTION, CLIENT_ORDER_ID, PRICE, QUANTITY);
+    private static final long REPLACE_FIELDS = Field.createSet(CLIENT_ORDER_ID, NEW_CLIENT_ORDER_ID, PRICE, QUANTITY);
+    private static final long LOGIN_FIELDS = Field.createSet(
+            TYPE,
+            API_KEY,
+            CANCEL_ON_DISCONNECT,
+            PREVIOUS_GENERATION,
+            FIRST_UNRESOLVED_REQUEST_ID,
+            UNRESOLVED_COUNT,
+            CURSORS);
+
+    private final JsonInput input;
+    private final PairTable pairs;
+    private final CommandFields fields = new CommandFields();
+
+    RequestDecoder(JsonInput input, PairTable pairs) {
+        this.input = input;
+        this.pairs = pairs;
+    }
+
+    LoginRequest decodeLogin() throws MessageException {
+        input.requireOnlyFields(LOGIN_FIELDS);
+        int generation = (int) input.getOptionalInteger(PREVIOUS_GENERATION, RequestSequences.MAX_GENERATION);
+        long firstRequestId = input.getOptionalInteger(FIRST_UNRESOLVED_REQUEST_ID, RequestSequences.MAX_COUNTER);
+        List<PairCursor> cursors = new ArrayList<>();
+        for (Map.Entry<String, Long> cursor : input.getCursors().entrySet()) {
+            PairTable.Pair pair = pairs.findPair(cursor.getKey());
+            if (pair == null) {
+                throw MessageException.createForField(
+                        ErrorCode.UNKNOWN_PAIR, CURSORS, "has a symbol that this gateway does not know");
+            }
+            cursors.add(new PairCursor(pair.getPairId(), cursor.getValue()));
+        }
+        return new LoginRequest(
+                input.getString(API_KEY),
+                input.getOptionalBoolean(CANCEL_ON_DISCONNECT),
+                generation,
+                RequestSequences.createRequestSequence(generation, firstRequestId),
+                (int) input.getOptionalInteger(UNRESOLVED_COUNT, Integer.MAX_VALUE),
+                cursors);
+    }
+
+    /** The result is valid until the next call. */
+    CommandFields decodeCommand(String type, long requestSequence) throws MessageException {
+        switch (type) {
+            case "new_order" -> decodeNewOrder(beginCommand(EntryType.NEW_ORDER, requestSequence, NEW_ORDER_FIELDS));
+            case "replace" -> decodeReplace(beginCommand(EntryType.REPLACE, requestSequence, REPLACE_FIELDS));
+            case "cancel" -> {
+                beginCommand(EntryType.CANCEL, requestSequence, CLIENT_ORDER_ID.bit);
+                fields.clientOrderId = input.getIdentifier(CLIENT_ORDER_ID);
+            }
+            case "mass_cancel" -> {
+                beginCommand(EntryType.MASS_CANCEL, requestSequence, SIDE.bit);
+                fields.side = input.getConstant(SIDE, Labels.SIDES, Side.NONE).value();
+            }
+            case "list_orders" -> {
+                beginCommand(EntryType.LIST_ORDERS, requestSequence, CLIENT_ORDER_ID.bit);
+                fields.clientOrderId = input.getOptionalIdentifier(CLIENT_ORDER_ID);
+            }
+            default ->
+                throw MessageException.createForField(
+                        ErrorCode.INVALID_FIELD,
+                        TYPE,
+                        "must be one of new_order, cancel, replace, mass_cancel, list_orders");
+        }
+        return fields;
+    }
+
+    /** Returns a command without a pair. The session refuses it as UNKNOWN_PAIR, in its turn among the results. */
+    CommandFields createPlaceholder(long requestSequence) {
+        return fields.reset(EntryType.CANCEL, requestSequence, NO_PAIR_ID);
+    }
+
+    private PairTable.Pair beginCommand(EntryType type, long requestSequence, long typeFields) throws MessageException {
+        input.requireOnlyFields(COMMAND_FIELDS | typeFields);
+        PairTable.Pair pair = pairs.getPair(input);
+        fields.reset(type, requestSequence, pair.getPairId());
+        return pair;
+    }
+
+    private void decodeNewOrder(PairTable.Pair pair) throws MessageException {
+        OrderType orderType = input.getConstant(ORDER_TYPE, Labels.ORDER_TYPES, OrderType.GOOD_TILL_CANCELLED);
+        fields.side = input.getConstant(SIDE, Labels.SIDES).value();
+        fields.orderType = orderType.value();
+        fields.selfTradePrevention = input.getConstant(
+                        SELF_TRADE_PREVENTION, Labels.SELF_TRADE_PREVENTIONS, SelfTradePrevention.CANCEL_TAKER)
+                .value();
+        fields.clientOrderId = input.getIdentifier(CLIENT_ORDER_ID);
+        fields.price = orderType == OrderType.MARKET
+                ? input.getOptionalDecimal(PRICE, pair.tick())
+                : input.getDecimal(PRICE, pair.tick());
+        fields.quantity = input.getDecimal(QUANTITY, pair.lot());
+    }
+
+    private void decodeReplace(PairTable.Pair pair) throws MessageException {
+        fields.clientOrderId = input.getIdentifier(CLIENT_ORDER_ID);
+        fields.relatedId = input.getOptionalIdentifier(NEW_CLIENT_ORDER_ID);
+        fields.price = input.getDecimal(PRICE, pair.tick());
+        fields.quantity = input.getDecimal(QUANTITY, pair.lot());
+    }
+}

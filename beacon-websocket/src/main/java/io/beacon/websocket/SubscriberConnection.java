@@ -1,0 +1,234 @@
+package io.beacon.websocket;
+
+import io.beacon.gateway.RateLimiter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One anonymous market data client, whose input is untrusted. It is sent only what its socket accepts. */
+final class SubscriberConnection implements WebSocketStream.Listener {
+    private static final int MAX_MESSAGE_BYTES = 1024;
+    private static final int MAX_MESSAGES_PER_SECOND = 5000;
+    private static final int MAX_PAIR_LISTS_PER_SECOND = 10;
+    private static final int SEND_LIMIT_BYTES = 64 << 10;
+    /** Only answers to requests can take the queue this far past SEND_LIMIT_BYTES. */
+    private static final int MAX_QUEUED_BYTES = 512 << 10;
+
+    private static final long SUBSCRIPTION_FIELDS =
+            Field.createSet(Field.TYPE, Field.SYMBOL, Field.CHANNEL, Field.AFTER_SEQUENCE);
+
+    private final MarketDataServer server;
+    private final JsonInput input;
+    private final JsonOutput output;
+    private final WebSocketStream stream;
+    private final RateLimiter messageLimiter;
+    private final RateLimiter pairListLimiter;
+    private final List<Subscription> subscriptions = new ArrayList<>();
+    private int nextIndex;
+    private int unsubscribedSeconds;
+    private int blockedSeconds;
+    private boolean sentInSecond;
+    private boolean admitted;
+    private boolean closed;
+
+    SubscriberConnection(MarketDataServer server) {
+        this.server = server;
+        input = server.input;
+        output = server.output;
+        long nowNanos = server.environment.getMonotonicNanos();
+        messageLimiter = new RateLimiter(MAX_MESSAGES_PER_SECOND, nowNanos);
+        pairListLimiter = new RateLimiter(MAX_PAIR_LISTS_PER_SECOND, nowNanos);
+        stream = new WebSocketStream(server.environment, Handshake.createForServer(MAX_MESSAGE_BYTES), this);
+    }
+
+    WebSocketStream getStream() {
+        return stream;
+    }
+
+    @Override
+    public void onConnected() {
+        admitted = server.addConnection(this);
+    }
+
+    @Override
+    public void onHandshakeCompleted() {
+        if (!admitted) {
+            onInvalidInput(
+                    ErrorCode.UNAVAILABLE,
+                    "the feed has max_subscriber_count=" + server.settings.maxSubscriberCount() + " connections");
+        }
+    }
+
+    @Override
+    public void onText(byte[] bytes, int offset, int length) {
+        try {
+            checkLimits(messageLimiter, MAX_MESSAGES_PER_SECOND);
+            input.parseMessage(bytes, offset, length);
+            switch (input.getString(Field.TYPE)) {
+                case "subscribe" -> changeSubscription(true);
+                case "unsubscribe" -> changeSubscription(false);
+                case "heartbeat" -> output.beginMessage("heartbeat").sendMessage(stream);
+                case "list_pairs" -> {
+                    checkLimits(pairListLimiter, MAX_PAIR_LISTS_PER_SECOND);
+                    server.pairs.sendPairList(output, stream, server::isPairServed);
+                }
+                default ->
+                    throw MessageException.createForField(
+                            ErrorCode.INVALID_FIELD,
+                            Field.TYPE,
+                            "must be one of subscribe, unsubscribe, list_pairs, heartbeat");
+            }
+        } catch (MessageException e) {
+            disconnect(e);
+        }
+    }
+
+    @Override
+    public void onControlFrame() {
+        try {
+            checkLimits(messageLimiter, MAX_MESSAGES_PER_SECOND);
+        } catch (MessageException e) {
+            disconnect(e);
+        }
+    }
+
+    @Override
+    public void onInvalidInput(ErrorCode code, String description) {
+        disconnect(new MessageException(code, null, description));
+    }
+
+    @Override
+    public void onClosed() {
+        removeSubscriptions();
+        server.removeConnection(this);
+    }
+
+    /** Sends up to about SEND_LIMIT_BYTES, one message per subscription in turn. Returns the number of bytes. */
+    int sendMessages() {
+        int sentBytes = 0;
+        int idleCount = 0;
+        while (idleCount < subscriptions.size() && sentBytes < SEND_LIMIT_BYTES) {
+            nextIndex %= subscriptions.size();
+            Subscription subscription = subscriptions.get(nextIndex);
+            if (subscription.hasMessage()) {
+                if (stream.getQueuedBytes() >= SEND_LIMIT_BYTES) {
+                    break;
+                }
+                try {
+                    sentBytes += subscription.sendMessage();
+                } catch (MessageException e) {
+                    disconnect(e);
+                }
+                idleCount = 0;
+                sentInSecond = true;
+            } else {
+                idleCount++;
+            }
+            nextIndex++;
+        }
+        return sentBytes;
+    }
+
+    /** Ends the subscriptions to a book that the server has dropped. */
+    void onBookDropped(MessageException cause) {
+        for (Subscription subscription : List.copyOf(subscriptions)) {
+            if (subscription.book.isClosed()) {
+                subscriptions.remove(subscription);
+                beginAnswer("refused", subscription.book.pair, subscription.getChannel())
+                        .writeError(cause)
+                        .sendMessage(stream);
+            }
+        }
+    }
+
+    void onSecond() {
+        int timeoutSeconds = server.settings.timeoutSeconds();
+        boolean blocked = !sentInSecond && stream.getQueuedBytes() > 0;
+        blockedSeconds = blocked ? blockedSeconds + 1 : 0;
+        unsubscribedSeconds = subscriptions.isEmpty() ? unsubscribedSeconds + 1 : 0;
+        if (blockedSeconds > timeoutSeconds) {
+            onInvalidInput(ErrorCode.SLOW_CONSUMER, "nothing was read for timeout_seconds=" + timeoutSeconds);
+        } else if (unsubscribedSeconds > (admitted ? timeoutSeconds : 1)) {
+            onInvalidInput(ErrorCode.IDLE_TIMEOUT, "no subscription for timeout_seconds=" + timeoutSeconds);
+        } else if (!sentInSecond && !blocked && !subscriptions.isEmpty()) {
+            output.beginMessage("heartbeat").sendMessage(stream);
+        }
+        sentInSecond = false;
+    }
+
+    private void checkLimits(RateLimiter limiter, int maxPerSecond) throws MessageException {
+        if (!limiter.tryAcquirePermit(server.environment.getMonotonicNanos())) {
+            throw new MessageException(
+                    ErrorCode.RATE_LIMIT, null, "more than " + maxPerSecond + " such messages per second");
+        }
+        if (stream.getQueuedBytes() > MAX_QUEUED_BYTES) {
+            throw new MessageException(
+                    ErrorCode.SLOW_CONSUMER, null, "unread output is above " + MAX_QUEUED_BYTES + " bytes");
+        }
+    }
+
+    /** A second subscription to a channel replaces the first. An error affects only this request. */
+    private void changeSubscription(boolean subscribe) {
+        try {
+            input.requireOnlyFields(SUBSCRIPTION_FIELDS);
+            PairTable.Pair pair = server.pairs.getPair(input);
+            String channel = input.getString(Field.CHANNEL);
+            if (!channel.equals("book") && !channel.equals("trades")) {
+                throw MessageException.createForField(ErrorCode.INVALID_FIELD, Field.CHANNEL, "must be book or trades");
+            }
+            long afterSequence = input.hasField(Field.AFTER_SEQUENCE)
+                    ? input.getInteger(Field.AFTER_SEQUENCE, JsonInput.MAX_SAFE_INTEGER)
+                    : Subscription.NO_SEQUENCE;
+            removeSubscription(pair, channel);
+            if (subscribe) {
+                PublishedBook book = server.openBook(pair);
+                book.subscriberCount++;
+                subscriptions.add(new Subscription(book, channel.equals("book"), afterSequence, output, stream));
+            } else {
+                beginAnswer("unsubscribed", pair, channel).sendMessage(stream);
+            }
+        } catch (MessageException e) {
+            output.beginMessage("refused");
+            echoField(Field.SYMBOL);
+            echoField(Field.CHANNEL);
+            output.writeError(e).sendMessage(stream);
+        }
+    }
+
+    private void echoField(Field field) {
+        String value = input.findString(field);
+        if (value != null) {
+            output.writeString(field, value);
+        }
+    }
+
+    private JsonOutput beginAnswer(String type, PairTable.Pair pair, String channel) {
+        return output.beginMessage(type)
+                .writeString(Field.SYMBOL, pair.getSymbol())
+                .writeString(Field.CHANNEL, channel);
+    }
+
+    private void removeSubscription(PairTable.Pair pair, String channel) {
+        for (int index = 0; index < subscriptions.size(); index++) {
+            Subscription subscription = subscriptions.get(index);
+            if (subscription.book.pair.getPairId() == pair.getPairId()
+                    && subscription.getChannel().equals(channel)) {
+                subscriptions.remove(index).book.subscriberCount--;
+                return;
+            }
+        }
+    }
+
+    private void removeSubscriptions() {
+        subscriptions.forEach(subscription -> subscription.book.subscriberCount--);
+        subscriptions.clear();
+    }
+
+    private void disconnect(MessageException cause) {
+        if (!closed) {
+            closed = true;
+            removeSubscriptions();
+            output.beginMessage("disconnect").writeError(cause).sendMessage(stream);
+            stream.close();
+        }
+    }
+}

@@ -1,0 +1,207 @@
+package io.beacon.websocket;
+
+import io.beacon.gateway.CommandFields;
+import io.beacon.gateway.PairCursor;
+import io.beacon.gateway.RateLimiter;
+import io.beacon.gateway.Session;
+import io.beacon.gateway.SessionTransport;
+import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.RefusalReason;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One trader's WebSocket and its session. The session orders results, admits commands and enforces the timeouts. */
+final class TraderConnection implements WebSocketStream.Listener, SessionTransport {
+    private record InvalidCommand(long requestSequence, MessageException error) {}
+
+    /** A pair list is thousands of times larger than its request. */
+    private static final int MAX_PAIR_LISTS_PER_SECOND = 10;
+
+    private static final int INVALID_COMMAND_BYTES = 256;
+
+    private final WebSocketAdapter adapter;
+    private final JsonInput input;
+    private final JsonOutput output;
+    private final WebSocketStream stream;
+    private final Session session;
+    private final RateLimiter messageLimiter;
+    private final RateLimiter pairListLimiter;
+    /** The errors whose turn in the result order has not come. The session's maxUnresolvedCount bounds them. */
+    private final ArrayDeque<InvalidCommand> invalidCommands = new ArrayDeque<>(0);
+
+    /** Replaces the session's description of the disconnect in progress. */
+    private @Nullable MessageException disconnectCause;
+
+    private boolean loggedIn;
+
+    TraderConnection(WebSocketAdapter adapter) {
+        this.adapter = adapter;
+        input = adapter.input;
+        output = adapter.output;
+        long nowNanos = adapter.environment.getMonotonicNanos();
+        messageLimiter = new RateLimiter(adapter.settings.maxMessagesPerSecond(), nowNanos);
+        pairListLimiter = new RateLimiter(MAX_PAIR_LISTS_PER_SECOND, nowNanos);
+        stream = new WebSocketStream(
+                adapter.environment, Handshake.createForServer(adapter.settings.maxMessageBytes()), this);
+        // The login timeout starts now, so it also bounds the handshake.
+        session = adapter.shard.openSession(this);
+    }
+
+    WebSocketStream getStream() {
+        return stream;
+    }
+
+    @Override
+    public void onText(byte[] bytes, int offset, int length) {
+        try {
+            recordMessage();
+            input.parseMessage(bytes, offset, length);
+            String type = input.getString(Field.TYPE);
+            switch (type) {
+                case "login" -> startLogin();
+                case "heartbeat" -> {
+                    output.beginMessage("heartbeat").sendMessage(stream);
+                    session.recordOutput();
+                }
+                case "list_pairs" -> sendPairList();
+                default -> submitCommand(type);
+            }
+        } catch (MessageException e) {
+            disconnectForError(e);
+        }
+    }
+
+    @Override
+    public void onControlFrame() {
+        try {
+            recordMessage();
+            session.recordOutput();
+        } catch (MessageException e) {
+            disconnectForError(e);
+        }
+    }
+
+    @Override
+    public void onInvalidInput(ErrorCode code, String description) {
+        disconnectForError(new MessageException(code, null, description));
+    }
+
+    @Override
+    public void onClosed() {
+        session.close();
+    }
+
+    @Override
+    public void sendLoginAccepted(Session acceptedSession, List<PairCursor> cursors) {
+        loggedIn = true;
+        output.beginMessage("login_accepted")
+                .writeInteger(Field.SESSION_ID, session.getSessionId())
+                .writeInteger(Field.ACCOUNT_ID, session.getAccountId())
+                .writeInteger(Field.GENERATION, session.getGeneration())
+                .writeInteger(Field.MAX_UNRESOLVED_COUNT, session.getMaxUnresolvedCount())
+                .beginObject(Field.CURSORS);
+        for (PairCursor cursor : cursors) {
+            output.writeCursor(adapter.pairs.getPair(cursor.pairId()).getSymbol(), cursor.sequence());
+        }
+        output.endObject().sendMessage(stream);
+    }
+
+    @Override
+    public void sendReport(int pairId, int partitionId, long epoch, DirectBuffer outcome, int offset) {
+        adapter.encoder
+                .writeReport(adapter.pairs.getPair(pairId), partitionId, epoch, outcome, offset)
+                .sendMessage(stream);
+    }
+
+    @Override
+    public void sendRefusal(long requestSequence, RefusalReason reason, boolean retryable) {
+        InvalidCommand invalid = invalidCommands.peekFirst();
+        if (invalid != null && invalid.requestSequence == requestSequence) {
+            invalidCommands.removeFirst();
+            adapter.encoder.beginRefusal(requestSequence).writeError(invalid.error);
+        } else {
+            adapter.encoder.writeRefusal(requestSequence, reason, retryable);
+        }
+        output.sendMessage(stream);
+    }
+
+    @Override
+    public void disconnect(DisconnectReason reason, boolean retryable, String text) {
+        output.beginMessage("disconnect");
+        if (reason == DisconnectReason.AUTHENTICATION_FAILED) {
+            output.writeError(Labels.formatLabel(reason), false, Field.API_KEY.label, "api_key is not valid");
+        } else if (disconnectCause == null) {
+            output.writeError(Labels.formatLabel(reason), retryable, null, text);
+        } else {
+            // The gateway's catalog may be older than that of the client's previous gateway.
+            boolean mayRetry = disconnectCause.code.isRetryable() || disconnectCause.code == ErrorCode.UNKNOWN_PAIR;
+            output.writeError(Labels.formatLabel(disconnectCause.code), mayRetry, disconnectCause.fieldName, text);
+        }
+        output.sendMessage(stream);
+        stream.close();
+    }
+
+    @Override
+    public long getQueuedBytes() {
+        return stream.getQueuedBytes() + (long) invalidCommands.size() * INVALID_COMMAND_BYTES;
+    }
+
+    private void recordMessage() throws MessageException {
+        session.recordInput();
+        if (!messageLimiter.tryAcquirePermit(adapter.environment.getMonotonicNanos())) {
+            throw new MessageException(
+                    ErrorCode.RATE_LIMIT,
+                    null,
+                    "the connection is above max_messages_per_second=" + adapter.settings.maxMessagesPerSecond());
+        }
+    }
+
+    private void startLogin() throws MessageException {
+        session.startLogin(adapter.decoder.decodeLogin());
+    }
+
+    private void sendPairList() throws MessageException {
+        if (!session.isAuthenticated()) {
+            throw new MessageException(ErrorCode.PROTOCOL_ERROR, null, "list_pairs before login");
+        }
+        if (!pairListLimiter.tryAcquirePermit(adapter.environment.getMonotonicNanos())) {
+            throw new MessageException(
+                    ErrorCode.RATE_LIMIT, null, "more than " + MAX_PAIR_LISTS_PER_SECOND + " list_pairs per second");
+        }
+        adapter.pairs.sendPairList(output, stream, pair -> true);
+        session.recordOutput();
+    }
+
+    /** Throws only if the command has no position in the result order. Any other error becomes its result. */
+    private void submitCommand(String type) throws MessageException {
+        if (!loggedIn) {
+            throw MessageException.createForField(
+                    ErrorCode.PROTOCOL_ERROR,
+                    Field.TYPE,
+                    "must be login, heartbeat or list_pairs until login_accepted");
+        }
+        long requestSequence = session.getNextRequestSequence();
+        long expectedRequestId = RequestSequences.getCounter(requestSequence);
+        long requestId = input.getInteger(Field.REQUEST_ID, JsonInput.MAX_SAFE_INTEGER);
+        if (requestId != expectedRequestId) {
+            throw MessageException.createForField(
+                    ErrorCode.INVALID_FIELD, Field.REQUEST_ID, "must be " + expectedRequestId + ", not " + requestId);
+        }
+        CommandFields fields;
+        try {
+            fields = adapter.decoder.decodeCommand(type, requestSequence);
+        } catch (MessageException e) {
+            invalidCommands.addLast(new InvalidCommand(requestSequence, e));
+            fields = adapter.decoder.createPlaceholder(requestSequence);
+        }
+        session.submitCommand(fields);
+    }
+
+    private void disconnectForError(MessageException error) {
+        disconnectCause = error;
+        session.disconnect(DisconnectReason.PROTOCOL_ERROR, error.getDescription());
+    }
+}

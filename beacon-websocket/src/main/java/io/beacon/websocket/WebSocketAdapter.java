@@ -1,0 +1,35 @@
+package io.beacon.websocket;
+
+import io.beacon.gateway.GatewayNode;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.ConnectionKind;
+import io.beacon.runtime.Environment;
+
+/**
+ * Connects WebSocket clients (docs/websocket.md) to the sessions of one gateway shard, on that shard's thread. It adds
+ * no poller or timer, so it costs nothing without clients.
+ */
+public final class WebSocketAdapter {
+    final Environment environment;
+    final GatewayNode shard;
+    final WebSocketSettings settings;
+    final JsonInput input = new JsonInput();
+    final JsonOutput output = new JsonOutput();
+    final PairTable pairs;
+    final RequestDecoder decoder;
+    final ReportEncoder encoder;
+
+    public WebSocketAdapter(Environment environment, GatewayNode shard, WebSocketSettings settings) {
+        this.environment = environment;
+        this.shard = shard;
+        this.settings = settings;
+        pairs = new PairTable(shard::getCatalog);
+        decoder = new RequestDecoder(input, pairs);
+        encoder = new ReportEncoder(output);
+    }
+
+    /** The shards of a gateway share the address. */
+    public void start(Address address) {
+        environment.listen(address, ConnectionKind.CLIENT_STREAM, () -> new TraderConnection(this).getStream());
+    }
+}

@@ -1,0 +1,284 @@
+package io.beacon.websocket;
+
+import static java.nio.ByteOrder.BIG_ENDIAN;
+
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.ConnectionHandler;
+import io.beacon.runtime.Environment;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.CodecException;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.FullHttpMessage;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.Utf8FrameValidator;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.util.ReferenceCountUtil;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Either end of a WebSocket on a CLIENT_STREAM connection. Netty's codecs parse the input in a channel without a socket,
+ * so the connection keeps the environment's batching, flow control and encryption, and runs in the simulator. Output is
+ * only a header and a payload, and bypasses that channel. Used on the environment's thread.
+ */
+final class WebSocketStream extends ChannelInboundHandlerAdapter implements ConnectionHandler {
+    interface Listener {
+        /** The TCP connection is open. No message can be sent yet. */
+        default void onConnected() {}
+
+        default void onHandshakeCompleted() {}
+
+        /** Receives one valid UTF-8 message. The array is valid only during the call. */
+        void onText(byte[] bytes, int offset, int length);
+
+        /** Receives each ping, which has been answered, and each pong. */
+        default void onControlFrame() {}
+
+        /** The stream closes after this call, during which the listener can send a last message. */
+        void onInvalidInput(ErrorCode code, String description);
+
+        /** Called once after onConnected. */
+        void onClosed();
+
+        default void onConnectFailed() {}
+    }
+
+    private enum State {
+        HANDSHAKE,
+        OPEN,
+        /** The close frame is sent. Input is discarded. */
+        CLOSING
+    }
+
+    private static final int FINAL_FLAG = 0x80;
+    private static final int MASK_FLAG = 0x80;
+    private static final int TEXT_OPCODE = 1;
+    private static final int CLOSE_OPCODE = 8;
+    private static final int PONG_OPCODE = 10;
+    private static final int LENGTH_16_MARKER = 126;
+    private static final int LENGTH_64_MARKER = 127;
+    private static final int MAX_HEADER_LENGTH = 14;
+
+    /** Closing a socket with unread input resets it, and the peer may then lose the message that says why. */
+    private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** A closing connection is in no memory budget, so one with more unsent output is closed at once. */
+    private static final int MAX_CLOSING_QUEUED_BYTES = 256 << 10;
+
+    private final Environment environment;
+    private final Handshake handshake;
+    private final Listener listener;
+    private final UnsafeBuffer header = new UnsafeBuffer(new byte[MAX_HEADER_LENGTH]);
+    private final UnsafeBuffer payload = new UnsafeBuffer();
+    private final EmbeddedChannel decoders = new EmbeddedChannel();
+    private @Nullable Connection connection;
+    private State state = State.HANDSHAKE;
+    private WebSocketCloseStatus closeStatus = WebSocketCloseStatus.POLICY_VIOLATION;
+    private boolean inputFailed;
+    private @Nullable Throwable listenerFailure;
+
+    WebSocketStream(Environment environment, Handshake handshake, Listener listener) {
+        this.environment = environment;
+        this.handshake = handshake;
+        this.listener = listener;
+    }
+
+    /** Has no effect unless the handshake has completed and the stream is open. A client's bytes are overwritten. */
+    void sendText(byte[] bytes, int length) {
+        sendFrame(TEXT_OPCODE, bytes, length);
+    }
+
+    long getQueuedBytes() {
+        return connection == null ? 0 : connection.getQueuedBytes();
+    }
+
+    /** Sends a close frame, and closes the connection when the peer answers or at a timeout. */
+    void close() {
+        if (state == State.CLOSING || connection == null) {
+            return;
+        }
+        boolean wasOpen = state == State.OPEN;
+        int code = closeStatus.code();
+        sendFrame(CLOSE_OPCODE, new byte[] {(byte) (code >> Byte.SIZE), (byte) code}, Short.BYTES);
+        state = State.CLOSING;
+        if (wasOpen && connection.getQueuedBytes() <= MAX_CLOSING_QUEUED_BYTES) {
+            environment.schedule(CLOSE_TIMEOUT_NANOS, connection::close);
+        } else {
+            connection.close();
+        }
+    }
+
+    @Nullable
+    Connection getConnection() {
+        return connection;
+    }
+
+    @Override
+    public void onOpen(Connection opened) {
+        connection = opened;
+        handshake.startHandshake(decoders);
+        decoders.pipeline().addLast(this);
+        sendHandshakeBytes(opened);
+        listener.onConnected();
+    }
+
+    @Override
+    public void onFrame(Connection source, DirectBuffer buffer, int offset, int length) {
+        if (inputFailed) {
+            return;
+        }
+        ByteBuf input = decoders.alloc().heapBuffer(length);
+        buffer.getBytes(offset, input.array(), input.arrayOffset(), length);
+        decoders.pipeline().fireChannelRead(input.writerIndex(length));
+        // The environment decides what a defect in the listener stops; the pipeline would report it as bad input.
+        if (listenerFailure instanceof Error error) {
+            throw error;
+        } else if (listenerFailure instanceof RuntimeException exception) {
+            throw exception;
+        }
+    }
+
+    @Override
+    public void onClose(Connection source) {
+        state = State.CLOSING;
+        inputFailed = true;
+        decoders.finishAndReleaseAll();
+        listener.onClosed();
+    }
+
+    @Override
+    public void onConnectFailed() {
+        listener.onConnectFailed();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        try {
+            if (inputFailed || connection == null) {
+                return;
+            }
+            if (message instanceof WebSocketFrame frame) {
+                handleFrame(connection, frame);
+            } else if (message instanceof FullHttpMessage httpMessage && state == State.HANDSHAKE) {
+                finishHandshake(connection, context, httpMessage);
+            }
+        } catch (RuntimeException | Error e) {
+            inputFailed = true;
+            listenerFailure = e;
+        } finally {
+            ReferenceCountUtil.release(message);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        WebSocketCloseStatus status = cause instanceof CorruptedWebSocketFrameException corrupted
+                ? corrupted.closeStatus()
+                : WebSocketCloseStatus.PROTOCOL_ERROR;
+        if (cause instanceof TooLongFrameException || status.equals(WebSocketCloseStatus.MESSAGE_TOO_BIG)) {
+            rejectInput(
+                    WebSocketCloseStatus.MESSAGE_TOO_BIG,
+                    ErrorCode.MESSAGE_TOO_LARGE,
+                    "the message is longer than max_message_bytes=" + handshake.getMaxMessageBytes());
+        } else if (cause instanceof CodecException) {
+            rejectInput(status, ErrorCode.PROTOCOL_ERROR, "invalid WebSocket frame: " + status.reasonText());
+        } else {
+            inputFailed = true;
+            listenerFailure = cause;
+        }
+    }
+
+    private void finishHandshake(Connection source, ChannelHandlerContext context, FullHttpMessage message) {
+        context.pipeline()
+                .addBefore(context.name(), null, new Utf8FrameValidator(false))
+                .addBefore(context.name(), null, new WebSocketFrameAggregator(handshake.getMaxMessageBytes()));
+        boolean accepted = handshake.finishHandshake(decoders, message);
+        sendHandshakeBytes(source);
+        if (accepted && state == State.HANDSHAKE) {
+            state = State.OPEN;
+            listener.onHandshakeCompleted();
+        } else {
+            inputFailed = true;
+            close();
+        }
+    }
+
+    private void sendHandshakeBytes(Connection destination) {
+        for (ByteBuf bytes = decoders.readOutbound(); bytes != null; bytes = decoders.readOutbound()) {
+            destination.send(new UnsafeBuffer(ByteBufUtil.getBytes(bytes)), bytes.readableBytes());
+            bytes.release();
+        }
+    }
+
+    private void handleFrame(Connection source, WebSocketFrame frame) {
+        ByteBuf content = frame.content();
+        if (frame instanceof CloseWebSocketFrame) {
+            closeStatus = WebSocketCloseStatus.NORMAL_CLOSURE;
+            close();
+            source.close();
+        } else if (state != State.OPEN) {
+            return;
+        } else if (frame instanceof TextWebSocketFrame && content.hasArray()) {
+            listener.onText(content.array(), content.arrayOffset() + content.readerIndex(), content.readableBytes());
+        } else if (frame instanceof TextWebSocketFrame) {
+            listener.onText(ByteBufUtil.getBytes(content), 0, content.readableBytes());
+        } else if (frame instanceof BinaryWebSocketFrame) {
+            rejectInput(WebSocketCloseStatus.INVALID_MESSAGE_TYPE, ErrorCode.PROTOCOL_ERROR, "messages must be text");
+        } else {
+            if (frame instanceof PingWebSocketFrame) {
+                sendFrame(PONG_OPCODE, ByteBufUtil.getBytes(content), content.readableBytes());
+            }
+            listener.onControlFrame();
+        }
+    }
+
+    private void rejectInput(WebSocketCloseStatus status, ErrorCode code, String description) {
+        if (!inputFailed && state != State.CLOSING) {
+            closeStatus = status;
+            listener.onInvalidInput(code, description);
+            close();
+        }
+        inputFailed = true;
+    }
+
+    private void sendFrame(int opcode, byte[] bytes, int length) {
+        if (state != State.OPEN || connection == null) {
+            return;
+        }
+        int maskFlag = handshake.isClient() ? MASK_FLAG : 0;
+        int headerLength = Short.BYTES;
+        header.putByte(0, (byte) (FINAL_FLAG | opcode));
+        if (length < LENGTH_16_MARKER) {
+            header.putByte(1, (byte) (maskFlag | length));
+        } else if (length <= Character.MAX_VALUE) {
+            header.putByte(1, (byte) (maskFlag | LENGTH_16_MARKER));
+            header.putShort(headerLength, (short) length, BIG_ENDIAN);
+            headerLength += Short.BYTES;
+        } else {
+            header.putByte(1, (byte) (maskFlag | LENGTH_64_MARKER));
+            header.putLong(headerLength, length, BIG_ENDIAN);
+            headerLength += Long.BYTES;
+        }
+        if (handshake.isClient()) {
+            header.putInt(headerLength, environment.getRandom().nextInt());
+            for (int index = 0; index < length; index++) {
+                bytes[index] = (byte) (bytes[index] ^ header.getByte(headerLength + index % Integer.BYTES));
+            }
+            headerLength += Integer.BYTES;
+        }
+        payload.wrap(bytes);
+        connection.send(header, headerLength, payload, 0, length);
+    }
+}
