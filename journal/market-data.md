@@ -1,0 +1,37 @@
+# Market data: follow the journal, publish absolute totals
+
+## Problem
+
+A level-2 book must equal the matcher's, survive migrations and the loss of a feed's disk, and start on a book of 2M orders
+without delaying the outcome stream. Subscribers are anonymous, so none may cost much memory.
+
+## Source of the book
+
+| Option | Cost |
+|---|---|
+| The owner publishes levels | Work on the matcher's thread for every command, and more state to hand over at a migration. |
+| The feed applies the outcome stream | The ack of a replace lacks the order's old price, so the feed needs its own index of all orders. It still needs a checkpoint to start, and after disk loss the stream is itself regenerated from the journal. |
+| **Replay the journal into a `PairState`** | One journal reader and one copy of the state (155 MB for 2M orders) per followed pair. |
+
+The third uses only what is durable, and reuses the feed's replayer. A committed entry never changes, so nothing published
+is retracted. A replace starts a slice, and its order is read just before it is applied; the matcher has no hook. The
+checkpoint's orders are summed 1,024 per poll, on a thread that the outcome stream does not use.
+
+## Updates
+
+One message per command would be identical on every feed, but is 200,000 messages/s to each subscriber of a hot pair.
+Updates are therefore batched, and feeds batch differently. Each update has the absolute total of every level touched since
+the previous one, including levels whose changes cancel out. It is then correct on top of any book within its range, so a
+client can change feed at any sequence.
+
+## Snapshots
+
+A copy per subscriber would let an anonymous client allocate a whole book. The snapshot is instead read from the live
+book, 500 levels per side at a time, whenever the subscriber has all updates so far. Totals are absolute, so applying
+snapshot messages and updates in order is exact from the last snapshot message on.
+
+## Memory
+
+By object layout, a `TreeMap` entry with a boxed price and a 128-bit total takes about 120 bytes without compressed
+pointers: 240 MB of a feed's 512 MB heap if 2M orders have distinct prices. `LevelTable` uses 24 bytes per level in arrays
+that are usually at least half full. Encoded messages of all pairs share one 64 MiB log, into which subscribers hold an index.
