@@ -18,6 +18,7 @@ public final class DecimalUnit {
     public static final int MAX_TEXT_LENGTH = 64;
 
     private static final int AVERAGE_EXTRA_DIGIT_COUNT = 6;
+    private static final int MAX_LONG_DIGIT_COUNT = 18;
 
     private final BigDecimal size;
     private final BigInteger unscaledSize;
@@ -36,6 +37,10 @@ public final class DecimalUnit {
         if (!isPlainDecimal(text)) {
             throw new InvalidDecimalException(
                     "is not an unsigned decimal of at most " + MAX_TEXT_LENGTH + " characters without an exponent");
+        }
+        long shortCount = parseShortCount(text);
+        if (shortCount >= 0) {
+            return shortCount;
         }
         BigDecimal shifted = new BigDecimal(text).scaleByPowerOfTen(size.scale());
         BigDecimal whole = shifted.setScale(0, RoundingMode.DOWN);
@@ -70,6 +75,25 @@ public final class DecimalUnit {
         BigDecimal count = new BigDecimal(totalCount)
                 .divide(BigDecimal.valueOf(divisor), AVERAGE_EXTRA_DIGIT_COUNT, RoundingMode.HALF_EVEN);
         return formatValue(count.multiply(size).stripTrailingZeros());
+    }
+
+    /** Converts the usual plain decimal without allocating. Returns -1 if it is too long or not a multiple of size. */
+    private long parseShortCount(String text) {
+        int pointIndex = text.indexOf('.');
+        int paddingCount = size.scale() - (pointIndex < 0 ? 0 : text.length() - pointIndex - 1);
+        if (paddingCount < 0
+                || text.length() + paddingCount > MAX_LONG_DIGIT_COUNT
+                || unscaledSize.bitLength() >= Long.SIZE) {
+            return -1;
+        }
+        long value = 0;
+        for (int index = 0; index < text.length() + paddingCount; index++) {
+            if (index != pointIndex) {
+                value = value * 10 + (index < text.length() ? text.charAt(index) - '0' : 0);
+            }
+        }
+        long divisor = unscaledSize.longValue();
+        return value % divisor == 0 ? value / divisor : -1;
     }
 
     private static String formatValue(BigDecimal value) {
