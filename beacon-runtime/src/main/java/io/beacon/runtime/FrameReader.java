@@ -11,12 +11,21 @@ final class FrameReader {
     /** The length prefix of a keepalive, which has no body. Only internal connections may send it. */
     static final int KEEPALIVE_PREFIX = -1;
 
+    /** Marks the length prefix of a block of a {@link BlockStream}. Only internal connections may send it. */
+    static final int BLOCK_FLAG = 1 << 30;
+
     private static final int MAX_RETAINED_CLIENT_BYTES = 128 << 10;
     private static final byte[] EMPTY = new byte[0];
 
     interface Listener {
         /** The buffer ends where the frame does. Returns false to discard the remaining input. */
         boolean onFrame(DirectBuffer buffer, int offset, int length);
+
+        /** Like onFrame, for a block. */
+        default boolean onBlock(DirectBuffer buffer, int offset, int length) {
+            onInvalidLength(BLOCK_FLAG | length);
+            return false;
+        }
 
         void onInvalidLength(int length);
     }
@@ -48,7 +57,7 @@ final class FrameReader {
         while (partialLength > 0 && offset < length) {
             int missingLength = partialLength < PREFIX_LENGTH
                     ? PREFIX_LENGTH - partialLength
-                    : PREFIX_LENGTH + partialView.getInt(0, ByteOrder.LITTLE_ENDIAN) - partialLength;
+                    : PREFIX_LENGTH + (partialView.getInt(0, ByteOrder.LITTLE_ENDIAN) & ~BLOCK_FLAG) - partialLength;
             int copiedLength = Math.min(missingLength, length - offset);
             appendPartial(input, offset, copiedLength);
             offset += copiedLength;
@@ -70,12 +79,13 @@ final class FrameReader {
     private int deliverFrames(UnsafeBuffer input, int start, int end) {
         int offset = start;
         while (end - offset >= PREFIX_LENGTH) {
-            int length = input.getInt(offset, ByteOrder.LITTLE_ENDIAN);
+            int prefix = input.getInt(offset, ByteOrder.LITTLE_ENDIAN);
+            int length = kind == ConnectionKind.INTERNAL ? prefix & ~BLOCK_FLAG : prefix;
             int bodyOffset = offset + PREFIX_LENGTH;
-            if (length == KEEPALIVE_PREFIX && kind == ConnectionKind.INTERNAL) {
+            if (prefix == KEEPALIVE_PREFIX && kind == ConnectionKind.INTERNAL) {
                 offset = bodyOffset;
             } else if (length < 0 || length > kind.getMaxFrameLength()) {
-                listener.onInvalidLength(length);
+                listener.onInvalidLength(prefix);
                 return -1;
             } else if (length > end - bodyOffset) {
                 break;
@@ -83,7 +93,10 @@ final class FrameReader {
                 offset = bodyOffset + length;
                 // The limit keeps a malformed frame from exposing other connections' bytes in the shared buffer.
                 frameView.wrap(input, 0, offset);
-                if (!listener.onFrame(frameView, bodyOffset, length)) {
+                boolean continues = length == prefix
+                        ? listener.onFrame(frameView, bodyOffset, length)
+                        : listener.onBlock(frameView, bodyOffset, length);
+                if (!continues) {
                     return -1;
                 }
             }

@@ -47,6 +47,10 @@ final class FrameWriter {
         return position + getChannelBytes();
     }
 
+    boolean isBlocked() {
+        return blocked;
+    }
+
     void flush() {
         if (blocked || getQueuedBytes() == 0) {
             return;

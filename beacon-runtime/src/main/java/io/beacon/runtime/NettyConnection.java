@@ -28,7 +28,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private final Supplier<ConnectionHandler> handlerFactory;
     private final FrameReader reader;
     private final FrameWriter writer;
+    private final WritePacer pacer;
+    private final Runnable pacedWrite = this::writeWhenDue;
     private @Nullable ConnectionHandler handler;
+    /** Created when this end first sends or receives a block. */
+    private @Nullable BlockStream blocks;
+    /** The same object if this end sends blocks, which it does on an internal connection to another machine. */
+    private @Nullable BlockStream outputBlocks;
+
+    private boolean awaitingPacer;
+    private boolean readingBlock;
     /** Null once it is complete. Until then the connection has no handler. */
     private @Nullable ConnectionSetup setup;
 
@@ -50,6 +59,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         this.kind = kind;
         this.setup = setup;
         this.handlerFactory = handlerFactory;
+        pacer = channel.parent() == null ? network.outgoingPacer : network.acceptedPacer;
         reader = new FrameReader(kind, this);
         writer = new FrameWriter(channel, network.outputPools, this::requestFlush);
     }
@@ -61,7 +71,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     @Override
     public void send(DirectBuffer message, int length, DirectBuffer payload, int payloadOffset, int payloadLength) {
-        if (open) {
+        if (open && outputBlocks != null) {
+            outputBlocks.appendPrefix(length + payloadLength);
+            outputBlocks.appendBytes(message, 0, length);
+            outputBlocks.appendBytes(payload, payloadOffset, payloadLength);
+            sentInInterval = true;
+            requestPacedWrite();
+        } else if (open) {
             if (kind != ConnectionKind.CLIENT_STREAM) {
                 writer.writePrefix(length + payloadLength);
             }
@@ -75,13 +91,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void flush() {
         if (open) {
+            if (getPendingBlockLength() > 0 && !writer.isBlocked()) {
+                getBlocks().writeBlock();
+            }
             writer.flush();
         }
     }
 
     @Override
     public long getQueuedBytes() {
-        long queuedBytes = open ? writer.getQueuedBytes() : 0;
+        long queuedBytes = open ? writer.getQueuedBytes() + getPendingBlockLength() : 0;
         queuedBytesObserved |= queuedBytes > 0;
         return queuedBytes;
     }
@@ -156,6 +175,22 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
 
     @Override
+    public boolean onBlock(DirectBuffer buffer, int offset, int length) {
+        if (readingBlock) {
+            onInvalidLength(FrameReader.BLOCK_FLAG | length);
+            return false;
+        }
+        readingBlock = true;
+        boolean valid = getBlocks().readBlock(buffer, offset, length);
+        readingBlock = false;
+        if (!valid) {
+            LOG.info("closing connection with a malformed block: remoteAddress={}", channel.remoteAddress());
+            close();
+        }
+        return open;
+    }
+
+    @Override
     public void onInvalidLength(int length) {
         LOG.info(
                 "closing connection with an invalid frame length: remoteAddress={}, length={}, maxLength={}",
@@ -214,7 +249,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             LOG.info("closing silent connection: remoteAddress={}", channel.remoteAddress());
             close();
         } else if (!sentInInterval && writer.getQueuedBytes() == 0) {
-            writer.writePrefix(FrameReader.KEEPALIVE_PREFIX);
+            if (outputBlocks == null) {
+                writer.writePrefix(FrameReader.KEEPALIVE_PREFIX);
+            } else {
+                outputBlocks.writeBlock();
+            }
             requestFlush();
         }
         sentInInterval = false;
@@ -228,6 +267,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         setup = null;
         if (kind == ConnectionKind.INTERNAL) {
             network.internalConnections.add(this);
+            outputBlocks = network.isRemote(channel) ? getBlocks() : null;
         }
         try {
             handler = handlerFactory.get();
@@ -264,6 +304,33 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         } finally {
             copy.release();
         }
+    }
+
+    private BlockStream getBlocks() {
+        if (blocks == null) {
+            blocks = new BlockStream(network.getBlockCodec(), pacer, writer, new FrameReader(kind, this));
+        }
+        return blocks;
+    }
+
+    private int getPendingBlockLength() {
+        return outputBlocks == null ? 0 : outputBlocks.getPendingLength();
+    }
+
+    /** Complete blocks are bulk data, which gains nothing by waiting. */
+    private void requestPacedWrite() {
+        if (writer.getQueuedBytes() > 0) {
+            requestFlush();
+        } else if (!awaitingPacer) {
+            awaitingPacer = true;
+            network.loop.markBusy();
+            pacer.requestWrite(pacedWrite);
+        }
+    }
+
+    private void writeWhenDue() {
+        awaitingPacer = false;
+        requestFlush();
     }
 
     private void requestFlush() {

@@ -86,6 +86,14 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
         loop.setBatchNanos(batchNanos);
     }
 
+    /**
+     * Makes later internal connections on this machine compress and pace their writes as they would on a network with at
+     * least this round trip, for warm-ups and tests.
+     */
+    public void treatLoopbackAsRemote(long roundTripNanos) {
+        execute(() -> network.treatLoopbackAsRemote(roundTripNanos));
+    }
+
     /** Applies to the connections that are opened or accepted later. Callable from any thread. */
     public void setSecurity(NetworkSecurity security) {
         network.setSecurity(security);

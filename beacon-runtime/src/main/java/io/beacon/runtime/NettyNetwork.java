@@ -41,6 +41,11 @@ final class NettyNetwork {
 
     final Set<NettyConnection> internalConnections = new LinkedHashSet<>();
 
+    /** Separate, so that a partition's many gateways do not delay its few journal links. */
+    final WritePacer acceptedPacer;
+
+    final WritePacer outgoingPacer;
+
     final HandshakeLog handshakeLog = new HandshakeLog();
     /** Holds decrypted input while it is split into frames. */
     final BufferPool plaintextPool = new BufferPool(32 << 10, 0);
@@ -51,11 +56,37 @@ final class NettyNetwork {
     private final Supplier<Worker> resolverFactory;
     private volatile NetworkSecurity security = NetworkSecurity.NONE;
     private @Nullable Worker resolver;
+    private BlockStream.@Nullable Codec blockCodec;
+    private boolean loopbackRemote;
     private BiConsumer<Address, Channel> outgoingChannelInitializer = (address, channel) -> {};
 
     NettyNetwork(EventLoop loop, Supplier<Worker> resolverFactory) {
         this.loop = loop;
         this.resolverFactory = resolverFactory;
+        acceptedPacer = new WritePacer(loop);
+        outgoingPacer = new WritePacer(loop);
+    }
+
+    void treatLoopbackAsRemote(long roundTripNanos) {
+        loopbackRemote = true;
+        acceptedPacer.setMinRoundTripNanos(roundTripNanos);
+        outgoingPacer.setMinRoundTripNanos(roundTripNanos);
+    }
+
+    /** Returns whether the peer is on another machine. */
+    boolean isRemote(Channel channel) {
+        return loopbackRemote
+                || (channel.remoteAddress() instanceof InetSocketAddress peer
+                        && channel.localAddress() instanceof InetSocketAddress local
+                        && !peer.getAddress().isLoopbackAddress()
+                        && !peer.getAddress().equals(local.getAddress()));
+    }
+
+    BlockStream.Codec getBlockCodec() {
+        if (blockCodec == null) {
+            blockCodec = new BlockStream.Codec();
+        }
+        return blockCodec;
     }
 
     void setOutgoingChannelInitializer(BiConsumer<Address, Channel> initializer) {
@@ -116,6 +147,8 @@ final class NettyNetwork {
 
     /** Returns true if a poller may be waiting for queued bytes that have now drained. */
     boolean flushConnections() {
+        outgoingPacer.runDueWrites();
+        acceptedPacer.runDueWrites();
         boolean hasDrained = false;
         for (NettyConnection next = dirtyConnections.poll(); next != null; next = dirtyConnections.poll()) {
             hasDrained |= next.flushAfterRound();

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -25,6 +26,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
@@ -135,7 +137,11 @@ abstract class EnvironmentContract {
     @Test
     void shouldQueueBytesWhileReaderIsPausedAndRunPollersWhenTheyDrain() {
         int frameCount = 1_000;
-        String text = "x".repeat(50_000);
+        // Incompressible, so that a link that compresses also fills its socket buffers.
+        String text = new Random(1)
+                .ints(50_000, '!', '~')
+                .mapToObj(Character::toString)
+                .collect(Collectors.joining());
         AtomicInteger sentCount = new AtomicInteger();
         openConnection(ConnectionKind.INTERNAL);
         runTask(server, () -> serverHandler.connection.setReadPaused(true));

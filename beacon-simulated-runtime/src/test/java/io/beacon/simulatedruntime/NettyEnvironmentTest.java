@@ -77,6 +77,10 @@ class NettyEnvironmentTest extends EnvironmentContract {
                 .getNow(null);
     }
 
+    void assertOnlyKeepalives(byte[] received) {
+        assertThat(received).isNotEmpty().containsOnly(-1);
+    }
+
     @Test
     void shouldOpenABacklogOfConnectionsInOneRound() throws IOException {
         int connectionCount = 100;
@@ -155,7 +159,7 @@ class NettyEnvironmentTest extends EnvironmentContract {
     void shouldCloseInternalConnectionToSilentPeer() throws IOException {
         runTask(server, () -> server.listen(address, ConnectionKind.INTERNAL, () -> serverHandler));
         try (Socket silent = new Socket(address.host(), address.port())) {
-            assertThat(silent.getInputStream().readAllBytes()).isNotEmpty().containsOnly(-1);
+            assertOnlyKeepalives(silent.getInputStream().readAllBytes());
         }
         waitUntil(serverHandler::isClosed);
     }

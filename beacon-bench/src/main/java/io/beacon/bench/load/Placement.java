@@ -4,6 +4,7 @@ import io.beacon.bench.scenario.LoadPlan;
 import io.beacon.bench.scenario.SessionPlan;
 import io.beacon.cluster.Role;
 import java.util.List;
+import org.agrona.collections.Hashing;
 
 /**
  * One process's part of a run.
@@ -24,8 +25,8 @@ public record Placement(int processIndex, int processCount, boolean onGatewayMac
                 .toList();
         int threadCount = plan.getScenario().generator.threadCount;
         if (threadCount == 0) {
-            // Most cores are left to the nodes on the same machine.
-            double maxThreadCount = onGatewayMachines ? coreCount / 2.0 : coreCount / 4.0 / processCount;
+            // Most cores are left to the nodes. The processes' rates differ, so only some reach this limit.
+            double maxThreadCount = onGatewayMachines ? coreCount / 2.0 : coreCount / 4.0 / Math.sqrt(processCount);
             threadCount = (int) Math.min(
                     maxThreadCount, Math.ceil(plan.getPeakPerSecond(sessions) / COMMANDS_PER_SECOND_PER_THREAD));
         }
@@ -33,13 +34,11 @@ public record Placement(int processIndex, int processCount, boolean onGatewayMac
     }
 
     private int findProcessIndex(SessionPlan session, LoadTarget target) {
-        if (!onGatewayMachines) {
-            return session.index() % processCount;
-        }
         int gatewayIndex = target.listGatewayMembers(session).get(0).index();
         int gatewayCount = target.catalog().getMembers(Role.GATEWAY).size();
-        return gatewayIndex < processCount && processCount <= gatewayCount
+        // A modulus instead of the hash would give one process all the round-robin sessions of a hot pair.
+        return onGatewayMachines && gatewayIndex < processCount && processCount <= gatewayCount
                 ? gatewayIndex
-                : (session.index() / gatewayCount + session.index()) % processCount;
+                : Math.floorMod(Hashing.hash(session.index()), processCount);
     }
 }

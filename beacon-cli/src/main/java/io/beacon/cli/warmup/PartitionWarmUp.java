@@ -41,13 +41,17 @@ public final class PartitionWarmUp {
 
     private static final Logger LOG = LoggerFactory.getLogger(PartitionWarmUp.class);
     private static final int GATEWAY_COUNT = 3;
+    private static final long REMOTE_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final List<NettyEnvironment> environments = new ArrayList<>();
     private final List<FileDisk> disks = new ArrayList<>();
 
     private final NetworkSecurity security;
 
-    private PartitionWarmUp(NetworkSecurity security) {
+    private final boolean remotePeers;
+
+    private PartitionWarmUp(NetworkSecurity security, boolean remotePeers) {
+        this.remotePeers = remotePeers;
         this.security = security;
     }
 
@@ -57,7 +61,8 @@ public final class PartitionWarmUp {
             throws IOException {
         deleteDirectory(directory);
         // The warm-up runs on loopback, which the certificate need not cover.
-        PartitionWarmUp warmUp = new PartitionWarmUp(security.withServerName(member.host()));
+        PartitionWarmUp warmUp = new PartitionWarmUp(
+                security.withServerName(member.host()), !FreePorts.isLoopback(member.getInternalAddress()));
         try {
             WarmUpCoordinator coordinator = warmUp.startCluster(createCatalog(member), directory, settings);
             CompletableFuture.anyOf(warmUp.environments.stream()
@@ -124,6 +129,9 @@ public final class PartitionWarmUp {
 
     private void addEnvironment(NettyEnvironment environment) {
         environment.setSecurity(security);
+        if (remotePeers) {
+            environment.treatLoopbackAsRemote(REMOTE_ROUND_TRIP_NANOS);
+        }
         environments.add(environment);
     }
 
