@@ -18,7 +18,7 @@ no root. None of it may be reachable in a deployment, or cost anything there.
 | Unreachable | A setting or system property | Not built. A cluster file can set either. |
 | | A separate main class | Chosen. An architecture test shows that `beacon node` does not reach the hooks. |
 | Slow target | SIGSTOP and SIGCONT with a fixed share | At 10% on a busy machine the source abandoned the target unthrottled in one migration, and throttled in the next. |
-| | The share follows the measured replay rate | Chosen. At a load average of 80, one of two migrations still ended with `NO_PROGRESS` while throttled. |
+| | The share follows the measured replay rate | Chosen. In two runs at a load average of 65 to 80, the first migration completed unthrottled, and the second was throttled and ended with `NO_PROGRESS`. |
 
 Limits: stalled input is buffered in the connecting process, so an accepting sender sees no backpressure. A one-way cut
 acts on the byte stream, whereas real TCP would soon stall both directions for lack of acknowledgements. ZooKeeper's
@@ -60,3 +60,5 @@ collector's pauses rule it out. A gateway, with a 1 GiB heap, takes about 350 ms
 - A gateway that is cut off from the cluster keeps its sessions until their 10 s progress timeout.
 - Nothing moves a pair whose owner is cut off only from gateways.
 - A leader's failure adds about 1.5 s to a takeover that is needed at the same time.
+- No run of `slow-catch-up` has yet completed a throttled migration. The cause is not isolated. One candidate: a single
+  100 ms window with a high replay rate lifts the throttle for at least two windows, and the queued commands restore the lag.
