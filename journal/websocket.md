@@ -27,3 +27,9 @@ The history checker hashes all 116 bytes of each delivered outcome. Sending thos
 field and not the JSON that traders read. A report instead has every field of its outcome, except the recipient's own session
 and account, and the load generator restores the bytes from it. This is why reports have `gateway_id`. The conversion sits
 under `ClientSession`, so the generator's resume logic is that of the binary protocol.
+
+## Cost
+
+On one thread of the 32-core test VM, with JDK 17 and ZGC, decoding a 168-byte `new_order` frame and encoding its 504-byte
+ack takes 2.1 to 2.6 µs of CPU and allocates 2.6 KB. It was about 3 µs and 3.3 KB while every decimal went through
+`BigInteger` division. At 50,000 commands/s a gateway allocates about 125 MB/s; with binary sessions it allocates almost nothing.

@@ -11,6 +11,8 @@ cluster:
 duration_seconds: 20
 warmup_seconds: 15
 
+generator: {thread_count: 8}
+
 sessions:
   - {protocol: websocket, count: 200, pairs_per_session: 2, skew: 0}
 
