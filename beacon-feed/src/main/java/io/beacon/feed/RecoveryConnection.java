@@ -7,9 +7,12 @@ import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +28,11 @@ final class RecoveryConnection implements ConnectionHandler {
     private static final int MAX_STEPS_PER_POLL = 32;
     private static final int MAX_QUEUED_BYTES = 1 << 20;
 
+    private static final int MAX_INDEXED_CHAIN_COUNT = 1024;
+
     private record ActiveRead(RecoveryRead read, PairStream stream) {}
+
+    private record Chain(int pairId, int sessionId, long lastSequence) {}
 
     private final PairStreams streams;
     private final List<RecoveryConnection> openConnections;
@@ -35,6 +42,13 @@ final class RecoveryConnection implements ConnectionHandler {
 
     private final ArrayDeque<RecoveryRead> waitingReads = new ArrayDeque<>();
     private final ArrayDeque<ActiveRead> activeReads = new ArrayDeque<>();
+
+    /**
+     * In order of last use. A gateway reads a long chain in many requests, one per buffer, and each would otherwise walk
+     * the whole remainder.
+     */
+    private final Map<Chain, LongArrayList> intervalEndsByChain = new LinkedHashMap<>(16, 0.75f, true);
+
     private @Nullable Connection connection;
 
     /** The connection is in openConnections while it is open. */
@@ -61,8 +75,7 @@ final class RecoveryConnection implements ConnectionHandler {
                 addRead(new GatewayScan(
                         source, message, Messages.wrapMessage(new ReadGatewayOutcomesDecoder(), buffer, offset)));
             case ReadSessionOutcomesDecoder.TEMPLATE_ID ->
-                addRead(new SessionChainRead(
-                        source, message, Messages.wrapMessage(new ReadSessionOutcomesDecoder(), buffer, offset)));
+                addChainRead(source, Messages.wrapMessage(new ReadSessionOutcomesDecoder(), buffer, offset));
             default -> {} // A newer gateway may send messages that this version does not know.
         }
         if (waitingReads.size() > MAX_WAITING_READ_COUNT) {
@@ -96,6 +109,15 @@ final class RecoveryConnection implements ConnectionHandler {
             }
         }
         return stepCount > 0;
+    }
+
+    private void addChainRead(Connection source, ReadSessionOutcomesDecoder request) {
+        Chain chain = new Chain(request.pairId(), request.sessionId(), request.lastSequence());
+        LongArrayList intervalEnds = intervalEndsByChain.computeIfAbsent(chain, key -> new LongArrayList());
+        if (intervalEndsByChain.size() > MAX_INDEXED_CHAIN_COUNT) {
+            intervalEndsByChain.remove(intervalEndsByChain.keySet().iterator().next());
+        }
+        addRead(new SessionChainRead(source, message, request, intervalEnds));
     }
 
     /** A gateway repeats a request after a short timeout. That must not restart a read that takes longer. */

@@ -23,21 +23,35 @@ final class SessionChainRead extends RecoveryRead {
     private final int sessionId;
     private final long lastSequence;
     private final OutcomeDecoder outcome = new OutcomeDecoder();
-    private final LongArrayList laterIntervalEnds = new LongArrayList();
+
+    /** The last sequence of each interval found so far, descending. Later requests for the same chain share it. */
+    private final LongArrayList intervalEnds;
     /** The outcomes of the current interval, and their emitters, in descending order. */
     private final ExpandableArrayBuffer collected = new ExpandableArrayBuffer();
 
     private final IntArrayList partitionIds = new IntArrayList();
     private final LongArrayList epochs = new LongArrayList();
     private final ExpandableArrayBuffer batch = new ExpandableArrayBuffer();
-    private long intervalEnd;
+    private int intervalIndex;
     private long nextSequence;
 
-    SessionChainRead(Connection connection, MessageBuffer message, ReadSessionOutcomesDecoder request) {
+    SessionChainRead(
+            Connection connection,
+            MessageBuffer message,
+            ReadSessionOutcomesDecoder request,
+            LongArrayList intervalEnds) {
         super(connection, message, request.pairId(), request.requestId(), request.cursor());
         sessionId = request.sessionId();
         lastSequence = request.lastSequence();
-        startInterval(lastSequence);
+        this.intervalEnds = intervalEnds;
+        if (intervalEnds.isEmpty()) {
+            intervalEnds.addLong(lastSequence);
+        }
+        int index = intervalEnds.size() - 1;
+        while (index > 0 && intervalEnds.getLong(index) <= cursor) {
+            index--;
+        }
+        startInterval(index);
     }
 
     @Override
@@ -64,15 +78,17 @@ final class SessionChainRead extends RecoveryRead {
             }
         }
         if (nextSequence > cursor) {
-            laterIntervalEnds.addLong(intervalEnd);
-            startInterval(nextSequence);
+            if (intervalIndex + 1 == intervalEnds.size()) {
+                intervalEnds.addLong(nextSequence);
+            }
+            startInterval(intervalIndex + 1);
             return Progress.RUNNING;
         }
         sendInterval();
-        if (laterIntervalEnds.isEmpty()) {
+        if (intervalIndex == 0) {
             return Progress.FINISHED;
         }
-        startInterval(laterIntervalEnds.removeAt(laterIntervalEnds.size() - 1));
+        startInterval(intervalIndex - 1);
         return Progress.RUNNING;
     }
 
@@ -85,9 +101,9 @@ final class SessionChainRead extends RecoveryRead {
                 && read.lastSequence == lastSequence;
     }
 
-    private void startInterval(long endSequence) {
-        intervalEnd = endSequence;
-        nextSequence = endSequence;
+    private void startInterval(int index) {
+        intervalIndex = index;
+        nextSequence = intervalEnds.getLong(index);
         partitionIds.clear();
         epochs.clear();
     }

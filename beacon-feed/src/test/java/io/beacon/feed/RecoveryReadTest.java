@@ -58,6 +58,25 @@ class RecoveryReadTest {
         assertThat(received).isEqualTo(chain.subList(deliveredCount, chainLength));
     }
 
+    /** A gateway asks again from its cursor each time that it has emptied its buffer. */
+    @Test
+    void shouldRepeatSessionChainFromAnyLaterOrEarlierCursor() {
+        startCluster(false);
+        List<Emitted> chain = getChain().subList(0, 700);
+        long lastSequence = getSequence(chain.get(699));
+
+        for (int deliveredCount : new int[] {500, 444, 443, 1, 187, 188, 189, 699}) {
+            received.clear();
+            long cursor = getSequence(chain.get(deliveredCount - 1));
+            sendSessionRead(SESSION_ID, cursor, lastSequence);
+            while (cursor < lastSequence) {
+                cursor = receiveBatch(9, cursor);
+            }
+
+            assertThat(received).isEqualTo(chain.subList(deliveredCount, 700));
+        }
+    }
+
     @Test
     void shouldHoldReadPastEndWithoutDelayingOthersAndAnswerRepeatsOnce() {
         startCluster(false);
