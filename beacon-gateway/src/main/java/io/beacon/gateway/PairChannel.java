@@ -63,7 +63,7 @@ final class PairChannel implements PairSubscription.Listener {
 
     /** Takes a slot that holds an entry. It is sent at the end of this round if a credit is free. */
     void submitEntry(SessionPair sessionPair, Slot slot, boolean refusable) {
-        if (waitingSessions.isEmpty() && hasCredit()) {
+        if (waitingSessions.isEmpty() && hasCredit() && !isDeferred(sessionPair, slot)) {
             forwardEntry(sessionPair, slot);
             router.scheduleFlush(this);
             return;
@@ -77,13 +77,22 @@ final class PairChannel implements PairSubscription.Listener {
             waitingSessions.addLast(sessionPair);
             router.scheduleExpiry(this);
         }
+        if (hasCredit()) {
+            router.scheduleFlush(this);
+        }
     }
 
     /** Gives free credits to waiting sessions, and sends the unsent part of the window through batchBuffer. */
     void flushEntries(MutableDirectBuffer batchBuffer) {
-        while (!waitingSessions.isEmpty() && hasCredit()) {
+        int deferredCount = 0;
+        while (deferredCount < waitingSessions.size() && hasCredit()) {
             SessionPair sessionPair = waitingSessions.removeFirst();
-            if (sessionPair.hasQueuedCommands()) {
+            if (!sessionPair.hasQueuedCommands()) {
+                deferredCount = 0;
+            } else if (isDeferred(sessionPair, sessionPair.peekOldestCommand())) {
+                deferredCount++;
+            } else {
+                deferredCount = 0;
                 forwardEntry(sessionPair, sessionPair.removeOldestCommand());
             }
             rescheduleSession(sessionPair);
@@ -115,6 +124,9 @@ final class PairChannel implements PairSubscription.Listener {
                 oldest = orders.peekFirst();
             }
             rescheduleSession(sessionPair);
+        }
+        if (hasWaitingSessions() && hasCredit()) {
+            router.scheduleFlush(this); // The commands behind a refused scan can leave now.
         }
     }
 
@@ -155,9 +167,17 @@ final class PairChannel implements PairSubscription.Listener {
         return subscription.canSendCommands() && window.getSlotCount() < subscription.getCreditLimit();
     }
 
+    /** While the owner reduces the credits, a session has one scan at a time, so others wait for at most that one. */
+    private boolean isDeferred(SessionPair sessionPair, Slot slot) {
+        return sessionPair.forwardedScanCount > 0
+                && subscription.getCreditLimit() < Records.DEFAULT_CREDIT_LIMIT
+                && slot.isScan();
+    }
+
     private void forwardEntry(SessionPair sessionPair, Slot slot) {
         slot.state = Slot.State.FORWARDED;
         sessionPair.forwarded = true;
+        sessionPair.forwardedScanCount += slot.isScan() ? 1 : 0;
         window.addLast(slot);
         if (firstUnsent == null) {
             firstUnsent = slot;
@@ -248,7 +268,9 @@ final class PairChannel implements PairSubscription.Listener {
         if (candidate != null && candidate == firstUnsent) {
             firstUnsent = candidate.next;
         }
-        return window.removeAfter(previous);
+        Slot slot = window.removeAfter(previous);
+        slot.getSessionPair().forwardedScanCount -= slot.isScan() ? 1 : 0;
+        return slot;
     }
 
     /** Resending the login of a closed connection could supersede the client's next login on another gateway. */

@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ final class SessionPair {
     /** Whether the pair has answered this login. Earlier reports belong to an earlier login, and are replayed. */
     boolean attached;
 
+    /** How many of its commands in the window are scans; see {@link Slot#isScan}. */
+    int forwardedScanCount;
+
     /** The newest outcome of this pair that the session's {@link ReorderBuffer} holds. */
     @Nullable
     Slot lastHeldOutcome;
@@ -37,11 +41,20 @@ final class SessionPair {
         return !refusableCommands.isEmpty() || !unrefusableCommands.isEmpty();
     }
 
+    /** Requires {@link #hasQueuedCommands}. */
+    Slot peekOldestCommand() {
+        return Objects.requireNonNull(selectOldestQueue().peekFirst());
+    }
+
     Slot removeOldestCommand() {
+        return selectOldestQueue().removeFirst();
+    }
+
+    private SlotQueue selectOldestQueue() {
         Slot refusable = refusableCommands.peekFirst();
         Slot unrefusable = unrefusableCommands.peekFirst();
         boolean refusableIsOldest =
                 unrefusable == null || (refusable != null && refusable.requestSequence < unrefusable.requestSequence);
-        return (refusableIsOldest ? refusableCommands : unrefusableCommands).removeFirst();
+        return refusableIsOldest ? refusableCommands : unrefusableCommands;
     }
 }

@@ -2,6 +2,9 @@ package io.beacon.gateway;
 
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
+import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.RefusalReason;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
@@ -48,6 +51,19 @@ final class Slot {
 
     SessionPair getSessionPair() {
         return Objects.requireNonNull(sessionPair);
+    }
+
+    /**
+     * Returns whether the entry may visit the whole book and leave it unchanged, so that a session can repeat it without
+     * limit. The cost of any other command is bounded by the number of orders that it removes.
+     */
+    boolean isScan() {
+        short entryType = record.getByte(EntryDecoder.entryTypeEncodingOffset());
+        if (entryType == EntryType.NEW_ORDER.value()) {
+            return record.getByte(EntryDecoder.orderTypeEncodingOffset()) == OrderType.FILL_OR_KILL.value();
+        }
+        return entryType == EntryType.LIST_ORDERS.value()
+                && record.getLong(EntryDecoder.clientOrderIdEncodingOffset()) == 0;
     }
 
     void storeOutcome(int outcomePairId, int outcomePartitionId, long outcomeEpoch, DirectBuffer buffer, int offset) {

@@ -4,6 +4,8 @@ import static io.beacon.gateway.ScriptedCluster.SPARE_PARTITION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +103,33 @@ class AdmissionTest {
         assertThat(pair.getChain(1).size()).as("goodput").isGreaterThan(6000);
         assertThat(unresolvedCounts.get(400)).isBetween(50 * 45, 50 * 60);
         assertThat(unresolvedCounts.get(699)).isLessThan(50 * 20);
+    }
+
+    @Test
+    void shouldForwardOneFillOrKillOrderOfASessionAtATimeWhileCreditsAreReduced() {
+        startCluster(Map.of());
+        TestClient lightClient = TestClient.createLoggedIn(cluster, 2, 0);
+        limitCredits(64);
+        for (int count = 0; count < 100; count++) {
+            client.encodeOrder(1, Side.BUY, 100, 1).orderType(OrderType.FILL_OR_KILL);
+            client.sendMessage();
+        }
+        client.sendCancel(1, 1);
+        cluster.runForMillis(2);
+        lightClient.sendOrders(1, 5);
+        cluster.runForMillis(2);
+        assertThat(pair.uncommittedEntries).hasSize(1 + 5);
+
+        cluster.runForMillis(60);
+        assertThat(pair.uncommittedEntries)
+                .as("the cancel follows the refusals")
+                .hasSize(1 + 5 + 1);
+        pair.committing = true;
+
+        assertThat(lightClient.waitForResults()).hasSize(5).allMatch(event -> event.startsWith("ACCEPTED"));
+        assertThat(client.waitForResults())
+                .filteredOn(event -> event.startsWith("OVERLOADED"))
+                .hasSize(99);
     }
 
     @Test

@@ -23,9 +23,6 @@ final class CatchUp {
     private static final int BUDGET_GROWTH_DIVISOR = 50;
 
     private static final long MAX_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-    /** While throttled, gateways may have this much time of commands outstanding; they queue or refuse the rest. */
-    private static final long CREDIT_MILLIS = 10;
-
     private final PartitionContext context;
     private final OwnedPair pair;
     private final MigrationReport report;
@@ -116,13 +113,12 @@ final class CatchUp {
         long limitPerSecond = throttle.updateLimit(nowNanos, sourceSequence, targetSequence);
         report.replayPerSecond = throttle.getReplayPerSecond();
         if (limitPerSecond != report.throttlePerSecond) {
-            if (report.throttlePerSecond == 0 && !report.throttled) {
+            if (report.throttlePerSecond == 0) {
                 smallestLag = Long.MAX_VALUE; // The lag grew until now; progress counts from here.
             }
             report.throttlePerSecond = limitPerSecond;
             report.throttled |= limitPerSecond > 0;
             pair.sequencer.setThrottlePerSecond(limitPerSecond);
-            pair.publisher.setTotalCredits(limitPerSecond == 0 ? 0 : limitPerSecond * CREDIT_MILLIS / 1000 + 1);
         }
     }
 

@@ -1,68 +1,125 @@
 package io.beacon.partition;
 
 /**
- * Decides from measured rates whether catch-up will converge in time, and if not, the highest intake at which it will.
- * Pure: the caller supplies the time and the two positions.
+ * Decides from measured rates whether catch-up converges without a throttle, and if not, the highest intake at which it
+ * converges in time. Pure: the caller supplies the time and the two positions. See journal/catch-up-throttle.md.
  */
 final class CatchUpThrottle {
     private static final long WINDOW_NANOS = 100_000_000;
     private static final double NANOS_PER_SECOND = 1e9;
+
+    /** Rates are averages over this many windows, because a target that is short of CPU replays in bursts. */
+    private static final int RATE_WINDOW_COUNT = 5;
+
+    private static final int MIN_WINDOW_COUNT = 3;
+
+    /** A target that has applied nothing for this many windows has stopped. */
+    private static final int STALL_WINDOW_COUNT = 2;
+
     /** With less backlog than this, the target waits for entries, and its rate says nothing about its capacity. */
     private static final double MIN_BACKLOG_SECONDS = 0.01;
+
     /** Intake is never cut below this share of the replay rate. */
     private static final double MIN_INTAKE_SHARE = 0.5;
-    /** A target that replays less than this share of the demand is abandoned, which costs traders nothing. */
-    private static final double MIN_REPLAY_SHARE = 0.2;
+
+    /** No throttle starts for a target that replays less than this share of the demand. It is abandoned instead. */
+    private static final double START_REPLAY_SHARE = 0.2;
+
+    private static final double STOP_REPLAY_SHARE = 0.1;
+
+    /** Waiting refuses no order, so a target that gains on the source gets this multiple of catchUpNanos. */
+    private static final int UNTHROTTLED_TIME_FACTOR = 4;
+
+    /** Each start extends the migration's progress timeout, so a target that keeps stopping must run out of them. */
+    private static final int MAX_START_COUNT = 3;
 
     private static final double MIN_REMAINING_SECONDS = 0.2;
 
-    private final long deadlineNanos;
-    private long windowStartNanos;
-    private long windowSourceSequence;
-    private long windowTargetSequence;
-    private int slowWindowCount;
+    private final long catchUpNanos;
+    private final long unthrottledDeadlineNanos;
+
+    /** Ring buffers of the positions at the ends of the last windows. Window 0 ends at the start of catch-up. */
+    private final long[] timesNanos = new long[RATE_WINDOW_COUNT + 1];
+
+    private final long[] sourceSequences = new long[RATE_WINDOW_COUNT + 1];
+    private final long[] targetSequences = new long[RATE_WINDOW_COUNT + 1];
+    private int windowCount;
+    private int startCount;
+    private long throttledDeadlineNanos;
+
+    /** Measured only before the first start: retries and queued commands inflate the intake after a throttle. */
     private double demandPerSecond;
-    private long replayPerSecond;
+
+    private double replayPerSecond;
     private long limitPerSecond;
 
     CatchUpThrottle(long nowNanos, long catchUpNanos, long sourceSequence, long targetSequence) {
-        deadlineNanos = nowNanos + catchUpNanos;
-        startWindow(nowNanos, sourceSequence, targetSequence);
+        this.catchUpNanos = catchUpNanos;
+        unthrottledDeadlineNanos = nowNanos + UNTHROTTLED_TIME_FACTOR * catchUpNanos;
+        storePositions(nowNanos, sourceSequence, targetSequence);
     }
 
     /** Returns the limit on sequenced entries per second, or 0 for none. */
     long updateLimit(long nowNanos, long sourceSequence, long targetSequence) {
-        if (nowNanos - windowStartNanos < WINDOW_NANOS) {
+        if (nowNanos - timesNanos[getIndex(0)] < WINDOW_NANOS) {
             return limitPerSecond;
         }
-        double seconds = (nowNanos - windowStartNanos) / NANOS_PER_SECOND;
-        double intake = (sourceSequence - windowSourceSequence) / seconds;
-        double replay = (targetSequence - windowTargetSequence) / seconds;
-        startWindow(nowNanos, sourceSequence, targetSequence);
-        replayPerSecond = (long) replay;
-        if (limitPerSecond == 0) {
-            demandPerSecond = intake;
+        windowCount++;
+        storePositions(nowNanos, sourceSequence, targetSequence);
+        replayPerSecond = computeRate(targetSequences);
+        if (startCount == 0) {
+            demandPerSecond = computeRate(sourceSequences);
         }
         long lag = sourceSequence - targetSequence;
-        if (lag <= Math.max(replay * MIN_BACKLOG_SECONDS, 1)) {
-            return limitPerSecond;
+        if (windowCount >= MIN_WINDOW_COUNT && lag > Math.max(replayPerSecond * MIN_BACKLOG_SECONDS, 1)) {
+            limitPerSecond = computeLimit(nowNanos, lag);
         }
-        double remainingSeconds = Math.max((deadlineNanos - nowNanos) / NANOS_PER_SECOND, MIN_REMAINING_SECONDS);
-        double allowed = Math.max(replay - lag / remainingSeconds, replay * MIN_INTAKE_SHARE);
-        boolean needed = allowed < demandPerSecond && replay >= demandPerSecond * MIN_REPLAY_SHARE;
-        // One slow window can be a pause of the target, which it recovers from unaided.
-        slowWindowCount = needed ? slowWindowCount + 1 : 0;
-        limitPerSecond = slowWindowCount >= 2 ? (long) Math.ceil(allowed) : 0;
         return limitPerSecond;
     }
 
     long getReplayPerSecond() {
-        return replayPerSecond;
+        return (long) replayPerSecond;
     }
 
-    private void startWindow(long nowNanos, long sourceSequence, long targetSequence) {
-        windowStartNanos = nowNanos;
-        windowSourceSequence = sourceSequence;
-        windowTargetSequence = targetSequence;
+    private long computeLimit(long nowNanos, long lag) {
+        boolean throttling = limitPerSecond > 0;
+        boolean stalled = targetSequences[getIndex(0)] == targetSequences[getIndex(STALL_WINDOW_COUNT)];
+        if (stalled || replayPerSecond < demandPerSecond * (throttling ? STOP_REPLAY_SHARE : START_REPLAY_SHARE)) {
+            return 0;
+        }
+        if (!throttling) {
+            if (startCount == MAX_START_COUNT
+                    || computeConvergingIntake(lag, unthrottledDeadlineNanos - nowNanos) >= demandPerSecond) {
+                return 0;
+            }
+            startCount++;
+            throttledDeadlineNanos = nowNanos + catchUpNanos;
+        }
+        double intake = computeConvergingIntake(lag, throttledDeadlineNanos - nowNanos);
+        return (long) Math.ceil(Math.max(intake, replayPerSecond * MIN_INTAKE_SHARE));
+    }
+
+    /** Returns the intake at which the lag reaches 0 after remainingNanos. It is negative if there is none. */
+    private double computeConvergingIntake(long lag, long remainingNanos) {
+        return replayPerSecond - lag / Math.max(remainingNanos / NANOS_PER_SECOND, MIN_REMAINING_SECONDS);
+    }
+
+    private double computeRate(long[] sequences) {
+        int newestIndex = getIndex(0);
+        int oldestIndex = getIndex(Math.min(windowCount, RATE_WINDOW_COUNT));
+        return (sequences[newestIndex] - sequences[oldestIndex])
+                * NANOS_PER_SECOND
+                / (timesNanos[newestIndex] - timesNanos[oldestIndex]);
+    }
+
+    private int getIndex(int ageInWindows) {
+        return (windowCount - ageInWindows) % timesNanos.length;
+    }
+
+    private void storePositions(long nowNanos, long sourceSequence, long targetSequence) {
+        int index = getIndex(0);
+        timesNanos[index] = nowNanos;
+        sourceSequences[index] = sourceSequence;
+        targetSequences[index] = targetSequence;
     }
 }

@@ -36,6 +36,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     private final LogWriter writer;
     private final GatewayLossDetector gatewayLossDetector;
     private final IntakeMeter intake;
+    private final CreditController credits;
     private final long epoch;
     private final long epochStartSequence;
     private final long startNanos;
@@ -65,6 +66,8 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         intake = new IntakeMeter(startNanos);
         sequencer = new Sequencer(context, replica, writer);
         publisher = new Publisher(context, replica, epoch);
+        credits = new CreditController(
+                publisher::countSenders, startNanos, replica.getWorkUnitCount(), replica.state.getAppliedSequence());
         checkpoints = new CheckpointSchedule(context, replica);
         gatewayLossDetector = new GatewayLossDetector(context, replica.state, publisher, sequencer);
         events.setReceiver(this);
@@ -118,6 +121,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         if (!active && replica.getCommittedSequence() >= epochStartSequence) {
             activate();
         }
+        updateCreditLimit();
         boolean hasWork = active && publisher.publishOutcomes(false);
         if (replica.state.getAppliedSequence() >= sampledSequence) {
             queueDelayNanos = Math.max(queueDelayNanos, context.getNanos() - sampledCommitNanos);
@@ -167,7 +171,6 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     void onMigrationEnded() {
         migration = null;
         sequencer.setThrottlePerSecond(0);
-        publisher.setTotalCredits(0);
     }
 
     /** Appends the last entry of this epoch. Nothing is sequenced or published in it afterwards. */
@@ -266,6 +269,16 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         long result = queueDelayNanos;
         queueDelayNanos = 0;
         return result;
+    }
+
+    private void updateCreditLimit() {
+        long nowNanos = context.getNanos();
+        credits.recordRound(
+                nowNanos,
+                replica.getWorkUnitCount(),
+                replica.state.getAppliedSequence(),
+                replica.hasUnappliedEntries());
+        publisher.setCreditLimit(credits.computeCreditLimit(nowNanos, sequencer.getThrottlePerSecond()));
     }
 
     private void activate() {

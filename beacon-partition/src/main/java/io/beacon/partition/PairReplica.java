@@ -27,6 +27,7 @@ final class PairReplica {
     private final PartitionContext context;
     private long committedSequence;
     private long busyNanos;
+    private long workUnitCount;
     private long longestSliceNanos;
     private long probeSequence = NO_PROBE;
     private long reachedProbeSequence = -1;
@@ -68,7 +69,9 @@ final class PairReplica {
         long startNanos = context.getNanos();
         long sequence = state.getAppliedSequence() + 1;
         int entryCount = entries.getContiguousCount(sequence, Math.min(committedSequence, probeSequence));
-        state.applyEntries(entries.getBuffer(sequence), entries.getOffset(sequence), entryCount, workUnits, outcomes);
+        int completedCount = state.applyEntries(
+                entries.getBuffer(sequence), entries.getOffset(sequence), entryCount, workUnits, outcomes);
+        workUnitCount += completedCount < entryCount ? workUnits : completedCount;
         checkProbe();
         long elapsedNanos = context.getNanos() - startNanos;
         busyNanos += elapsedNanos;
@@ -92,6 +95,11 @@ final class PairReplica {
 
     long getProbeNanos() {
         return probeNanos;
+    }
+
+    /** Returns a lower bound on the work so far: a slice that did not use its whole budget counts only its entries. */
+    long getWorkUnitCount() {
+        return workUnitCount;
     }
 
     long getBusyNanos() {

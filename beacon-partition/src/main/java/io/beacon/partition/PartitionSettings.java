@@ -16,7 +16,8 @@ package io.beacon.partition;
  * @param gatewayLossMillis how long a gateway stays unsubscribed before cancel-on-disconnect applies to its sessions
  * @param snapshotBytesPerSecond a cap on a migration's snapshot transfer, or 0 for flow control alone
  * @param cutoverBudgetMicros the target's lag at which cutover starts; it grows by 2% of the time spent in catch-up
- * @param catchUpMillis the time in which catch-up should converge; intake is throttled if it would take longer
+ * @param catchUpMillis the time in which a throttled catch-up should converge; intake is throttled only if catch-up
+ *     would otherwise take over four times as long
  * @param progressTimeoutMillis how long a target may make no progress before the migration is aborted
  * @param handoffTimeoutMillis how long the source waits for the target after the seal before it takes the pair back
  * @param warmUpMillis how long the process runs synthetic load and migrations before it joins the cluster

@@ -105,14 +105,18 @@ final class Publisher {
         return false;
     }
 
-    /** Shares a total of unresolved commands between the gateways that send any; 0 restores the default. */
-    void setTotalCredits(long totalCredits) {
+    /** Returns the number of gateway shards that have sent a command in this epoch. */
+    int countSenders() {
         int senderCount = 0;
         for (int index = 0; index < subscriptions.size(); index++) {
             senderCount += subscriptions.get(index).nextCommandNumber > 0 ? 1 : 0;
         }
-        long share = totalCredits == 0 ? Long.MAX_VALUE : totalCredits / Math.max(senderCount, 1);
-        creditLimit = (int) Math.max(8, Math.min(share, Records.DEFAULT_CREDIT_LIMIT));
+        return senderCount;
+    }
+
+    /** Each gateway shard learns the limit with its next batch. */
+    void setCreditLimit(int limit) {
+        creditLimit = limit;
     }
 
     /** Returns the first outcome that some subscriber has not been sent. */

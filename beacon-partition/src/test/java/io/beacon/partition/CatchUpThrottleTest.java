@@ -21,10 +21,18 @@ class CatchUpThrottleTest {
     }
 
     @Test
-    void shouldThrottleOnlyAsMuchAsTheDeadlineNeeds() {
+    void shouldWaitForATargetThatGainsSlowly() {
         Result result = runCatchUp(200_000, 250_000, 300_000);
 
-        assertThat(result.seconds()).isBetween(2.5, 4.0);
+        assertThat(result.lowestLimit()).isEqualTo(Long.MAX_VALUE);
+        assertThat(result.seconds()).isBetween(5.9, 6.1);
+    }
+
+    @Test
+    void shouldThrottleOnlyAsMuchAsTheDeadlineNeeds() {
+        Result result = runCatchUp(200_000, 200_000, 150_000);
+
+        assertThat(result.seconds()).isBetween(3.0, 4.0);
         assertThat(result.lowestLimit()).isBetween(140_000L, 160_000L);
     }
 

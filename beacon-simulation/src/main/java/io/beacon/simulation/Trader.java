@@ -54,6 +54,7 @@ final class Trader implements SessionListener {
     private final int clientId;
     private boolean keyShared;
     private long ackCount;
+    private long refusalCount;
     private long openOrderReportCount;
     private long longestResultNanos;
     private int connectionLossCount;
@@ -126,6 +127,10 @@ final class Trader implements SessionListener {
         return ackCount;
     }
 
+    long getRefusalCount() {
+        return refusalCount;
+    }
+
     long getOpenOrderReportCount() {
         return openOrderReportCount;
     }
@@ -178,6 +183,7 @@ final class Trader implements SessionListener {
 
     @Override
     public void onRefusal(long sentNanos, RefusalDecoder refusal) {
+        refusalCount++;
         longestResultNanos = Math.max(longestResultNanos, getNanos() - sentNanos);
         history.recordRefusal(clientId, getNanos(), refusal.requestSequence(), refusal.reason());
     }

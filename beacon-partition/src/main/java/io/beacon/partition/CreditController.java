@@ -1,0 +1,73 @@
+package io.beacon.partition;
+
+import io.beacon.protocol.Records;
+import java.util.function.IntSupplier;
+
+/**
+ * Chooses how many unresolved commands each gateway shard may have on a pair. A forwarded command can be neither refused
+ * nor overtaken, so the credits bound the time that a cancel waits at the owner. See journal/overload.md.
+ */
+final class CreditController {
+    /** The work that all shards together may have outstanding on a saturated or expensive pair. */
+    private static final double MAX_OUTSTANDING_WORK_UNITS = 65_536;
+
+    /** Lets ordinary commands pass at a useful rate next to an expensive one. */
+    private static final int MIN_CREDIT_LIMIT = 64;
+
+    /** While throttled, gateways may have this much time of commands outstanding. */
+    private static final long THROTTLED_MILLIS = 10;
+
+    private static final int MIN_THROTTLED_CREDIT_LIMIT = 8;
+
+    /** Ordinary commands cost 1 to 3 work units on average. */
+    private static final double EXPENSIVE_UNITS_PER_ENTRY = 8;
+
+    /** The average is over entries, not time, so that after one large command a busy pair recovers at once. */
+    private static final double AVERAGED_ENTRY_COUNT = 1024;
+
+    private static final long SATURATION_NANOS = 25_000_000;
+
+    private final IntSupplier countSenders;
+    private long lastWorkUnitCount;
+    private long lastAppliedSequence;
+    private long lastIdleNanos;
+    private double unitsPerEntry;
+
+    /** countSenders returns the number of shards that have sent a command. */
+    CreditController(IntSupplier countSenders, long nowNanos, long workUnitCount, long appliedSequence) {
+        this.countSenders = countSenders;
+        lastIdleNanos = nowNanos;
+        lastWorkUnitCount = workUnitCount;
+        lastAppliedSequence = appliedSequence;
+    }
+
+    /** Records the end of a round. hasBacklog is whether committed entries still wait for the matcher. */
+    void recordRound(long nowNanos, long workUnitCount, long appliedSequence, boolean hasBacklog) {
+        long entryCount = appliedSequence - lastAppliedSequence;
+        unitsPerEntry = unitsPerEntry * Math.max(0, 1 - entryCount / AVERAGED_ENTRY_COUNT)
+                + (workUnitCount - lastWorkUnitCount) / Math.max(AVERAGED_ENTRY_COUNT, (double) entryCount);
+        lastWorkUnitCount = workUnitCount;
+        lastAppliedSequence = appliedSequence;
+        if (!hasBacklog) {
+            lastIdleNanos = nowNanos;
+        }
+    }
+
+    /** throttlePerSecond is 0 without a throttle. */
+    int computeCreditLimit(long nowNanos, long throttlePerSecond) {
+        long limit = Records.DEFAULT_CREDIT_LIMIT;
+        if (unitsPerEntry > EXPENSIVE_UNITS_PER_ENTRY || nowNanos - lastIdleNanos > SATURATION_NANOS) {
+            long totalCredits = (long) (MAX_OUTSTANDING_WORK_UNITS / Math.max(1, unitsPerEntry));
+            limit = Math.min(limit, computeShare(totalCredits, MIN_CREDIT_LIMIT));
+        }
+        if (throttlePerSecond > 0) {
+            long totalCredits = throttlePerSecond * THROTTLED_MILLIS / 1000 + 1;
+            limit = Math.min(limit, computeShare(totalCredits, MIN_THROTTLED_CREDIT_LIMIT));
+        }
+        return (int) limit;
+    }
+
+    private long computeShare(long totalCredits, int minShare) {
+        return Math.max(minShare, totalCredits / Math.max(1, countSenders.getAsInt()));
+    }
+}

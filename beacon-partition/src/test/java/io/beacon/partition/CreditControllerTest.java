@@ -1,0 +1,55 @@
+package io.beacon.partition;
+
+import static io.beacon.protocol.Records.DEFAULT_CREDIT_LIMIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class CreditControllerTest {
+    private static final int SENDER_COUNT = 80;
+
+    private final CreditController credits = new CreditController(() -> SENDER_COUNT, 0, 0, 0);
+    private long nowNanos;
+    private long workUnitCount;
+    private long appliedSequence;
+
+    @Test
+    void shouldKeepTheDefaultThroughAShortBacklog() {
+        runRounds(20, 1024, 2048, true);
+
+        assertThat(credits.computeCreditLimit(nowNanos, 0)).isEqualTo(DEFAULT_CREDIT_LIMIT);
+    }
+
+    @Test
+    void shouldBoundTheTotalOfAllShardsWhileThePairIsSaturated() {
+        runRounds(30, 1024, 2048, true);
+        assertThat(credits.computeCreditLimit(nowNanos, 0)).isEqualTo(32_768 / SENDER_COUNT);
+
+        runRounds(1, 1024, 2048, false);
+        assertThat(credits.computeCreditLimit(nowNanos, 0)).isEqualTo(DEFAULT_CREDIT_LIMIT);
+    }
+
+    @Test
+    void shouldReduceCreditsForExpensiveCommandsUntilCheapOnesFollow() {
+        runRounds(10, 1, 50_000, false);
+        assertThat(credits.computeCreditLimit(nowNanos, 0)).isEqualTo(64);
+
+        runRounds(80, 64, 64, false);
+        assertThat(credits.computeCreditLimit(nowNanos, 0)).isEqualTo(DEFAULT_CREDIT_LIMIT);
+    }
+
+    @Test
+    void shouldAllowTenMillisecondsOfAThrottledRate() {
+        assertThat(credits.computeCreditLimit(nowNanos, 160_000)).isEqualTo(1600 / SENDER_COUNT);
+    }
+
+    /** Each round takes 1 ms. */
+    private void runRounds(int roundCount, int entriesPerRound, int workUnitsPerRound, boolean hasBacklog) {
+        for (int round = 0; round < roundCount; round++) {
+            nowNanos += 1_000_000;
+            appliedSequence += entriesPerRound;
+            workUnitCount += workUnitsPerRound;
+            credits.recordRound(nowNanos, workUnitCount, appliedSequence, hasBacklog);
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package io.beacon.simulation;
+
+import static io.beacon.simulation.Choices.MILLISECOND;
+import static io.beacon.simulation.Choices.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.partition.PartitionSettings;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.MigrationPhase;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+import io.beacon.simulatedruntime.SimulatedProcess;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Migrations of a pair at 4,000 orders/s to a target that starts 1.5 s behind and replays slowly. The figures of
+ * journal/catch-up-throttle.md come from these cases.
+ */
+class ThrottleTest {
+    private static final int DEMAND_PER_SECOND = 4000;
+    private static final int ROUND_ENTRY_COUNT = 16;
+    private static final int WORK_UNITS_PER_ORDER = 2;
+
+    private static final int SNAPSHOT_BYTES_PER_SECOND = 20_000;
+
+    /** Leaves the book, and so the duration of a snapshot, unchanged. */
+    private static final Trader.Command UNFILLED_ORDER = new Trader.Command(
+            ScriptedRun.PAIR_ID,
+            EntryType.NEW_ORDER,
+            Side.BUY,
+            OrderType.IMMEDIATE_OR_CANCEL,
+            SelfTradePrevention.CANCEL_TAKER,
+            2_000_000,
+            1,
+            1,
+            0);
+
+    private record Result(MigrationRecord migration, long refusalCount) {}
+
+    private final ScriptedRun run = new ScriptedRun(1, createPlan());
+    private final SimulatedProcess target = run.cluster.getProcess(run.target);
+    private boolean loadRunning = true;
+    private boolean cutOver;
+
+    @Test
+    void shouldRefuseNothingForATargetThatGainsSlowly() {
+        Result result = migratePair(() -> limitReplay(1.25));
+
+        assertThat(result.migration().isCompleted()).isTrue();
+        assertThat(result.refusalCount()).isZero();
+    }
+
+    @Test
+    void shouldThrottleForATargetThatIsSlowerThanTheDemand() {
+        Result result = migratePair(() -> limitReplay(0.75));
+
+        assertThat(result.migration().isCompleted()).isTrue();
+        assertThat(result.migration().progress().throttled()).isTrue();
+        // The initial lag of 6,000 entries, and 1,000 more for each of up to 6 s of catch-up.
+        assertThat(result.refusalCount()).isBetween(6_000L, 12_000L);
+    }
+
+    @Test
+    void shouldConvergeOnATargetThatReplaysInBursts() {
+        Result result = migratePair(() -> {
+            limitReplay(3);
+            pauseTargetPeriodically();
+        });
+
+        assertThat(result.migration().isCompleted()).isTrue();
+        assertThat(result.migration().progress().throttled()).isTrue();
+    }
+
+    @Test
+    void shouldAbandonATargetThatBarelyMovesWithoutARefusal() {
+        Result result = migratePair(() -> limitReplay(0.1));
+
+        assertThat(result.migration().progress().abortReason()).isEqualTo("NO_PROGRESS");
+        assertThat(result.refusalCount()).isZero();
+    }
+
+    @Test
+    void shouldEndTheThrottleWhenTheTargetStops() {
+        Result result = migratePair(() -> {
+            limitReplay(0.75);
+            run.world.schedule(SECOND, target::pause);
+        });
+
+        assertThat(result.migration().isCompleted()).isFalse();
+        assertThat(result.refusalCount()).isLessThan(DEMAND_PER_SECOND * 3 / 4);
+    }
+
+    private Result migratePair(Runnable slowTarget) {
+        sendOrdersPeriodically();
+        run.runAtPhase(MigrationPhase.CUTOVER, () -> {
+            cutOver = true;
+            target.setRoundDelayNanos(0);
+        });
+        run.runAtPhase(MigrationPhase.CATCH_UP, slowTarget);
+        long migrationId = run.startMigration();
+        run.world.runFor(6 * SECOND);
+        MigrationRecord migration = run.waitUntilFinished(migrationId);
+        loadRunning = false;
+        target.setRoundDelayNanos(0);
+        target.resume();
+        run.world.runFor(200 * MILLISECOND);
+        long refusalCount = run.trader.getRefusalCount();
+        run.verifyRecovery();
+        return new Result(migration, refusalCount);
+    }
+
+    private void limitReplay(double shareOfDemand) {
+        target.setRoundDelayNanos((long) (ROUND_ENTRY_COUNT * SECOND / (shareOfDemand * DEMAND_PER_SECOND)));
+    }
+
+    /** The target runs for 40 ms of every 160 ms. */
+    private void pauseTargetPeriodically() {
+        if (loadRunning && !cutOver) {
+            target.pause();
+            run.world.schedule(120 * MILLISECOND, target::resume);
+            run.world.schedule(160 * MILLISECOND, this::pauseTargetPeriodically);
+        }
+    }
+
+    private void sendOrdersPeriodically() {
+        if (loadRunning) {
+            for (int count = 0; count < DEMAND_PER_SECOND / 1000; count++) {
+                run.trader.sendCommand(UNFILLED_ORDER);
+            }
+            run.world.schedule(MILLISECOND, this::sendOrdersPeriodically);
+        }
+    }
+
+    private static ClusterPlan createPlan() {
+        ClusterPlan plan = ClusterPlan.createFixed();
+        PartitionSettings partition = new PartitionSettings(
+                ROUND_ENTRY_COUNT * WORK_UNITS_PER_ORDER,
+                ROUND_ENTRY_COUNT * WORK_UNITS_PER_ORDER,
+                32_768,
+                1 << 20,
+                250,
+                1 << 20,
+                9,
+                0,
+                0,
+                1 << 20,
+                1000,
+                SNAPSHOT_BYTES_PER_SECOND,
+                1000,
+                3000,
+                2000,
+                400,
+                0);
+        return new ClusterPlan(
+                plan.catalog(),
+                partition,
+                plan.journal(),
+                plan.journalClient(),
+                plan.checkpoint(),
+                plan.gateway(),
+                plan.feed(),
+                plan.coordinator());
+    }
+}
