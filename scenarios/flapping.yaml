@@ -1,6 +1,6 @@
 description: >-
-  Pair 1 crosses the policy's threshold of about 12,000 commands/s every second. Pair 2 then surges, finds the only
-  spare taken, and gets a spare that joins the running cluster. Each pair should move once.
+  Pair 1 crosses the policy's threshold of about 12,000 commands/s every second. Pair 2 then surges too, and a
+  second spare joins the running cluster. Each pair should end on a spare of its own, and neither should return.
 
 cluster: {pairs: 8, partitions: 2, spares: 1, gateways: 1}
 

@@ -22,7 +22,8 @@ sessions:
 
 flows:
   - {pairs: all, per_second: 3000}
-  - {pairs: 1-3, per_second: 3000, hold_book_size: false}
+  # No aggressive orders, whose self-trade prevention would cancel the maker's book early.
+  - {pairs: 1-3, per_second: 3000, hold_book_size: false, mix: {limit: 45, cancel: 42, replace: 13}}
 
 preloads:
   - {pairs: all, order_count: 5000}
@@ -36,6 +37,6 @@ events:
   - {at_seconds: 2, action: migrate, pairs: 1}
   - {at_seconds: 2, action: fill_or_kill_buy, pairs: 1, group: taker-1, quantity: 1000000000000, count: 10, interval_seconds: 0.2}
   - {at_seconds: 7, action: migrate, pairs: 2}
-  - {at_seconds: 7.1, action: market_buy, pairs: 2, group: taker-2, quantity: 1000000000000}
+  - {at_seconds: 7.03, action: market_buy, pairs: 2, group: taker-2, quantity: 1000000000000}
   - {at_seconds: 12, action: migrate, pairs: 3}
-  - {at_seconds: 12.1, action: mass_cancel, pairs: 3, group: maker}
+  - {at_seconds: 11.95, action: mass_cancel, pairs: 3, group: maker}

@@ -138,6 +138,7 @@ final class LoadReports {
                     copy.restingOrderCount - copy.sampledRestingOrderCount,
                     share * utilization,
                     (double) ownBusyNanos / intervalNanos,
+                    2 * ownCommandCount >= commandCount,
                     overloaded && commandCount > ownCommandCount,
                     marketActive));
             if (copy.pair.surge.isTrading() && copy.pair.definition.isTradingPair()) {

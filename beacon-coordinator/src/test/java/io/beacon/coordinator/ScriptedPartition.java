@@ -35,6 +35,7 @@ import org.agrona.DirectBuffer;
  */
 final class ScriptedPartition implements CoordinatorClient.Listener {
     static final long NANOS_PER_COMMAND = 1_000;
+    private static final double MATCHING_FRACTION = 0.45;
 
     static final class Copy {
         PairRole role;
@@ -163,7 +164,7 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
                     .appliedSequence(sequence)
                     .checkpointSequence(sequence)
                     .commandCount((long) copy.commandCount)
-                    .busyNanos((long) (copy.commandCount * NANOS_PER_COMMAND))
+                    .busyNanos((long) (copy.commandCount * NANOS_PER_COMMAND * MATCHING_FRACTION))
                     .queueDelayNanos(MILLISECONDS.toNanos(demand > 1 ? 20 : 0))
                     .commitStallNanos(copy.role == PairRole.OWNER ? nowNanos - copy.stallStartNanos : 0)
                     .restingOrderCount(0)

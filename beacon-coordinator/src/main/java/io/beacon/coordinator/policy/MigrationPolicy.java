@@ -26,6 +26,11 @@ public final class MigrationPolicy {
     private static final long SUSTAINED_OVERLOAD_NANOS = MILLISECONDS.toNanos(1_000);
     /** A move between shared partitions must lower the higher of their utilizations by this much. */
     private static final double MIN_IMPROVEMENT = 0.1;
+    /** A hot pair with at least this load displaces one from a spare, if it has DISPLACEMENT_FACTOR times its load. */
+    private static final double MIN_DISPLACING_LOAD = 0.2;
+
+    private static final double DISPLACEMENT_FACTOR = 2;
+
     /** A pair with at most this fraction of a partition's rate fits on it, unless it is overloaded. */
     private static final double SMALL_RATE_FRACTION = 0.25;
 
@@ -116,9 +121,16 @@ public final class MigrationPolicy {
                 }
                 PlannedPartition target = findTarget(pair, PlannedPartition::isFreeSpare);
                 String rule = "hot pair moves to a free spare";
+                PairHistory history = getHistory(pair.pairId());
+                boolean settled =
+                        isOverloaded(source) ? history.canLeaveOverload(nowNanos) : history.isSettled(nowNanos);
+                if (target == null && settled && displaceSmallerPair(pair)) {
+                    continue;
+                }
                 if (target == null
+                        && settled
                         && isOverloaded(source)
-                        && getHistory(pair.pairId()).isSettled(nowNanos)) {
+                        && source.utilization > settings.targetUtilization()) {
                     target = findTarget(pair, candidate -> isImprovement(pair, source, candidate));
                     rule = "no spare is free, so the hot pair moves to the least loaded partition";
                 }
@@ -126,6 +138,42 @@ public final class MigrationPolicy {
                     addDecision(pair, target, Trigger.SURGE, rule);
                 }
             }
+        }
+
+        /** The first surge to be confirmed gets a spare, and need not be the largest. Returns whether it decided. */
+        private boolean displaceSmallerPair(PairLoad pair) {
+            PlannedPartition source = getSource(pair);
+            if (pair.load() < MIN_DISPLACING_LOAD || activeCount + 2 > settings.maxConcurrentMigrationCount()) {
+                return false;
+            }
+            List<PairLoad> occupants = pairs.stream()
+                    .filter(other -> other.state().isHot() && !other.pinned() && isMovable(other))
+                    .filter(other -> other.load() * DISPLACEMENT_FACTOR <= pair.load())
+                    .filter(other -> getSource(other).reported.spare()
+                            && getSource(other).countHotPairs() == 1)
+                    .sorted(Comparator.comparingDouble(PairLoad::load))
+                    .toList();
+            for (PairLoad occupant : occupants) {
+                PlannedPartition spare = findTarget(pair, candidate -> candidate == getSource(occupant));
+                Predicate<PlannedPartition> fits = candidate -> !candidate.reported.spare()
+                        && (candidate == source || isImprovement(occupant, source, candidate));
+                PlannedPartition target = findTarget(
+                        occupant, fits.and(home -> home.getId() == occupant.homePartitionId() && home != source));
+                if (target == null) {
+                    target = findTarget(occupant, fits);
+                }
+                if (spare != null && target != null) {
+                    addDecision(
+                            pair,
+                            spare,
+                            Trigger.SURGE,
+                            "hot pair displaces pairId=" + occupant.pairId() + " from a spare");
+                    addDecision(
+                            occupant, target, Trigger.OVERLOAD, "hot pair yields its spare to pairId=" + pair.pairId());
+                    return true;
+                }
+            }
+            return false;
         }
 
         void drainPartitions() {
@@ -171,12 +219,13 @@ public final class MigrationPolicy {
                     .sorted(Comparator.comparingDouble(PairLoad::load).reversed())
                     .toList();
             for (PairLoad pair : candidates) {
-                PlannedPartition target = findTarget(
-                        pair,
-                        candidate -> !candidate.reported.spare()
-                                && !candidate.receiving
-                                && candidate.countHotPairs() == 0
-                                && isImprovement(pair, source, candidate));
+                Predicate<PlannedPartition> fits = candidate -> !candidate.receiving
+                        && candidate.countHotPairs() == 0
+                        && isImprovement(pair, source, candidate);
+                PlannedPartition target = findTarget(pair, fits.and(candidate -> !candidate.reported.spare()));
+                if (target == null && source.countHotPairs() == 0) {
+                    target = findTarget(pair, fits);
+                }
                 if (target != null) {
                     addDecision(pair, target, Trigger.OVERLOAD, "a cool pair leaves an overloaded partition");
                     return;
@@ -202,7 +251,8 @@ public final class MigrationPolicy {
                 PlannedPartition target =
                         findTarget(pair, suitable.and(home -> home.getId() == pair.homePartitionId()));
                 String rule = "cool pair returns home";
-                if (target == null && source.reported.spare()) {
+                // A spare with a cool pair counts as free, so a brief problem at home is no reason for a second move.
+                if (target == null && source.reported.spare() && pair.coolNanos() >= 2 * history.getCoolDownNanos()) {
                     target = findTarget(pair, suitable.and(candidate -> !candidate.reported.spare()));
                     rule = "cool pair vacates a spare, and its home partition cannot take it";
                 }

@@ -10,10 +10,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 public final class OverloadDetector {
     private static final long MAX_OVERLOAD_NANOS = MILLISECONDS.toNanos(1_500);
     private static final int DECAY_FACTOR = 4;
-    /** Sequencing and publishing are assumed to cost as much as matching. */
-    private static final double WORK_PER_MATCHING_TIME = 2;
-    /** The assumed capacity of a partition whose commands are cheap to match. */
-    private static final double CAPACITY_PER_SECOND = 1_000_000;
+    /** A saturated partition spends about 45% of its time matching; see journal/migration-policy.md. */
+    private static final double WORK_PER_MATCHING_TIME = 1 / 0.45;
+    /** The highest rate measured on one partition. It bounds the estimate for commands that are cheap to match. */
+    private static final double CAPACITY_PER_SECOND = 2_200_000;
     /** With less work than this, a queue delay comes from the journal or the machine, and no move would help. */
     private static final double MIN_OVERLOAD_WORK = 0.3;
 

@@ -12,6 +12,8 @@ final class PairHistory {
     /** A pair that leaves within this many cool-down periods of its return has returned too early. */
     private static final int RECURRENCE_FACTOR = 4;
 
+    private static final int OVERLOAD_COOL_DOWN_DIVISOR = 10;
+
     private final PolicySettings settings;
     private final Map<Integer, Long> exclusionEndNanos = new HashMap<>();
     private long retryNanos = Long.MIN_VALUE;
@@ -55,6 +57,11 @@ final class PairHistory {
     /** Returns whether the pair has stayed on its partition for its cool-down period. */
     boolean isSettled(long nowNanos) {
         return movedNanos <= nowNanos - getCoolDownNanos();
+    }
+
+    /** An overload justifies another move sooner: one decided during a ramp can turn out to be wrong. */
+    boolean canLeaveOverload(long nowNanos) {
+        return movedNanos <= nowNanos - getCoolDownNanos() / OVERLOAD_COOL_DOWN_DIVISOR;
     }
 
     long getCoolDownNanos() {

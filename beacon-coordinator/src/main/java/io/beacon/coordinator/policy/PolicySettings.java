@@ -5,7 +5,8 @@ package io.beacon.coordinator.policy;
  *
  * @param surgeFactor a pair is above its threshold at this multiple of its baseline rate
  * @param minHotCommandsPerSecond the lowest threshold
- * @param hotCommandsPerSecond the highest threshold, and that of a pair without a baseline
+ * @param hotCommandsPerSecond the highest threshold, and that of a pair without a baseline; surgeFactor times this for a
+ *     pair with less than half of its partition's commands
  * @param confirmationMillis how long a pair must stay above its threshold to be hot
  * @param overloadUtilization a partition is overloaded at this busy fraction, together with overloadQueueDelayMicros
  * @param targetUtilization no pair moves to a shared partition whose utilization would then exceed this

@@ -24,6 +24,7 @@ public final class SurgeDetector {
      *
      * @param load the part of the partition's utilization that is attributed to this pair
      * @param busyFraction the part of the interval that the partition spent on this pair's commands
+     * @param dominant whether the pair had at least half of the partition's commands
      * @param overloadsOthers whether the partition is overloaded and has commands for other pairs
      * @param marketActive whether any pair of the cluster is trading
      */
@@ -34,6 +35,7 @@ public final class SurgeDetector {
             long addedOrderCount,
             double load,
             double busyFraction,
+            boolean dominant,
             boolean overloadsOthers,
             boolean marketActive) {}
 
@@ -62,6 +64,7 @@ public final class SurgeDetector {
     private long bucketCommandCount;
     private long bucketAddedOrderCount;
     private boolean trading;
+    private boolean dominant;
     private long aboveThresholdNanos;
     private long thresholdEpochNanos;
     private boolean hot;
@@ -84,6 +87,7 @@ public final class SurgeDetector {
         load.addSample(sample.load(), intervalNanos);
         coolNanos = hot ? 0 : coolNanos + intervalNanos;
 
+        dominant = sample.dominant();
         long creditNanos = getCreditNanos(sample, sampleRate);
         if (creditNanos > 0 && aboveThresholdNanos == 0 && !hot) {
             thresholdEpochNanos = sample.endEpochNanos() - intervalNanos;
@@ -97,7 +101,7 @@ public final class SurgeDetector {
 
     /** Adopts a previous leader's finding, which matters if this detector has only seen the surge's rate. */
     public void restoreSurge(double storedBaselineRate, long epochNanos) {
-        double storedCalmRate = computeThresholdRate(storedBaselineRate) / 2;
+        double storedCalmRate = computeThresholdRate(storedBaselineRate, true) / 2;
         if (!hot && rate.getValue() >= storedCalmRate) {
             baselineRate = storedBaselineRate;
             storedBucketCount = storedBaselineRate < 0 ? 0 : BASELINE_BUCKET_COUNT;
@@ -128,7 +132,7 @@ public final class SurgeDetector {
     }
 
     public double getThresholdRate() {
-        return computeThresholdRate(baselineRate);
+        return computeThresholdRate(baselineRate, dominant);
     }
 
     /** Returns the start of the first sample of the latest surge. */
@@ -146,12 +150,14 @@ public final class SurgeDetector {
         return trading;
     }
 
-    private double computeThresholdRate(double baseline) {
+    /** A high rate alone does not single out one of several equally busy pairs. */
+    private double computeThresholdRate(double baseline, boolean dominantPair) {
+        double maxRate = settings.hotCommandsPerSecond() * (dominantPair ? 1 : settings.surgeFactor());
         return baseline < 0
-                ? settings.hotCommandsPerSecond()
+                ? maxRate
                 : Math.min(
                         Math.max(baseline * settings.surgeFactor(), (double) settings.minHotCommandsPerSecond()),
-                        (double) settings.hotCommandsPerSecond());
+                        maxRate);
     }
 
     /** Returns what the sample adds to the time above the threshold. A sample below it subtracts double. */

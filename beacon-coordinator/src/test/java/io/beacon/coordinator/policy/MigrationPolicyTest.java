@@ -71,6 +71,16 @@ class MigrationPolicyTest {
     }
 
     @Test
+    void shouldStopMovingHotPairsOnceThePlannedMovesEndTheOverload() {
+        spareIds = Set.of();
+        addPair(1, 0, State.SURGING, 0.5);
+        addPair(2, 0, State.SURGING, 0.25);
+        addPair(3, 0, State.COOL, 0.25);
+
+        assertThat(decideMigrations()).containsExactly("SURGE 1 to 1");
+    }
+
+    @Test
     void shouldMoveASmallPairAwayIfTheHotPairFitsNowhere() {
         spareIds = Set.of();
         addPair(1, 0, State.SURGING, 0.85);
@@ -86,6 +96,45 @@ class MigrationPolicyTest {
         pairs.add(new PairLoad(1, 0, 1, -1, List.of(), true, State.SURGING, 9e5, 1e4, 0.9, 0));
         addPair(2, 0, State.COOL, 0.1);
         assertThat(decideMigrations()).containsExactly("OVERLOAD 2 to 1");
+    }
+
+    @Test
+    void shouldDisplaceAMuchSmallerHotPairFromTheOnlySpare() {
+        pairs.add(new PairLoad(1, 2, 1, -1, List.of(), false, State.SURGING, 1e5, 1e4, 0.1, 0));
+        addPair(2, 0, State.SURGING, 0.5);
+        addPair(3, 0, State.COOL, 0.1);
+        addPair(4, 1, State.COOL, 0.1);
+
+        assertThat(decideMigrations()).containsExactly("SURGE 2 to 2", "OVERLOAD 1 to 1");
+    }
+
+    @Test
+    void shouldSwapWithASmallerHotPairIfNoOtherPartitionHasRoom() {
+        pairs.add(new PairLoad(1, 2, 1, -1, List.of(), false, State.SURGING, 2e5, 1e4, 0.2, 0));
+        addPair(2, 0, State.SURGING, 0.8);
+        addPair(3, 0, State.COOL, 0.2);
+        addPair(4, 1, State.COOL, 0.75);
+
+        assertThat(decideMigrations()).containsExactly("SURGE 2 to 2", "OVERLOAD 1 to 0");
+    }
+
+    @Test
+    void shouldNotDisplaceAHotPairOfSimilarLoad() {
+        pairs.add(new PairLoad(1, 2, 1, -1, List.of(), false, State.SURGING, 3e5, 1e4, 0.3, 0));
+        addPair(2, 0, State.SURGING, 0.5);
+        addPair(3, 0, State.COOL, 0.1);
+
+        assertThat(decideMigrations()).isEmpty();
+    }
+
+    @Test
+    void shouldUseASpareForAnOverloadWithoutAHotPairIfNoOtherPartitionHasRoom() {
+        for (int pairId = 1; pairId <= 5; pairId++) {
+            addPair(pairId, 0, State.COOL, 0.2);
+        }
+        addPair(6, 1, State.COOL, 0.7);
+
+        assertThat(decideMigrations()).containsExactly("OVERLOAD 1 to 2");
     }
 
     @Test
@@ -108,8 +157,11 @@ class MigrationPolicyTest {
 
     @Test
     void shouldVacateASpareElsewhereWhileTheHomePartitionHasAHotPair() {
-        pairs.add(createPairOnSpare(60));
+        pairs.add(createPairOnSpare(19));
         addPair(2, 0, State.SURGING, 0.3);
+        assertThat(decideMigrations()).isEmpty();
+
+        pairs.set(0, createPairOnSpare(20));
         assertThat(decideMigrations()).containsExactly("RETURN 1 to 1");
     }
 

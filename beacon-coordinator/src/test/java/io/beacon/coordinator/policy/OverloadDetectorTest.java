@@ -11,9 +11,10 @@ class OverloadDetectorTest {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource({
-        "small batches,        0.93, 0.08,   47000,  200, false, 0.16",
-        "slow journal,         0.93, 0.08,   47000, 9000, false, 0.16",
-        "cheap commands,       0.99, 0.10,  800000, 1000, false, 0.80",
+        "small batches,        0.93, 0.08,   47000,  200, false, 0.18",
+        "slow journal,         0.93, 0.08,   47000, 9000, false, 0.18",
+        "cheap commands,       0.99, 0.20, 1760000, 1000, false, 0.80",
+        "large book,           0.90, 0.27,  600000, 1100, false, 0.60",
         "saturated by rate,    1.00, 0.12, 1000000, 9000, true,  1.00",
         "saturated by sweeps,  1.00, 0.90,    2000, 9000, true,  1.00",
         "delayed but not busy, 0.50, 0.30,  200000, 9000, false, 0.50"

@@ -16,6 +16,7 @@ class SurgeDetectorTest {
     private double addedOrderFraction;
     private boolean overloadsOthers;
     private boolean marketActive;
+    private boolean dominant = true;
 
     @ParameterizedTest
     @CsvSource({"3000, 200000", "3000, 20000", "300, 6000", "60000, 110000"})
@@ -72,6 +73,17 @@ class SurgeDetectorTest {
     }
 
     @Test
+    void shouldNotSingleOutOneOfSeveralBusyPairsUntilItSurges() {
+        dominant = false;
+        addSamples(110_000, 5_000);
+        addSamples(210_000, 500);
+        assertThat(firstHotMillis).isEqualTo(-1);
+
+        addSamples(450_000, 200);
+        assertThat(detector.getState()).isEqualTo(State.SURGING);
+    }
+
+    @Test
     void shouldDetectASurgeOfAPairThatWasIdleInAnActiveMarket() {
         marketActive = true;
         addSamples(0, 5_000);
@@ -111,6 +123,7 @@ class SurgeDetectorTest {
                     (long) (commandCount * addedOrderFraction),
                     load,
                     load,
+                    dominant,
                     overloadsOthers,
                     marketActive));
             if (firstHotMillis < 0 && detector.getState().isHot()) {
