@@ -16,12 +16,15 @@ final class CheckpointSchedule {
     private final PairReplica replica;
     private Environment.@Nullable Cancellable runningStore;
     private long earliestStartNanos;
+    /** Random, so that pairs with equal rates do not all store their checkpoints at once. */
+    private double intervalFactor;
 
     CheckpointSchedule(PartitionContext context, PairReplica replica) {
         this.context = context;
         this.replica = replica;
         // A pair that has just arrived is left alone while its backlog drains.
         earliestStartNanos = context.getNanos() + RETRY_NANOS;
+        chooseIntervalFactor();
     }
 
     void storeIfDue() {
@@ -29,7 +32,7 @@ final class CheckpointSchedule {
         long sequence = state.getAppliedSequence();
         long intervalEntryCount = Math.max(context.settings.checkpointEntryCount(), 2 * state.getRestingOrderCount());
         if (runningStore != null
-                || sequence - replica.checkpointSequence < intervalEntryCount
+                || sequence - replica.checkpointSequence < intervalEntryCount * intervalFactor
                 || context.getNanos() - earliestStartNanos < 0
                 || !state.isBetweenEntries()
                 || state.hasOpenSnapshot()) {
@@ -39,10 +42,15 @@ final class CheckpointSchedule {
             runningStore = null;
             if (stored) {
                 replica.checkpointSequence = sequence;
+                chooseIntervalFactor();
             } else {
                 earliestStartNanos = context.getNanos() + RETRY_NANOS;
             }
         });
+    }
+
+    private void chooseIntervalFactor() {
+        intervalFactor = context.environment.getRandom().nextDouble(0.6, 1.4);
     }
 
     void cancelStore() {
