@@ -21,6 +21,7 @@
     <module>beacon-feed</module>
     <module>beacon-fix</module>
     <module>beacon-coordinator</module>
+    <module>beacon-monitoring</module>
     <module>beacon-client</module>
     <module>beacon-websocket</module>
     <module>beacon-history</module>
@@ -57,6 +58,13 @@
         <groupId>org.junit</groupId>
         <artifactId>junit-bom</artifactId>
         <version>5.14.5</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.prometheus</groupId>
+        <artifactId>prometheus-metrics-bom</artifactId>
+        <version>1.10.0</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>
@@ -193,6 +201,11 @@
       <dependency>
         <groupId>io.beacon</groupId>
         <artifactId>beacon-history</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.beacon</groupId>
+        <artifactId>beacon-monitoring</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -14,6 +14,10 @@
       <artifactId>beacon-cluster</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-monitoring</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.zookeeper</groupId>
       <artifactId>zookeeper</artifactId>
     </dependency>

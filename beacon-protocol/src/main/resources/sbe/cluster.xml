@@ -206,6 +206,21 @@
     <field name="throttled" id="20" type="BooleanType"/>
   </sbe:message>
 
+  <!-- Gateway shard to each coordinator, twice a second: the pairs that had traffic since the last report. Latency
+       runs from a command's arrival until its ack is sent; LatencyBuckets defines bucketIndex. refusedCount counts
+       OVERLOADED and PAIR_UNAVAILABLE. waitingNanos is the age of the oldest forwarded entry without an outcome. -->
+  <sbe:message name="GatewayTraffic" id="125">
+    <group name="pairs" id="1">
+      <field name="pairId" id="2" type="int32"/>
+      <field name="refusedCount" id="3" type="int32"/>
+      <field name="waitingNanos" id="4" type="int64"/>
+      <group name="buckets" id="5">
+        <field name="bucketIndex" id="6" type="uint8"/>
+        <field name="ackCount" id="7" type="int32"/>
+      </group>
+    </group>
+  </sbe:message>
+
   <!-- Coordinator to partition: become the owner in a term above observedEpoch. Ignored while the partition is
        taking over, owns the pair, or knows of an epoch above observedEpoch that it reports. -->
   <sbe:message name="TakeOverPair" id="130">

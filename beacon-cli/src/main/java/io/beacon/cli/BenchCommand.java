@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
 /** Runs a scenario file. */
 @Command(
         name = "bench",
-        description = "Run a scenario, verify its history and write report.json."
+        description = "Run a scenario, verify its history and write report.json and report.html."
                 + " Exits with 1 on a violation or an unresolved command.")
 @SuppressWarnings("NullAway.Init") // Injected by picocli.
 final class BenchCommand implements Callable<Integer> {
@@ -39,7 +39,7 @@ final class BenchCommand implements Callable<Integer> {
             names = "--output",
             paramLabel = "DIR",
             required = true,
-            description = "Receives report.json, the history and the nodes' logs. Replaces an earlier run there.")
+            description = "Receives the reports, the history and the nodes' logs. Replaces an earlier run there.")
     Path outputDirectory;
 
     @Option(names = "--seed", paramLabel = "N", description = "Determines the load. Default: a new seed.")
@@ -109,9 +109,10 @@ final class BenchCommand implements Callable<Integer> {
             throws IOException, InterruptedException {
         output.printf("%s, seed %d. %s%n", options.scenarioName(), options.seed(), scenario.description);
         Report report = new BenchRun(scenario, options, output::println).runScenario(NodeRole::validateSettings);
+        OutputDirectory directory = new OutputDirectory(options.outputDirectory());
         output.printf(
-                "%n%sReport: %s%n",
-                ReportText.formatReport(report), new OutputDirectory(options.outputDirectory()).getReportFile());
+                "%n%sReport: %s%nCharts: %s%n",
+                ReportText.formatReport(report), directory.getReportFile(), directory.getHtmlReportFile());
         return report;
     }
 }

@@ -53,6 +53,7 @@ final class ClusterCommand {
         getOutput().printf("Ready after %.1f s.%n", (System.nanoTime() - startNanos) / 1e9);
         getOutput().println("Gateways: " + formatClientAddresses(file, Role.GATEWAY));
         getOutput().println("Feeds:    " + formatClientAddresses(file, Role.FEED));
+        getOutput().println("Console:  " + file.formatConsoleUrl());
     }
 
     @Command(name = "status", description = "List the processes. Exits with 1 unless all run and the cluster is ready.")

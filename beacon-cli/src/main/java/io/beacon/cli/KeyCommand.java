@@ -2,6 +2,7 @@ package io.beacon.cli;
 
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.coordinator.admin.AdminTokens;
+import io.beacon.monitoring.ReadAccess;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -29,6 +30,13 @@ final class KeyCommand {
             @Parameters(paramLabel = "SESSION", description = "The session's identifier: the key's second field.")
                     int sessionId) {
         return options.runRequest(client -> client.revokeKey(sessionId));
+    }
+
+    @Command(name = "monitoring-token", description = "Print the read-only bearer token for metrics and the console.")
+    int printMonitoringToken(@Mixin AdminOptions options) {
+        String token = ReadAccess.createToken(options.cluster.readFile().readSecret());
+        options.printResult(Map.of("token", token), result -> token);
+        return ExitCode.OK;
     }
 
     @Command(name = "admin-token", description = "Print the bearer token of the admin API.")

@@ -44,6 +44,7 @@ final class NodeCommand implements Callable<Integer> {
         NodeRole role = NodeRole.createRole(file, member.role());
         NodeContext context = NodeContext.open(file, member, hooks);
         role.start(context);
+        context.startMonitoring();
         return context.awaitFailure();
     }
 }

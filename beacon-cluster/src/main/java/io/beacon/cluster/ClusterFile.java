@@ -94,6 +94,11 @@ public final class ClusterFile {
     }
 
     /** Returns the absolute path of the file. */
+    /** Returns the URL of the first coordinator's console, which follows the leader. */
+    public String formatConsoleUrl() {
+        return getCatalog().getMembers(Role.COORDINATOR).get(0).formatHttpOrigin(getTls().isEnabled()) + "/";
+    }
+
     public Path getPath() {
         return path;
     }

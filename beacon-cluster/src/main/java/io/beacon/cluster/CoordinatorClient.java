@@ -11,29 +11,25 @@ import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Link;
+import io.beacon.runtime.MetricSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A node's links to all coordinators. It sends heartbeats and receives catalog updates and the leader's instructions.
- * It starts on construction, and calls the listener only after the constructor has returned.
+ * It starts on construction, and calls the listener only after the constructor has returned. The listener is also the
+ * source of the node's readiness and metrics.
  */
 public final class CoordinatorClient {
-    public interface Listener {
+    public interface Listener extends MetricSource {
         /** Receives each catalog whose version is higher than the previous one. */
         default void onCatalog(Catalog catalog) {}
 
         /** Receives a frame other than a catalog update. */
         default void onMessage(DirectBuffer buffer, int offset, int length) {}
-
-        /** Returns why the node cannot do its job, or null if it can. */
-        default @Nullable String getNotReadyReason() {
-            return null;
-        }
 
         /** Runs after each NodeHeartbeat is sent, also when no coordinator is connected. */
         default void onHeartbeat() {}
@@ -64,6 +60,7 @@ public final class CoordinatorClient {
         this.listener = listener;
         this.catalog = catalog;
         fileCatalog = catalog;
+        environment.addMetricSource(listener);
         for (Member coordinator : catalog.getMembers(Role.COORDINATOR)) {
             links.add(new Link(environment, coordinator.getInternalAddress(), new Events()));
         }

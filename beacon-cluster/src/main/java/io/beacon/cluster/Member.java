@@ -27,7 +27,7 @@ public record Member(Role role, int index, String host, int port, boolean spare)
         return new Address(host, port + 1);
     }
 
-    /** Returns the HTTP address; on a coordinator it serves the admin API. */
+    /** Returns the address of metrics and health; on a coordinator also of the admin API and the console. */
     public Address getHttpAddress() {
         return new Address(host, port + 2);
     }
@@ -35,6 +35,11 @@ public record Member(Role role, int index, String host, int port, boolean spare)
     /** Returns the WebSocket address: order entry on a gateway, and market data on a feed. */
     public Address getWebSocketAddress() {
         return new Address(host, port + 4);
+    }
+
+    /** Returns the HTTP address as a URL without a path. */
+    public String formatHttpOrigin(boolean tls) {
+        return (tls ? "https://" : "http://") + getHttpAddress();
     }
 
     /** Returns the address of a gateway for FIX clients. */

@@ -19,7 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class AdminRoutes {
     private static final Pattern IDENTIFIER = Pattern.compile("/(\\d{1,18})(?=/|$)");
 
+    private static final Pattern MONITORING_PATH = Pattern.compile("/v1/(overview|(pairs/\\d+/)?traffic)");
+
     private AdminRoutes() {}
+
+    /** Returns whether read access suffices for a GET request, instead of the admin token. */
+    static boolean isMonitoringPath(String path) {
+        return MONITORING_PATH.matcher(path).matches();
+    }
 
     /** Runs on the environment's thread. Throws {@link AdminException} if the request is refused. */
     static CompletableFuture<?> routeRequest(AdminService admin, String method, String path, String body) {
@@ -31,6 +38,9 @@ final class AdminRoutes {
                 switch (method + " " + identifier.replaceFirst("/{id}")) {
                     case "GET /v1/leader" -> admin.getLeadership();
                     case "GET /v1/status" -> admin.getStatus();
+                    case "GET /v1/overview" -> admin.getOverview();
+                    case "GET /v1/traffic" -> admin.getVenueTraffic();
+                    case "GET /v1/pairs/{id}/traffic" -> admin.getPairTraffic(shortId);
                     case "GET /v1/migrations" -> new MigrationRecord.History(admin.getMigrations());
                     case "GET /v1/migrations/{id}" -> admin.getMigration(id);
                     case "PUT /v1/policy" ->

@@ -3,10 +3,14 @@ package io.beacon.coordinator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.beacon.cluster.Json;
+import io.beacon.cluster.Member;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
-import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
 import io.beacon.coordinator.admin.AdminMessages.ErrorResponse;
+import io.beacon.coordinator.admin.AdminTokens;
+import io.beacon.monitoring.HttpResult;
+import io.beacon.monitoring.NodeMonitor;
+import io.beacon.monitoring.ReadAccess;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ServerTls;
 import io.netty.bootstrap.ServerBootstrap;
@@ -26,6 +30,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -35,6 +40,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.MessageDigest;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -44,7 +50,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves the admin API over HTTP or HTTPS on its own thread, which also authenticates requests and formats responses. It does not support
+ * Serves the admin API, the console and the monitoring endpoints over HTTP or HTTPS on its own thread, which also authenticates requests and formats responses. It does not support
  * pipelining: a connection with a second request in progress is closed.
  */
 final class AdminServer implements AutoCloseable {
@@ -57,12 +63,31 @@ final class AdminServer implements AutoCloseable {
     private final AdminService admin;
     private final Executor environmentThread;
     private final byte[] expectedAuthorization;
+    private final NodeMonitor monitor;
+    private final ReadAccess readAccess;
+    /** The console of each coordinator may call every other one, to follow the leader. */
+    private final List<String> consoleOrigins;
+
+    private final String contentSecurityPolicy;
 
     AdminServer(
-            Address address, @Nullable ServerTls tls, String token, AdminService admin, Executor environmentThread) {
+            Address address,
+            List<Member> coordinators,
+            @Nullable ServerTls tls,
+            byte[] clusterSecret,
+            AdminService admin,
+            NodeMonitor monitor,
+            Executor environmentThread) {
+        this.monitor = monitor;
+        readAccess = new ReadAccess(address, clusterSecret);
+        consoleOrigins = coordinators.stream()
+                .map(member -> member.formatHttpOrigin(tls != null))
+                .toList();
+        contentSecurityPolicy = "default-src 'self'; connect-src 'self' " + String.join(" ", consoleOrigins)
+                + "; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
         this.admin = admin;
         this.environmentThread = environmentThread;
-        expectedAuthorization = ("Bearer " + token).getBytes(UTF_8);
+        expectedAuthorization = ("Bearer " + AdminTokens.createToken(clusterSecret)).getBytes(UTF_8);
         ChannelFuture bound = new ServerBootstrap()
                 .group(group)
                 .channel(NioServerSocketChannel.class)
@@ -102,11 +127,23 @@ final class AdminServer implements AutoCloseable {
         }
         String method = request.method().name();
         String path = new QueryStringDecoder(request.uri()).rawPath();
-        if (method.equals("GET") && path.equals("/health")) {
-            return CompletableFuture.supplyAsync(() -> new Acknowledgement("running"), environmentThread);
+        if (method.equals("OPTIONS")) {
+            return CompletableFuture.completedFuture(new HttpResult(200, "text/plain", new byte[0]));
         }
-        String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-        if (!MessageDigest.isEqual(authorization.getBytes(UTF_8), expectedAuthorization)) {
+        String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+        boolean authorized =
+                authorization != null && MessageDigest.isEqual(authorization.getBytes(UTF_8), expectedAuthorization);
+        if (method.equals("GET")) {
+            boolean readAllowed =
+                    authorized || readAccess.isAllowed(request.headers().get(HttpHeaderNames.HOST), authorization);
+            HttpResult result = monitor.handleRequest(path, () -> readAllowed);
+            result = result == null ? ConsoleFiles.findFile(path) : result;
+            if (result != null) {
+                return CompletableFuture.completedFuture(result);
+            }
+            authorized |= readAllowed && AdminRoutes.isMonitoringPath(path);
+        }
+        if (!authorized) {
             return CompletableFuture.failedFuture(
                     new AdminException(Kind.UNAUTHORIZED, "the bearer token is missing or belongs to another cluster"));
         }
@@ -117,6 +154,9 @@ final class AdminServer implements AutoCloseable {
 
     private static FullHttpResponse createResponse(@Nullable Object result, @Nullable Throwable failure) {
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        if (result instanceof HttpResult content) {
+            return convertResult(content);
+        }
         if (result != null) {
             return createJsonResponse(200, result);
         }
@@ -129,11 +169,26 @@ final class AdminServer implements AutoCloseable {
     }
 
     private static FullHttpResponse createJsonResponse(int status, Object body) {
-        byte[] bytes = (Json.formatJson(body) + "\n").getBytes(UTF_8);
+        return convertResult(
+                new HttpResult(status, "application/json", (Json.formatJson(body) + "\n").getBytes(UTF_8)));
+    }
+
+    private void addBrowserHeaders(HttpHeaders headers, @Nullable String origin) {
+        headers.set(HttpHeaderNames.CONTENT_SECURITY_POLICY, contentSecurityPolicy)
+                .set("x-content-type-options", "nosniff");
+        if (origin != null && consoleOrigins.stream().anyMatch(origin::equalsIgnoreCase)) {
+            headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
+                    .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, HttpHeaderNames.AUTHORIZATION)
+                    .setInt(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 600);
+        }
+    }
+
+    private static FullHttpResponse convertResult(HttpResult result) {
+        byte[] bytes = result.body();
         FullHttpResponse response = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(bytes));
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(result.status()), Unpooled.wrappedBuffer(bytes));
         response.headers()
-                .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+                .set(HttpHeaderNames.CONTENT_TYPE, result.contentType())
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, bytes.length);
         return response;
@@ -150,9 +205,11 @@ final class AdminServer implements AutoCloseable {
             }
             requestInProgress = true;
             boolean malformed = !request.decoderResult().isSuccess();
+            String origin = request.headers().get(HttpHeaderNames.ORIGIN);
             var unused = handleRequest(request)
                     .whenCompleteAsync(
-                            (result, failure) -> sendResponse(context, createResponse(result, failure), malformed),
+                            (result, failure) ->
+                                    sendResponse(context, createResponse(result, failure), origin, malformed),
                             context.executor());
         }
 
@@ -162,7 +219,9 @@ final class AdminServer implements AutoCloseable {
             var unused = context.close();
         }
 
-        private void sendResponse(ChannelHandlerContext context, FullHttpResponse response, boolean close) {
+        private void sendResponse(
+                ChannelHandlerContext context, FullHttpResponse response, @Nullable String origin, boolean close) {
+            addBrowserHeaders(response.headers(), origin);
             if (close) {
                 response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
             }

@@ -12,6 +12,7 @@ import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.coordinator.admin.AdminMessages.Leadership;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.coordinator.admin.Overview;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,18 @@ public final class AdminService {
 
     public ClusterStatus getStatus() {
         return new StatusBuilder(context, currentLeader.get()).buildStatus();
+    }
+
+    public Overview getOverview() {
+        return new StatusBuilder(context, currentLeader.get()).buildOverview();
+    }
+
+    public Overview.TrafficHistory getVenueTraffic() {
+        return context.traffic.venue.copyHistory();
+    }
+
+    public Overview.TrafficHistory getPairTraffic(int pairId) {
+        return requirePair(pairId).traffic.copyHistory();
     }
 
     public List<MigrationRecord> getMigrations() {

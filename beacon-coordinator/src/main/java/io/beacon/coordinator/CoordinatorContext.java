@@ -14,6 +14,7 @@ final class CoordinatorContext {
     final FailureDetector failures;
     final LoadReports loadReports;
     final MigrationLog migrations;
+    final TrafficLog traffic;
     final Instructions instructions = new Instructions();
 
     CoordinatorContext(Environment environment, Catalog fileCatalog, Member member, CoordinatorSettings settings) {
@@ -25,6 +26,7 @@ final class CoordinatorContext {
         failures = new FailureDetector(view, clock, settings);
         loadReports = new LoadReports(view, clock);
         migrations = new MigrationLog(view, clock, settings.migrationHistoryCount());
+        traffic = new TrafficLog(this);
     }
 
     /** Replaces the view's catalog by a newer one, which some leader has stored. */

@@ -9,6 +9,7 @@ import io.beacon.cluster.Member;
 import io.beacon.coordinator.store.CoordinatorStore;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.MetricSink;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,12 +52,21 @@ public final class CoordinatorNode {
     public void start() {
         environment.listen(context.member.getInternalAddress(), ConnectionKind.INTERNAL, connections::createHandler);
         environment.scheduleRepeating(TICK_NANOS, this::runRound);
+        environment.scheduleRepeating(TrafficLog.SAMPLE_INTERVAL_NANOS, context.traffic::closeSecond);
         // The coordinators report to each other like any other node.
         var unused = new CoordinatorClient(
                 environment, context.fileCatalog, context.member, 0, new CoordinatorClient.Listener() {
                     @Override
                     public void onCatalog(Catalog catalog) {
                         context.adoptCatalog(catalog);
+                    }
+
+                    @Override
+                    public void collectMetrics(MetricSink sink) {
+                        CoordinatorMetrics.collectLeadership(leader != null, sink);
+                        if (leader != null) {
+                            CoordinatorMetrics.collectCluster(context, admin.getStatus(), sink);
+                        }
                     }
                 });
         store.start(new LeadershipEvents());

@@ -3,10 +3,11 @@ package io.beacon.coordinator;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
-import io.beacon.coordinator.admin.AdminTokens;
+import io.beacon.cluster.Role;
 import io.beacon.coordinator.store.EmbeddedZooKeeper;
 import io.beacon.coordinator.store.ZooKeeperCredentials;
 import io.beacon.coordinator.store.ZooKeeperStore;
+import io.beacon.monitoring.NodeMonitor;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.ServerTls;
 import java.util.concurrent.Executor;
@@ -30,6 +31,7 @@ public final class CoordinatorServer implements AutoCloseable {
             Member member,
             byte[] clusterSecret,
             @Nullable ServerTls tls,
+            NodeMonitor monitor,
             CoordinatorSettings settings) {
         String connectString = settings.zookeeperConnectString().isEmpty()
                 ? EmbeddedZooKeeper.getConnectString(catalog)
@@ -50,9 +52,11 @@ public final class CoordinatorServer implements AutoCloseable {
                 new CoordinatorNode(environment, catalog, member, new ApiKeys(clusterSecret), store, settings);
         AdminServer adminServer = new AdminServer(
                 member.getHttpAddress(),
+                catalog.getMembers(Role.COORDINATOR),
                 tls,
-                AdminTokens.createToken(clusterSecret),
+                clusterSecret,
                 node.getAdmin(),
+                monitor,
                 environmentThread);
         node.start();
         return new CoordinatorServer(store, adminServer);

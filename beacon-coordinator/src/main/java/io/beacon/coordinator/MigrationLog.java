@@ -22,6 +22,8 @@ final class MigrationLog {
     private final TreeMap<Long, Long> activeReportNanos = new TreeMap<>();
 
     private long changeCount;
+    private long completedCount;
+    private long abortedCount;
 
     MigrationLog(ClusterView view, RunClock clock, int historyCount) {
         this.view = view;
@@ -40,6 +42,10 @@ final class MigrationLog {
             changeCount++;
         }
         if (migration.isFinished()) {
+            if (previous != null && !previous.isFinished()) {
+                completedCount += migration.isCompleted() ? 1 : 0;
+                abortedCount += migration.isCompleted() ? 0 : 1;
+            }
             activeReportNanos.remove(migration.migrationId());
         } else {
             activeReportNanos.put(migration.migrationId(), clock.getNanos());
@@ -86,6 +92,18 @@ final class MigrationLog {
     /** Returns a number that changes when a migration is added or ends. */
     long getChangeCount() {
         return changeCount;
+    }
+
+    long getCompletedCount() {
+        return completedCount;
+    }
+
+    long getAbortedCount() {
+        return abortedCount;
+    }
+
+    List<MigrationRecord> getNewestRecords(int maxCount) {
+        return records.descendingMap().values().stream().limit(maxCount).toList();
     }
 
     List<MigrationRecord> getRecords() {

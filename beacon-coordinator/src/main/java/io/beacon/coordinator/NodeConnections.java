@@ -8,6 +8,7 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.CatalogUpdateDecoder;
 import io.beacon.protocol.codec.CatalogUpdateEncoder;
+import io.beacon.protocol.codec.GatewayTrafficDecoder;
 import io.beacon.protocol.codec.MigrationStatusDecoder;
 import io.beacon.protocol.codec.NodeHeartbeatDecoder;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
@@ -36,6 +37,7 @@ final class NodeConnections {
     private final NodeHeartbeatDecoder heartbeat = new NodeHeartbeatDecoder();
     private final PartitionLoadDecoder load = new PartitionLoadDecoder();
     private final MigrationStatusDecoder migrationStatus = new MigrationStatusDecoder();
+    private final GatewayTrafficDecoder traffic = new GatewayTrafficDecoder();
     private final MessageBuffer catalogMessage = new MessageBuffer();
     private final MessageBuffer pingMessage = new MessageBuffer();
     /** Each member's open connections. A gateway has one per shard. */
@@ -104,6 +106,8 @@ final class NodeConnections {
                         context.migrations.applyStatus(Messages.wrapMessage(migrationStatus, buffer, offset));
                     }
                 }
+                case GatewayTrafficDecoder.TEMPLATE_ID ->
+                    context.traffic.applyReport(Messages.wrapMessage(traffic, buffer, offset));
                 case CatalogUpdateDecoder.TEMPLATE_ID -> {
                     String json = Messages.wrapMessage(new CatalogUpdateDecoder(), buffer, offset)
                             .json();

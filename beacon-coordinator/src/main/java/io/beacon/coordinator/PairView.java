@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class PairView {
     final List<PairCopy> copies = new ArrayList<>();
     final SurgeDetector surge;
+    final TrafficSeries traffic;
     PairDefinition definition;
     /** The highest epoch that was reported or stored. An owner with a lower one is stale. */
     long highestEpoch;
@@ -20,6 +21,7 @@ final class PairView {
 
     PairView(PairDefinition definition, PolicySettings settings) {
         this.definition = definition;
+        traffic = new TrafficSeries(definition.pairId());
         surge = new SurgeDetector(settings, definition.isTradingPair());
     }
 

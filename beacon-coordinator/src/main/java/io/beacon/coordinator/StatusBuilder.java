@@ -5,17 +5,21 @@ import io.beacon.coordinator.admin.ClusterStatus.NodeStatus;
 import io.beacon.coordinator.admin.ClusterStatus.PairStatus;
 import io.beacon.coordinator.admin.ClusterStatus.PartitionStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.coordinator.admin.Overview;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a coordinator's view to a {@link ClusterStatus}. */
 final class StatusBuilder {
     private static final int MAX_LISTED_PAIR_COUNT = 10;
+    private static final int OVERVIEW_MIGRATION_COUNT = 50;
 
     private final CoordinatorContext context;
     private final FailureDetector failures;
@@ -44,6 +48,31 @@ final class StatusBuilder {
                 context.view.partitions.stream().map(this::buildPartition).toList(),
                 pairs,
                 context.migrations.getActiveRecords());
+    }
+
+    Overview buildOverview() {
+        List<MigrationRecord> migrations = context.migrations.getNewestRecords(OVERVIEW_MIGRATION_COUNT);
+        long[] commitStallMicros = new long[context.view.getCatalog().getJournalGroupCount()];
+        for (PairView pair : context.view.pairs) {
+            PairCopy owner = failures.findOwner(pair);
+            int group = pair.definition.journalGroup();
+            if (owner != null && group < commitStallMicros.length) {
+                commitStallMicros[group] = Math.max(commitStallMicros[group], owner.commitStallNanos / 1000);
+            }
+        }
+        return new Overview(
+                context.clock.getEpochNanos() / 1_000_000,
+                buildStatus(),
+                context.traffic.venue.getLatest(),
+                context.view.pairs.stream()
+                        .map(pair -> pair.traffic.getLatest())
+                        .toList(),
+                migrations,
+                migrations.stream()
+                        .map(migration -> context.traffic.findImpact(migration.migrationId()))
+                        .filter(Objects::nonNull)
+                        .toList(),
+                Arrays.stream(commitStallMicros).boxed().toList());
     }
 
     private List<String> listProblems(List<NodeStatus> nodes, List<PairStatus> pairs) {

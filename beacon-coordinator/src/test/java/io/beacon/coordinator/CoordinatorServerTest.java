@@ -14,6 +14,7 @@ import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminTokens;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.store.EmbeddedZooKeeper;
+import io.beacon.monitoring.NodeMonitor;
 import io.beacon.runtime.FreePorts;
 import io.beacon.runtime.NettyEnvironment;
 import java.io.IOException;
@@ -152,6 +153,7 @@ class CoordinatorServerTest {
                             member,
                             SECRET,
                             null,
+                            new NodeMonitor(),
                             CoordinatorSettings.createDefault()))
                     .join();
             running.put(member.getName(), () -> {

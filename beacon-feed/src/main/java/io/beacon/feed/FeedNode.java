@@ -6,6 +6,8 @@ import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.Metric;
+import io.beacon.runtime.MetricSink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * path, and everything that it stores can be regenerated from checkpoints and the journal.
  */
 public final class FeedNode {
+    private static final Metric SUBSCRIBERS =
+            Metric.createGauge("feed_subscribers", "Open connections to the outcome stream.");
+
     private final Environment environment;
     private final Catalog initialCatalog;
     private final Member member;
@@ -99,6 +104,11 @@ public final class FeedNode {
                 services.streams.updateCatalog(catalog);
                 services.subscribers.disconnectRevokedKeys();
             }
+        }
+
+        @Override
+        public void collectMetrics(MetricSink sink) {
+            sink.addValue(SUBSCRIBERS, services == null ? 0 : services.subscribers.getConnectionCount());
         }
 
         @Override

@@ -37,6 +37,10 @@ final class SubscriberServer {
         return connections.size() < maxConnectionCount && connections.add(connection);
     }
 
+    int getConnectionCount() {
+        return connections.size();
+    }
+
     void removeConnection(SubscriberConnection connection) {
         connections.remove(connection);
     }

@@ -6,6 +6,8 @@ import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.Metric;
+import io.beacon.runtime.MetricSink;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class GatewayNode {
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewayNode.class);
+    private static final Metric CONNECTIONS = Metric.createGauge("gateway_sessions", "Open client sessions.");
+    private static final Metric BUFFERED_RECORDS =
+            Metric.createGauge("gateway_buffered_records", "Unresolved commands and held reports.");
     private static final int RANDOM_ID_BITS = 17;
 
     /** The indexes from {@link GatewaySettings#MAX_SHARD_COUNT} on are for shards that serve only another protocol. */
@@ -62,14 +67,16 @@ public final class GatewayNode {
         newestCatalog = catalog;
         this.self = self;
         this.incarnation = incarnation;
+        RoundClock clock = new RoundClock(environment);
         resources = new ShardResources(
                 environment,
                 settings,
                 createGatewayId(environment, self.index(), shardIndex),
-                new RoundClock(environment),
+                clock,
                 new SlotPool(),
                 new SessionTable(),
-                new FeedLinks(environment, catalog, settings));
+                new FeedLinks(environment, catalog, settings),
+                new TrafficReporter(clock));
         router = new Router(resources, catalog);
         sessionManager = new SessionManager(resources, router, apiKeys);
         binaryAdapter = new BinaryAdapter(sessionManager);
@@ -88,7 +95,7 @@ public final class GatewayNode {
         environment.addPoller(this::poll);
         environment.scheduleRepeating(
                 TimeUnit.MILLISECONDS.toNanos(SessionManager.TICK_MILLIS), sessionManager::onTick);
-        new CoordinatorClient(environment, initialCatalog, self, incarnation, new CoordinatorClient.Listener() {
+        CoordinatorClient.Listener listener = new CoordinatorClient.Listener() {
             @Override
             public void onCatalog(Catalog catalog) {
                 updateCatalog(catalog);
@@ -99,7 +106,19 @@ public final class GatewayNode {
             public @Nullable String getNotReadyReason() {
                 return GatewayNode.this.getNotReadyReason();
             }
-        });
+
+            @Override
+            public void collectMetrics(MetricSink sink) {
+                sink.addValue(CONNECTIONS, getConnectionCount());
+                sink.addValue(BUFFERED_RECORDS, getBufferedRecordCount());
+                resources.traffic().collectMetrics(sink);
+            }
+        };
+        CoordinatorClient coordinators =
+                new CoordinatorClient(environment, initialCatalog, self, incarnation, listener);
+        environment.scheduleRepeating(
+                TrafficReporter.INTERVAL_NANOS,
+                () -> resources.traffic().broadcastTraffic(router.getTradingChannels(), coordinators));
     }
 
     /** Opens a session for the adapter of another client protocol, which runs on this shard's thread. */

@@ -36,6 +36,8 @@ final class PairChannel implements PairSubscription.Listener {
     private @Nullable Slot firstUnsent;
     private @Nullable GapRecovery gapRecovery;
 
+    final PairTraffic traffic = new PairTraffic();
+
     /** Whether the router's list of channels to flush contains this channel. */
     boolean flushScheduled;
 
@@ -55,6 +57,12 @@ final class PairChannel implements PairSubscription.Listener {
 
     boolean hasOwner() {
         return subscription.canSendCommands();
+    }
+
+    /** Returns the age of the first forwarded entry that has no outcome, or 0. */
+    long getWaitingNanos() {
+        Slot oldest = window.peekFirst();
+        return oldest == null ? 0 : resources.clock().getNanos() - oldest.arrivalNanos;
     }
 
     boolean hasWaitingSessions() {

@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
 final class ReorderBuffer {
     private final SlotPool slotPool;
     private final SessionTransport transport;
+    private final TrafficReporter traffic;
     private @Nullable Slot oldestCommand;
     private @Nullable Slot newestCommand;
     private int commandCount;
     private int heldReportCount;
 
-    ReorderBuffer(SlotPool slotPool, SessionTransport transport) {
+    ReorderBuffer(SlotPool slotPool, SessionTransport transport, TrafficReporter traffic) {
+        this.traffic = traffic;
         this.slotPool = slotPool;
         this.transport = transport;
     }
@@ -126,6 +128,7 @@ final class ReorderBuffer {
     }
 
     private void removeOldestCommand(Slot command) {
+        traffic.recordResult(command);
         oldestCommand = command.nextSubmitted;
         if (oldestCommand == null) {
             newestCommand = null;

@@ -53,7 +53,7 @@ public final class Session {
         this.manager = manager;
         this.transport = transport;
         resources = manager.getResources();
-        reorderBuffer = new ReorderBuffer(resources.slotPool(), transport);
+        reorderBuffer = new ReorderBuffer(resources.slotPool(), transport, resources.traffic());
         rateLimiter = new RateLimiter(
                 resources.settings().maxOrdersPerSecond(), resources.clock().getNanos());
     }
@@ -341,6 +341,7 @@ public final class Session {
         Slot slot = resources.slotPool().acquireSlot();
         slot.sessionPair = sessionPair;
         slot.pairId = fields.pairId;
+        slot.arrivalNanos = resources.clock().getNanos();
         slot.requestSequence = fields.requestSequence;
         fields.encodeEntry(slot.record, resources.gatewayId(), this);
         return slot;

@@ -10,4 +10,5 @@ record ShardResources(
         RoundClock clock,
         SlotPool slotPool,
         SessionTable sessionTable,
-        FeedLinks feedLinks) {}
+        FeedLinks feedLinks,
+        TrafficReporter traffic) {}

@@ -32,6 +32,7 @@ final class Slot {
     final UnsafeBuffer record = new UnsafeBuffer(new byte[OUTCOME_LENGTH]);
     State state = State.QUEUED;
     long requestSequence;
+    long arrivalNanos;
     long queuedNanos;
     int pairId;
     int partitionId;

@@ -4,6 +4,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.MetricSink;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -31,6 +32,13 @@ public final class JournalNode {
             @Override
             public @Nullable String getNotReadyReason() {
                 return JournalNode.this.getNotReadyReason();
+            }
+
+            @Override
+            public void collectMetrics(MetricSink sink) {
+                if (replica != null) {
+                    replica.collectMetrics(sink);
+                }
             }
         };
         var unused = new CoordinatorClient(environment, catalog, member, environment.getEpochNanos(), listener);

@@ -3,6 +3,8 @@ package io.beacon.journal;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.Metric;
+import io.beacon.runtime.MetricSink;
 import io.beacon.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -20,6 +22,12 @@ final class JournalStorage {
     private record ClosedSegment(ArchiveContent content, long writtenBytes) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(JournalStorage.class);
+
+    private static final Metric SYNCS = Metric.createCounter("journal_syncs", "Batches written and synced.");
+    private static final Metric SYNC_TIME =
+            Metric.createCounter("journal_sync_seconds", "Time during which a batch was being written or synced.");
+    private static final Metric UNARCHIVED =
+            Metric.createGauge("journal_unarchived_bytes", "Log data that is not in an archive file yet.");
 
     private final Environment environment;
     private final JournalFiles files;
@@ -44,6 +52,9 @@ final class JournalStorage {
     private boolean incomplete;
     private @Nullable String writeFailureMessage;
     private long closedBytes;
+    private long syncCount;
+    private long syncStartNanos;
+    private long totalSyncNanos;
     private long newestArchiveId;
 
     /** onDurable runs when the batch of the last {@link #writeBatch} call is durable. */
@@ -65,6 +76,13 @@ final class JournalStorage {
         preparer = new SegmentPreparer(environment, files, settings, newestArchiveId + 1);
         loaded.reusableSegmentIds().forEach(preparer::releaseSegment);
         preparer.prepareSegment(() -> true, this::activateSegment);
+    }
+
+    void collectMetrics(MetricSink sink) {
+        long currentSyncNanos = writing ? environment.getMonotonicNanos() - syncStartNanos : 0;
+        sink.addValue(SYNCS, (double) syncCount);
+        sink.addValue(SYNC_TIME, (totalSyncNanos + currentSyncNanos) / 1e9);
+        sink.addValue(UNARCHIVED, (double) (closedBytes + position));
     }
 
     ReplicaState getState() {
@@ -166,6 +184,7 @@ final class JournalStorage {
                     state.captureArchiveContent(Objects.requireNonNull(segment).getSegmentId());
         }
         writing = true;
+        syncStartNanos = environment.getMonotonicNanos();
         walWorker.submit(writeTask, writeCompletion);
     }
 
@@ -194,6 +213,8 @@ final class JournalStorage {
         }
         writeFailureMessage = null;
         writing = false;
+        syncCount++;
+        totalSyncNanos += environment.getMonotonicNanos() - syncStartNanos;
         position += sealedBatch.getBuffer().position();
         if (closingContent != null) {
             closedSegments.add(new ClosedSegment(closingContent, position));

@@ -19,6 +19,7 @@ import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.MetricSink;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
@@ -70,6 +71,10 @@ final class Replica {
     String getNotReadyReason() {
         String failure = storage.getFailureMessage();
         return failure != null ? "cannot write the journal: " + failure : recovery.getNotReadyReason();
+    }
+
+    void collectMetrics(MetricSink sink) {
+        storage.collectMetrics(sink);
     }
 
     private boolean pollWork() {

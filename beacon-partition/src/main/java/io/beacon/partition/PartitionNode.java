@@ -6,6 +6,7 @@ import io.beacon.cluster.Member;
 import io.beacon.journal.JournalClientSettings;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.MetricSink;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +107,11 @@ public final class PartitionNode {
         @Override
         public void onMessage(DirectBuffer buffer, int offset, int length) {
             requests.onMessage(buffer, offset);
+        }
+
+        @Override
+        public void collectMetrics(MetricSink sink) {
+            PartitionMetrics.collectMetrics(context, sink);
         }
 
         @Override

@@ -45,6 +45,9 @@ public interface Environment {
 
     Worker createWorker(String name);
 
+    /** Offers a source for periodic sampling on this thread. An environment without monitoring ignores it. */
+    default void addMetricSource(MetricSource source) {}
+
     /** Returns the node's data directory. */
     Disk getDisk();
 }

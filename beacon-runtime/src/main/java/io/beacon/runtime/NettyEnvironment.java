@@ -26,6 +26,7 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     private final NettyNetwork network;
     private final PollerList pollers = new PollerList();
     private final List<ThreadWorker> workers = new ArrayList<>();
+    private final List<MetricSource> metricSources = new ArrayList<>();
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final @Nullable Path dataDirectory;
     private @Nullable FileDisk ownedDisk;
@@ -168,6 +169,17 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
         ThreadWorker worker = new ThreadWorker(threadName + "-" + name, loop);
         workers.add(worker);
         return worker;
+    }
+
+    @Override
+    public void addMetricSource(MetricSource source) {
+        loop.requireOwnThread();
+        metricSources.add(source);
+    }
+
+    /** Call on this environment's thread. */
+    public List<MetricSource> getMetricSources() {
+        return List.copyOf(metricSources);
     }
 
     @Override

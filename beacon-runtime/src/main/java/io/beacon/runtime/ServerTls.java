@@ -4,15 +4,19 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 
 /** A server's certificate chain and private key. Thread safe. */
 public final class ServerTls {
@@ -52,6 +56,16 @@ public final class ServerTls {
         pipeline.addFirst(
                 new PlaintextDetector(),
                 TlsProtocol.createHandler(context, pipeline.channel().alloc(), null));
+    }
+
+    /** Returns the context for a server of the JDK, which must also apply {@link #getJdkParameters}. */
+    public SSLContext getJdkContext() {
+        return ((JdkSslContext) context).context();
+    }
+
+    /** Returns the protocols and cipher suites of every other port. */
+    public SSLParameters getJdkParameters() {
+        return context.newEngine(UnpooledByteBufAllocator.DEFAULT).getSSLParameters();
     }
 
     SslContext getContext() {

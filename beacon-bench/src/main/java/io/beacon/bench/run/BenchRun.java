@@ -7,6 +7,7 @@ import io.beacon.bench.load.LoadTarget;
 import io.beacon.bench.load.Placement;
 import io.beacon.bench.report.Report;
 import io.beacon.bench.report.ReportBuilder;
+import io.beacon.bench.report.ReportHtml;
 import io.beacon.bench.report.RunRecord;
 import io.beacon.bench.report.SampleFile;
 import io.beacon.bench.scenario.LoadPlan;
@@ -69,6 +70,7 @@ public final class BenchRun {
                 catalog,
                 verification);
         report.writeFile(output.getReportFile());
+        ReportHtml.convertFile(output.getReportFile(), output.getHtmlReportFile());
         output.deleteSamples();
         return report;
     }
@@ -88,6 +90,7 @@ public final class BenchRun {
                         ? "Attaching to " + cluster.getFile().getPath()
                         : "Starting " + cluster.getCatalog().members().size() + " processes; logs: "
                                 + cluster.getProcesses().getLogDirectory());
+        progress.accept("Console: " + cluster.getFile().formatConsoleUrl());
         long startNanos = System.nanoTime();
         AdminClient admin = cluster.start();
         progress.accept(String.format(

@@ -17,6 +17,10 @@ public record OutputDirectory(Path root) {
         return root.resolve("report.json");
     }
 
+    public Path getHtmlReportFile() {
+        return root.resolve("report.html");
+    }
+
     public Path getHistoryDirectory() {
         return root.resolve("history");
     }
@@ -51,6 +55,7 @@ public record OutputDirectory(Path root) {
             }
         }
         Files.deleteIfExists(getReportFile());
+        Files.deleteIfExists(getHtmlReportFile());
         Files.write(marker, new byte[0]);
     }
 

@@ -5,11 +5,20 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.ProcessSettings;
+import io.beacon.cluster.Role;
 import io.beacon.launcher.PidFile;
+import io.beacon.monitoring.MonitoringServer;
+import io.beacon.monitoring.NodeMonitor;
+import io.beacon.monitoring.ReadAccess;
 import io.beacon.partition.MigrationObserver;
+import io.beacon.runtime.Address;
 import io.beacon.runtime.FileDisk;
+import io.beacon.runtime.Metric;
+import io.beacon.runtime.MetricSink;
+import io.beacon.runtime.MetricSource;
 import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.NetworkSecurity;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +32,12 @@ import org.slf4j.LoggerFactory;
 public final class NodeContext {
     private static final Logger LOG = LoggerFactory.getLogger(NodeContext.class);
 
+    private static final Metric NODE_INFO =
+            Metric.createGauge("node_info", "Always 1; the labels identify the node.", "member", "role");
+    private static final Metric DISK_SPACE =
+            Metric.createGauge("disk_bytes", "The file system of the node's data directory.", "state");
+
+    private final NodeMonitor monitor = new NodeMonitor();
     private final ClusterFile file;
     private final Member member;
     private final FileDisk disk;
@@ -56,6 +71,27 @@ public final class NodeContext {
         return new NodeContext(file, member, disk, hooks);
     }
 
+    /**
+     * Serves health, readiness and metrics. Call it after the role has started, because a partition's warm-up uses the
+     * same port. A coordinator serves them beside its admin API instead.
+     */
+    public void startMonitoring() throws IOException {
+        File directory = getDataDirectory().toFile();
+        monitor.addProbe(new MetricSource() {
+            @Override
+            public void collectMetrics(MetricSink sink) {
+                sink.addValue(NODE_INFO, 1, member.getName(), member.role().getLabel());
+                sink.addValue(DISK_SPACE, (double) directory.getUsableSpace(), "free");
+                sink.addValue(DISK_SPACE, (double) directory.getTotalSpace(), "total");
+            }
+        });
+        if (member.role() != Role.COORDINATOR) {
+            Address address = member.getHttpAddress();
+            var unused =
+                    new MonitoringServer(address, security.serverTls(), monitor, new ReadAccess(address, readSecret()));
+        }
+    }
+
     /** Blocks until a supervised thread has stopped. A node never continues with some of its threads. */
     public IllegalStateException awaitFailure() {
         return new IllegalStateException(failureMessage.join());
@@ -68,6 +104,10 @@ public final class NodeContext {
 
     NetworkSecurity getSecurity() {
         return security;
+    }
+
+    NodeMonitor getMonitor() {
+        return monitor;
     }
 
     Member getMember() {
@@ -102,6 +142,7 @@ public final class NodeContext {
             hooks.environmentInitializer().accept(environment);
             main.accept(environment);
         });
+        monitor.addEnvironment(threadName, environment);
     }
 
     /** Ends the process when termination completes. */

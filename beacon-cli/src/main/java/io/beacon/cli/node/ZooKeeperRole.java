@@ -12,6 +12,7 @@ final class ZooKeeperRole implements NodeRole {
                 context.getMember(),
                 context.getDataDirectory().resolve("zookeeper"),
                 context.readSecret());
+        context.getMonitor().addProbe(new ZooKeeperProbe(context.getMember().getClientAddress()));
         context.supervise("zookeeper-main", server.getTermination());
     }
 }

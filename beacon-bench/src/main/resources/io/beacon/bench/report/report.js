@@ -1,0 +1,141 @@
+// Renders report.json. ReportHtml inlines it after the console's dom.js, format.js and chart.js.
+
+const SERIES_COLOR_COUNT = 5;
+const report = JSON.parse(document.getElementById("report-data").textContent);
+const mainElement = document.querySelector("main");
+// A population of one name has one color in every chart.
+const populationNames = Object.keys(report.populations).filter((name) => report.populations[name].command_count > 0);
+
+const formatSeconds = (seconds) => (seconds === null ? "–" : `${Number(seconds.toFixed(1))} s`);
+const listPoints = (getValue) => report.time_series.map((second) => [second.second + 0.5, getValue(second) ?? null]);
+
+function listPhaseBands(migration) {
+  const starts = Object.entries(migration.phase_start_ms);
+  return starts.flatMap(([phase, startMillis], index) => {
+    if (phase === "end") return [];
+    const endMillis = starts[index + 1]?.[1] ?? (report.duration_seconds - migration.start_seconds) * 1000;
+    return [{
+      name: formatConstant(phase),
+      className: `phase-${phase}`,
+      startTime: migration.start_seconds + startMillis / 1000,
+      endTime: migration.start_seconds + endMillis / 1000,
+      description: `${migration.pair}, ${formatConstant(phase)}: ${formatMillis(endMillis - startMillis)}`,
+    }];
+  });
+}
+
+function createRunChart(chart) {
+  return createChart({
+    width: Math.max(400, mainElement.clientWidth - 62),
+    height: 180,
+    startTime: 0,
+    endTime: report.duration_seconds,
+    formatTime: (time) => `${Math.floor(time)} s`,
+    bands: report.migrations.flatMap(listPhaseBands),
+    markers: report.faults.map((fault) => ({ time: fault.at_seconds, label: `${formatConstant(fault.action)} ${fault.node}` })),
+    ...chart,
+  });
+}
+
+function createLatencyChart(title, series) {
+  return createRunChart({ title, series, logarithmic: true, formatValue: formatMillis });
+}
+
+function createSection(title, ...content) {
+  return createElement("section", { class: "scrollable" }, createElement("h2", {}, title), content);
+}
+
+function createSummary() {
+  const { topology, machine, generator, overall } = report;
+  const passed = report.violation_count === 0 && report.unresolved_command_count === 0;
+  const completedCount = report.migrations.filter((migration) => migration.completed).length;
+  return createElement("div", { class: "cards" },
+    createCard("Verification", passed ? "good" : "bad", passed ? "Passed" : "Failed",
+      `${formatQuantity(report.violation_count, "violation")}, ${formatQuantity(report.unresolved_command_count, "unresolved command")}.`),
+    createCard("Throughput", "", `${formatCount(report.accepted_per_second)} commands/s`,
+      `${formatCount(report.accepted_command_count)} accepted, ${formatCount(report.rejected_command_count)} rejected, `
+        + `${formatCount(report.never_accepted_command_count)} never accepted.`),
+    createCard("Worst one-second p99", "", formatMillis(overall.worst_window_p99_ms),
+      `The generator's own send lag had a worst p99 of ${formatMillis(generator.send_lag_worst_window_p99_ms)}.`),
+    createCard("Migrations", "", `${completedCount} of ${report.migrations.length} completed`,
+      `${formatQuantity(report.faults.length, "fault")} injected.${report.migration_enabled ? "" : " Migration was disabled."}`),
+    createCard("Setup", report.reduced ? "warn" : "", `${formatQuantity(topology.pair_count, "pair")}${report.reduced ? ", reduced" : ""}`,
+      `${topology.partition_count} + ${topology.spare_count} partitions, ${formatQuantity(topology.gateway_count, "gateway")}, `
+        + `${formatQuantity(report.connection_count, "connection")}; ${machine.core_count} cores, Java ${machine.java_version}.`));
+}
+
+function createOverview() {
+  const listPopulationSeries = (key) => populationNames.map((name, index) => ({
+    name, className: `series-${index % SERIES_COLOR_COUNT}`, points: listPoints((second) => second.populations[name][key]),
+  }));
+  return createSection("All populations",
+    createRunChart({ title: "Commands per second", formatValue: formatCompactCount, series: [
+      { name: "accepted in total", className: "series-4", points: listPoints((second) => second.accepted_count) },
+      ...listPopulationSeries("command_count").map((series) => ({ ...series, name: `${series.name}, offered` })),
+      { name: "refused", className: "series-bad", points: listPoints((second) => second.refusals?.command_count || null) },
+    ] }),
+    createLatencyChart("p99 of each second, from the intended send time", [
+      ...listPopulationSeries("p99_ms"),
+      { name: "generator's send lag", className: "series-4 dashed", points: listPoints((second) => second.send_lag_p99_ms) },
+    ]),
+    createTable([
+      ["Population", "", ([name]) => name],
+      ["Commands", "number", ([, latencies]) => formatCount(latencies.command_count)],
+      ...[["Baseline p50", "baseline_p50_ms"], ["Baseline p99", "baseline_p99_ms"], ["Worst-window p99", "worst_window_p99_ms"],
+        ["Settled p50", "settled_p50_ms"], ["Settled p99", "settled_p99_ms"], ["Maximum", "max_ms"]]
+        .map(([heading, key]) => [heading, "number", ([, latencies]) => formatMillis(latencies[key])]),
+      ["Refused at least once", "number", ([, latencies]) => `${Number((100 * latencies.refused_fraction).toPrecision(2))}%`],
+    ], [...populationNames.map((name) => [name, report.populations[name]]), ["all", report.overall]]));
+}
+
+function createPopulationSection(name, index) {
+  const colorClassName = `series-${index % SERIES_COLOR_COUNT}`;
+  return createSection(`Population: ${name}`, createLatencyChart("Latency of each second",
+    [["p99", "p99_ms", colorClassName], ["p50", "p50_ms", "series-4"], ["maximum", "max_ms", "series-4 dashed"]].map(([label, key, className]) =>
+      ({ name: label, className, points: listPoints((second) => second.populations[name][key]) }))));
+}
+
+function createTables() {
+  const formatPhases = (migration) => listPhaseBands(migration)
+    .map((band) => `${band.name} ${formatMillis((band.endTime - band.startTime) * 1000)}`).join(", ");
+  return [
+    report.migrations.length > 0 && createSection("Migrations", createTable([
+      ["Start", "number", (migration) => formatSeconds(migration.start_seconds)],
+      ["Pair", "", (migration) => migration.pair],
+      ["Partitions", "", (migration) => `${migration.source_partition} → ${migration.target_partition}`],
+      ["Result", "", (migration) => (migration.completed
+        ? createBadge("good", migration.throttled ? "completed, throttled" : "completed")
+        : createBadge("bad", migration.abort_reason === "NONE" ? "unfinished" : `aborted: ${formatConstant(migration.abort_reason)}`))],
+      ["Detection", "number", (migration) => formatMillis(migration.detection_ms)],
+      ["Duration", "number", (migration) => formatMillis(migration.duration_ms)],
+      ["Cutover p99", "number", (migration) => formatMillis(migration.cutover_p99_ms)],
+      ["Phases", "text", formatPhases],
+      ["Reason", "text", (migration) => migration.explanation],
+    ], report.migrations)),
+    report.faults.length > 0 && createSection("Faults", createTable([
+      ["Time", "number", (fault) => formatSeconds(fault.at_seconds)],
+      ["Action", "", (fault) => formatConstant(fault.action)],
+      ["Node", "", (fault) => `${fault.node} (${formatConstant(fault.role)})`],
+      ["Migration phase", "", (fault) => `${formatConstant(fault.phase)}${fault.after_seal ? ", after the seal" : ""}`],
+      ["Recovery", "number", (fault) => formatMillis(fault.recovery_ms)],
+      ["Maximum latency", "number", (fault) => formatMillis(fault.max_latency_ms)],
+    ], report.faults)),
+    report.events.length > 0 && createSection("Events", createTable([
+      ["Time", "number", (event) => formatSeconds(event.at_seconds)],
+      ["Action", "", (event) => formatConstant(event.action)],
+      ["Subject", "text", (event) => event.subject],
+      ["Result", "text", (event) => (event.error === null ? "done" : createElement("span", { class: "bad-text" }, event.error))],
+    ], report.events)),
+  ];
+}
+
+function renderReport() {
+  updateChildren(mainElement, [createSummary(), createOverview(), populationNames.map(createPopulationSection), createTables()]);
+}
+
+document.title = `Beacon: ${report.scenario}`;
+document.querySelector("header").append(createElement("span", {},
+  `${report.scenario}, seed ${report.seed}, ${formatSeconds(report.duration_seconds)}${report.scale === 1 ? "" : `, load scaled by ${report.scale}`}`));
+renderReport();
+// The first pass may add a scroll bar, which changes the width.
+new ResizeObserver(() => requestAnimationFrame(renderReport)).observe(mainElement);

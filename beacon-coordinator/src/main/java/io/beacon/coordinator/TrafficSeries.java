@@ -1,0 +1,93 @@
+package io.beacon.coordinator;
+
+import io.beacon.cluster.LatencyBuckets;
+import io.beacon.coordinator.admin.Overview;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** The traffic of one pair or of the venue: the open second's histogram, and a ring of closed seconds. */
+final class TrafficSeries {
+    static final int SAMPLE_CAPACITY = 600;
+
+    final long[] ackCounts = new long[LatencyBuckets.BUCKET_COUNT];
+    long refusedCount;
+    long waitingNanos;
+
+    private final int pairId;
+    private final long[] epochMillis = new long[SAMPLE_CAPACITY];
+    private final int[] commandsPerSecond = new int[SAMPLE_CAPACITY];
+    private final int[] p99Micros = new int[SAMPLE_CAPACITY];
+    private final int[] refusedCounts = new int[SAMPLE_CAPACITY];
+    private int nextIndex;
+    private int sampleCount;
+    private long totalRefusedCount;
+    private Overview.Traffic latest;
+
+    TrafficSeries(int pairId) {
+        this.pairId = pairId;
+        latest = new Overview.Traffic(pairId, 0, 0, 0, 0, 0, 0);
+    }
+
+    static int getPercentileMicros(long[] counts, int percentile) {
+        return limitToInt(LatencyBuckets.getPercentileNanos(counts, percentile) / 1000);
+    }
+
+    void addOpenSecond(TrafficSeries other) {
+        for (int index = 0; index < ackCounts.length; index++) {
+            ackCounts[index] += other.ackCounts[index];
+        }
+        refusedCount += other.refusedCount;
+        waitingNanos = Math.max(waitingNanos, other.waitingNanos);
+    }
+
+    void closeSecond(long nowEpochMillis, double rate) {
+        int index = nextIndex;
+        nextIndex = (nextIndex + 1) % SAMPLE_CAPACITY;
+        sampleCount = Math.min(sampleCount + 1, SAMPLE_CAPACITY);
+        long recentRefusedCount = latest.recentRefusedCount() - refusedCounts[index];
+        int replacedP99Micros = p99Micros[index];
+        epochMillis[index] = nowEpochMillis;
+        commandsPerSecond[index] = limitToInt(Math.round(rate));
+        p99Micros[index] = getPercentileMicros(ackCounts, 99);
+        refusedCounts[index] = limitToInt(refusedCount);
+        totalRefusedCount += refusedCount;
+        boolean worstExpired = replacedP99Micros > 0 && replacedP99Micros == latest.worstP99Micros();
+        latest = new Overview.Traffic(
+                pairId,
+                getPercentileMicros(ackCounts, 50),
+                p99Micros[index],
+                limitToInt(waitingNanos / 1000),
+                refusedCounts[index],
+                worstExpired
+                        ? Arrays.stream(p99Micros).max().orElseThrow()
+                        : Math.max(latest.worstP99Micros(), p99Micros[index]),
+                recentRefusedCount + refusedCounts[index]);
+        Arrays.fill(ackCounts, 0);
+        refusedCount = 0;
+        waitingNanos = 0;
+    }
+
+    Overview.Traffic getLatest() {
+        return latest;
+    }
+
+    long getTotalRefusedCount() {
+        return totalRefusedCount;
+    }
+
+    Overview.TrafficHistory copyHistory() {
+        return new Overview.TrafficHistory(
+                listIndexes().mapToLong(index -> epochMillis[index]).toArray(),
+                listIndexes().map(index -> commandsPerSecond[index]).toArray(),
+                listIndexes().map(index -> p99Micros[index]).toArray(),
+                listIndexes().map(index -> refusedCounts[index]).toArray());
+    }
+
+    private IntStream listIndexes() {
+        return IntStream.range(nextIndex - sampleCount, nextIndex).map(index -> Math.floorMod(index, SAMPLE_CAPACITY));
+    }
+
+    private static int limitToInt(long value) {
+        return (int) Math.min(value, Integer.MAX_VALUE);
+    }
+}

@@ -1,0 +1,46 @@
+package io.beacon.coordinator.admin;
+
+import java.util.List;
+
+/**
+ * Everything on the console's page except the charts. Latencies are those of acks at the gateways, at most 12.5% above the
+ * true value, and 0 without samples.
+ *
+ * @param epochMillis the coordinator's wall clock
+ * @param venue the traffic of all trading pairs together; its pairId is -1
+ * @param migrations the newest migrations, newest first
+ * @param impacts for each of migrations that this coordinator has observed
+ * @param commitStallMicros for each journal group, the longest current wait of an owner for a commit
+ */
+public record Overview(
+        long epochMillis,
+        ClusterStatus status,
+        Traffic venue,
+        List<Traffic> pairs,
+        List<MigrationRecord> migrations,
+        List<MigrationImpact> impacts,
+        List<Long> commitStallMicros) {
+
+    /**
+     * The last second of one pair, and its last 10 minutes.
+     *
+     * @param waitingMicros the highest age that a gateway reported of a command without an outcome
+     * @param refusedCount the commands refused with OVERLOADED or PAIR_UNAVAILABLE
+     * @param worstP99Micros the highest p99 of any second in 10 minutes
+     */
+    public record Traffic(
+            int pairId,
+            int p50Micros,
+            int p99Micros,
+            int waitingMicros,
+            int refusedCount,
+            int worstP99Micros,
+            long recentRefusedCount) {}
+
+    /** The worst seconds from a migration's start until 2 s after its end. */
+    public record MigrationImpact(long migrationId, int pairP99Micros, int otherPairsP99Micros, long refusedCount) {}
+
+    /** One value for each second of up to 10 minutes, oldest first. */
+    @SuppressWarnings("ArrayRecordComponent") // Only converted to JSON.
+    public record TrafficHistory(long[] epochMillis, int[] commandsPerSecond, int[] p99Micros, int[] refusedCounts) {}
+}

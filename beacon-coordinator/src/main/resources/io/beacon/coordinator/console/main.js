@@ -1,0 +1,182 @@
+// Polls the admin API, renders the page and handles the operator's actions.
+import * as api from "./api.js";
+import { createElement, updateChildren } from "./dom.js";
+import { formatQuantity, formatTime } from "./format.js";
+import { renderCharts, renderHistory, renderMigrations } from "./migrations.js";
+import { createModel, formatPartition, formatRoute } from "./model.js";
+import { renderClusterState, renderProblems, renderSummary } from "./summary.js";
+import { renderNodes, renderPairs, renderPartitions } from "./topology.js";
+
+const IDLE_POLL_MILLIS = 500;
+const MIGRATION_POLL_MILLIS = 200;
+const NOTICE_MILLIS = 15000;
+const CHART_PADDING = 28;
+
+const getElement = (id) => document.getElementById(id);
+const mainElement = document.querySelector("main");
+
+const state = {
+  model: null,
+  histories: null,
+  chartPairId: null,
+  /** The operator's choice, or null to follow the migrating or busiest pair. */
+  selectedPairId: null,
+  rangeSeconds: 600,
+  /** The pair of the open migrate dialog. */
+  dialogPairId: null,
+  noticeTimer: 0,
+};
+
+const ACTIONS = {
+  "toggle-sign-in": () => (api.hasToken() ? api.signOut() : openSignInDialog()),
+  "close-dialog": () => document.querySelector("dialog[open]").close(),
+  "dismiss-notice": () => { getElement("notice").hidden = true; },
+  "select-pair": (pairId) => {
+    state.selectedPairId = pairId;
+    getElement("charts").scrollIntoView({ block: "nearest" });
+  },
+  "select-range": (seconds) => { state.rangeSeconds = seconds; },
+  "list-partition": (partitionId) => {
+    getElement("pair-filter").value = formatPartition(partitionId);
+    getElement("pair-filter").focus();
+  },
+  migrate: (pairId) => (api.hasToken() ? openMigrateDialog(pairId) : openSignInDialog()),
+  abort: (pairId) => (api.hasToken()
+    ? runOperation(api.abortMigration(pairId), (migration) => `Requested the abort of the migration of ${migration.symbol}.`)
+    : openSignInDialog()),
+};
+
+async function pollOverview() {
+  try {
+    const model = createModel(await api.fetchOverview());
+    const chartPairId = chooseChartPair(model);
+    const [pair, venue] = await Promise.all([api.fetchTraffic(chartPairId), api.fetchTraffic(null)]);
+    Object.assign(state, { model, chartPairId, histories: { pair, venue } });
+    showConnectionError(null);
+    renderPage();
+  } catch (error) {
+    if (error.status === 401) {
+      api.signOut();
+      showConnectionError("Sign in to see this cluster.");
+    } else {
+      const age = state.model ? ` This page shows the state at ${formatTime(state.model.nowMillis)} UTC.` : "";
+      showConnectionError(`No coordinator answers (${error.message}).${age} Retrying.`);
+    }
+    renderSignInButton();
+  }
+  setTimeout(pollOverview, state.model?.activeMigrations.length ? MIGRATION_POLL_MILLIS : IDLE_POLL_MILLIS);
+}
+
+/** Among pairs that are not hot the choice stays, because their order by rate changes all the time. */
+function chooseChartPair(model) {
+  const [busiest] = model.pairs;
+  const candidates = [
+    state.selectedPairId,
+    model.activeMigrations[0]?.pair_id,
+    model.pairsById.get(state.chartPairId)?.hot ? state.chartPairId : null,
+    busiest.hot ? busiest.pair_id : state.chartPairId,
+    model.migrations[0]?.pair_id,
+  ];
+  return candidates.find((pairId) => model.pairsById.has(pairId)) ?? busiest.pair_id;
+}
+
+function renderPage() {
+  renderSignInButton();
+  const { model, histories } = state;
+  if (!model) return;
+  mainElement.hidden = false;
+  getElement("problems").hidden = model.status.ready;
+  document.title = model.status.ready ? "Beacon" : `Beacon: ${formatQuantity(model.status.problems.length, "problem")}`;
+  const chartWidth = getElement("charts").clientWidth - CHART_PADDING;
+  const contentById = {
+    "cluster-state": renderClusterState(model),
+    summary: renderSummary(model, histories.venue),
+    problems: renderProblems(model),
+    migration: renderMigrations(model),
+    charts: renderCharts(model, model.pairsById.get(state.chartPairId), histories, state.rangeSeconds, chartWidth),
+    pairs: renderPairs(model, getElement("pair-filter").value),
+    nodes: renderNodes(model),
+    partitions: renderPartitions(model),
+    history: renderHistory(model),
+  };
+  Object.entries(contentById).forEach(([id, content]) => updateChildren(getElement(id), content));
+}
+
+function renderSignInButton() {
+  updateChildren(getElement("sign-in"), [api.hasToken() ? "Sign out" : "Sign in"]);
+}
+
+function showConnectionError(message) {
+  getElement("connection").hidden = message === null;
+  updateChildren(getElement("connection"), [message]);
+  mainElement.classList.toggle("stale", message !== null);
+  if (message !== null) {
+    document.title = "Beacon: no data";
+    updateChildren(getElement("cluster-state"), []);
+  }
+}
+
+function showNotice(message, failed) {
+  const notice = getElement("notice");
+  notice.textContent = message;
+  notice.classList.toggle("bad", failed);
+  notice.hidden = false;
+  clearTimeout(state.noticeTimer);
+  state.noticeTimer = setTimeout(ACTIONS["dismiss-notice"], NOTICE_MILLIS);
+}
+
+async function runOperation(request, formatResult) {
+  try {
+    showNotice(formatResult(await request), false);
+  } catch (error) {
+    if (error.status === 401) showNotice("Refused: this operation needs the admin token.", true);
+    else if (error.status < 504 && error.status !== 500) showNotice(`Refused: ${error.message}`, true);
+    else showNotice(`The result is unknown; check the migration history. Cause: ${error.message}`, true);
+  }
+}
+
+function openSignInDialog() {
+  getElement("sign-in-error").textContent = "";
+  getElement("sign-in-dialog").showModal();
+}
+
+function openMigrateDialog(pairId) {
+  const pair = state.model.pairsById.get(pairId);
+  state.dialogPairId = pairId;
+  const targets = state.model.status.partitions
+    .filter((partition) => partition.ready && !partition.draining && partition.partition_id !== pair.owner_partition_id)
+    .sort((first, second) => first.utilization - second.utilization);
+  getElement("migrate-title").textContent = `Migrate ${pair.symbol} from ${formatPartition(pair.owner_partition_id)}`;
+  getElement("migrate-target").replaceChildren(
+    createElement("option", { value: "" }, "A free spare, else the least loaded partition"),
+    ...targets.map((partition) => createElement("option", { value: partition.partition_id },
+      `${formatPartition(partition.partition_id)}${partition.spare ? ", spare" : ""}: `
+        + `${formatQuantity(partition.owned_pair_ids.length, "pair")}, ${Math.round(100 * partition.utilization)}%`)));
+  getElement("migrate-dialog").showModal();
+}
+
+document.addEventListener("click", (event) => {
+  const control = event.target.closest("[data-action]");
+  if (control) {
+    ACTIONS[control.dataset.action](Number(control.dataset.id));
+    renderPage();
+  }
+});
+getElement("pair-filter").addEventListener("input", renderPage);
+getElement("sign-in-dialog").addEventListener("close", () => { getElement("token").value = ""; });
+getElement("sign-in-form").addEventListener("submit", async (event) => {
+  event.preventDefault();
+  try {
+    await api.signIn(getElement("token").value.trim());
+    getElement("sign-in-dialog").close();
+    renderPage();
+  } catch (error) {
+    getElement("sign-in-error").textContent = error.message;
+  }
+});
+getElement("migrate-form").addEventListener("submit", () => {
+  const target = getElement("migrate-target").value;
+  runOperation(api.migratePair(state.dialogPairId, target === "" ? null : Number(target)),
+    (migration) => `Started the migration of ${migration.symbol}: ${formatRoute(migration)}.`);
+});
+pollOverview();

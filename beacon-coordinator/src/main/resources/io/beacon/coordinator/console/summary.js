@@ -1,0 +1,100 @@
+// The top of the page: the cluster's state, and the three questions of an operator who has just been paged.
+import { createBadge, createCard, createElement } from "./dom.js";
+import { LATENCY_LIMIT_MILLIS, formatAge, formatConstant, formatCount, formatMillis, formatQuantity, formatTime } from "./format.js";
+import { LATENCY_LIMIT_MICROS, createLatency, formatPartition, formatRoute, getEndMillis, getStartMillis, isDegraded } from "./model.js";
+
+const MAX_NAMED_PAIR_COUNT = 3;
+const RECENT_MILLIS = 600_000;
+
+export function renderClusterState({ status, tradingPairs, nowMillis }) {
+  return [
+    status.ready ? createBadge("good", "Ready") : createBadge("bad", formatQuantity(status.problems.length, "problem")),
+    createElement("span", {}, `${formatCount(sumRates(tradingPairs))} commands/s on ${formatQuantity(tradingPairs.length, "pair")}`),
+    status.leader
+      ? createElement("span", { class: "muted" }, `Leader: ${status.coordinator}`)
+      : createBadge("bad", `View of the follower ${status.coordinator}`),
+    status.leader && (status.policy_enabled
+      ? createElement("span", { class: "muted" }, "Automatic migration is on")
+      : createBadge("warn", "Automatic migration is off")),
+    createElement("span", { class: "muted" }, `${formatTime(nowMillis)} UTC`),
+  ];
+}
+
+export function renderSummary(model, venueHistory) {
+  return [createHotCard(model), createActionCard(model), createImpactCard(model, venueHistory)];
+}
+
+export function renderProblems({ status }) {
+  return [
+    createElement("h2", {}, "Problems"),
+    createElement("ul", {}, status.problems.map((problem) => createElement("li", {}, problem))),
+  ];
+}
+
+function sumRates(pairs) {
+  return pairs.reduce((sum, pair) => sum + pair.commands_per_second, 0);
+}
+
+function formatSymbols(pairs) {
+  const omittedCount = pairs.length - MAX_NAMED_PAIR_COUNT;
+  return pairs.slice(0, MAX_NAMED_PAIR_COUNT).map((pair) => pair.symbol).join(", ")
+    + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
+}
+
+function createHotCard({ status, tradingPairs }) {
+  const title = "What is hot";
+  const [busiest] = tradingPairs;
+  const totalRate = sumRates(tradingPairs);
+  if (totalRate === 0) return createCard(title, "good", "Nothing", "No pair receives commands.");
+  const hotPairs = tradingPairs.filter((pair) => pair.hot);
+  const owner = status.partitions.find((partition) => partition.partition_id === busiest.owner_partition_id);
+  const otherCount = owner ? owner.owned_pair_ids.length - 1 : 0;
+  return createCard(title, busiest.hot ? "warn" : "good",
+    busiest.hot ? formatSymbols(hotPairs) : "Nothing",
+    `${hotPairs.length === 1 ? "" : `The busiest, ${busiest.symbol}, has `}${formatCount(busiest.commands_per_second)} commands/s, `
+      + `${Math.round(100 * busiest.commands_per_second / totalRate)}% of the venue.`,
+    owner && `It is on ${formatPartition(owner.partition_id)} ${otherCount ? `with ${formatQuantity(otherCount, "other pair")}` : "alone"}, `
+      + `at ${Math.round(100 * owner.utilization)}% of capacity.`);
+}
+
+function createActionCard(model) {
+  const title = "What Beacon did";
+  const migration = model.activeMigrations[0] ?? model.migrations[0];
+  if (!migration) return createCard(title, "good", "No migration", "The history is empty.");
+  const { phase, abort_reason: abortReason, throttle_per_second: throttle } = migration.progress;
+  const recentCount = model.migrations.filter((other) => model.nowMillis - getStartMillis(other) < RECENT_MILLIS).length;
+  const cause = `Trigger: ${formatConstant(migration.trigger)}. ${formatQuantity(recentCount, "migration")} in 10 min.`;
+  if (model.activeMigrations.length > 0) {
+    return createCard(title, "active", `Moving ${formatSymbols(model.activeMigrations)}`,
+      `${formatRoute(migration)}, in ${phase === "NONE" ? "request" : formatConstant(phase)}`
+        + `${throttle ? `, throttled to ${formatCount(throttle)}/s` : ""}.`, cause);
+  }
+  const endMillis = getEndMillis(migration, model);
+  const age = `${formatAge(model.nowMillis - endMillis)} ago`;
+  return phase === "COMPLETED"
+    ? createCard(title, "good", `Moved ${migration.symbol} ${age}`,
+      `${formatRoute(migration)} in ${formatMillis(endMillis - getStartMillis(migration))}.`, cause)
+    : createCard(title, "warn", `Aborted moving ${migration.symbol} ${age}`,
+      `${formatRoute(migration)}. Reason: ${formatConstant(abortReason)}.`, cause);
+}
+
+function createImpactCard({ status, pairs, tradingPairs, venue, nowMillis }, venueHistory) {
+  const title = "Did traders notice";
+  const period = formatAge(nowMillis - (venueHistory.epoch_millis[0] ?? nowMillis));
+  const worst = pairs.reduce((first, second) => (second.traffic.worst_p99_micros > first.traffic.worst_p99_micros ? second : first));
+  const worstMicros = worst.traffic.worst_p99_micros;
+  const lines = [
+    ["Now, all pairs: p99 ", createLatency(venue.p99_micros), `, ${formatCount(venue.refused_count)} refused`,
+      venue.waiting_micros > LATENCY_LIMIT_MICROS && [", a command waiting for ", createLatency(venue.waiting_micros)], "."],
+    worstMicros + venue.recent_refused_count > 0 && [`Last ${period}: worst p99 `, createLatency(worstMicros),
+      ` on ${worst.symbol}, ${formatCount(venue.recent_refused_count)} refused.`],
+  ];
+  const unavailablePairs = pairs.filter((pair) => !pair.available);
+  const degradedPairs = tradingPairs.filter(isDegraded);
+  const missingCount = status.nodes.filter((node) => node.role === "gateway" && !node.connected).length;
+  if (unavailablePairs.length > 0) return createCard(title, "bad", `Yes: ${formatSymbols(unavailablePairs)} unavailable`, ...lines);
+  if (degradedPairs.length > 0) return createCard(title, "bad", `Yes, now: ${formatSymbols(degradedPairs)}`, ...lines);
+  if (missingCount > 0) return createCard(title, "warn", `Unknown: ${formatQuantity(missingCount, "gateway")} not reporting`, ...lines);
+  if (worstMicros > LATENCY_LIMIT_MICROS || venue.recent_refused_count > 0) return createCard(title, "warn", "Earlier, not now", ...lines);
+  return createCard(title, "good", worstMicros ? `No: every p99 under ${LATENCY_LIMIT_MILLIS} ms` : "No recent traffic", ...lines);
+}

@@ -1,0 +1,106 @@
+// The tables of pairs, partitions, journal groups and other nodes.
+import { createBadge, createElement, createTable } from "./dom.js";
+import { formatCompactCount, formatConstant, formatCount, formatEpoch, formatQuantity } from "./format.js";
+import { createLatency, createPairLink, formatPartition, isDegraded } from "./model.js";
+
+const LISTED_PAIR_COUNT = 8;
+const MAX_MATCH_COUNT = 50;
+const TILE_PAIR_COUNT = 2;
+const JOURNAL_GROUP_SIZE = 3;
+const HIGH_UTILIZATION = 0.7;
+
+/** filter is a part of a symbol, or a partition's name. */
+export function renderPairs(model, filter) {
+  const text = filter.trim().toLowerCase();
+  const getRank = (pair) => (pair.hot ? 3 : !pair.available ? 2 : Number(isDegraded(pair)));
+  const matches = model.pairs
+    .filter((pair) => pair.symbol.toLowerCase().includes(text) || formatPartition(pair.owner_partition_id) === text)
+    .sort((first, second) => getRank(second) - getRank(first));
+  const rows = matches.slice(0, text ? MAX_MATCH_COUNT : LISTED_PAIR_COUNT);
+  return [
+    createTable([
+      ["Pair", "", createPairLink],
+      ["State", "", createPairBadges],
+      ["Owner", "", (pair) => formatPartition(pair.owner_partition_id)],
+      ["Epoch", "number", (pair) => formatEpoch(pair.epoch)],
+      ["Commands/s", "number", (pair) => formatCount(pair.commands_per_second)],
+      ["p50", "number", ({ traffic }) => createLatency(traffic.p50_micros)],
+      ["p99", "number", ({ traffic }) => createLatency(traffic.p99_micros)],
+      ["Worst p99", "number", ({ traffic }) => createLatency(traffic.worst_p99_micros)],
+      ["Refused", "number", ({ traffic }) => formatCount(traffic.recent_refused_count)],
+      ["Resting", "number", (pair) => formatCount(pair.resting_order_count)],
+      ["", "number", (pair) => createElement("button", {
+        "data-action": "migrate", "data-id": pair.pair_id, disabled: !pair.available || pair.migration_id !== 0,
+      }, "Migrate")],
+    ], rows),
+    createElement("p", { class: "muted" }, `${rows.length} of ${matches.length}. Worst p99 and Refused cover 10 min.`),
+  ];
+}
+
+export function renderPartitions(model) {
+  const pairsByPartitionId = new Map(model.status.partitions.map((partition) => [partition.partition_id, []]));
+  model.pairs.forEach((pair) => pairsByPartitionId.get(pair.owner_partition_id)?.push(pair));
+  return [
+    createElement("h2", {}, "Partitions"),
+    createElement("div", { class: "tiles" }, model.status.partitions.map((partition) =>
+      createPartitionTile(partition, pairsByPartitionId.get(partition.partition_id)))),
+  ];
+}
+
+export function renderNodes({ status, commitStallMicros }) {
+  const listNodes = (role) => status.nodes.filter((node) => node.role === role);
+  const groups = commitStallMicros.map((stallMicros, group) => {
+    const replicas = listNodes("journal").filter((node) => Math.floor(node.index / JOURNAL_GROUP_SIZE) === group);
+    return { group, stallMicros, replicas, readyCount: replicas.filter((node) => node.ready).length };
+  }).sort((first, second) => first.readyCount - second.readyCount);
+  return [
+    createElement("h2", {}, "Journal"),
+    createElement("div", { class: "journal-groups" }, groups.map(({ group, stallMicros, replicas, readyCount }) =>
+      createElement("div", { class: "node-row" },
+        createElement("span", {}, `Group ${group}`),
+        createElement("span", { class: "muted" }, "commit wait ", createLatency(stallMicros)),
+        createBadge(["bad", "bad", "warn", "good"][readyCount], readyCount < 2 ? "no quorum" : `${readyCount} of 3`),
+        replicas.filter((node) => !node.ready).map((node) => createBadge("bad", node.name, node.unavailable_reason))))),
+    createElement("h2", {}, "Nodes ready"),
+    ["gateway", "partition", "feed", "coordinator"].map((role) => {
+      const nodes = listNodes(role);
+      const readyCount = nodes.filter((node) => node.ready).length;
+      return createElement("div", { class: "node-row" },
+        createElement("span", {}, `${role}s`),
+        createBadge(readyCount === nodes.length ? "good" : "bad", `${readyCount} of ${nodes.length}`));
+    }),
+  ];
+}
+
+function createPairBadges(pair) {
+  return [
+    pair.hot && createBadge("warn", "hot"),
+    pair.migration_id !== 0 && createBadge("active", "moving"),
+    !pair.available && createBadge("bad", "unavailable", pair.unavailable_reason),
+    pair.available && isDegraded(pair) && createBadge("bad", pair.traffic.refused_count > 0 ? "refusing" : "slow"),
+    pair.available && pair.trading_status !== "OPEN" && createBadge("warn", formatConstant(pair.trading_status)),
+    pair.standby_partition_id >= 0 && createBadge("", "standby", formatPartition(pair.standby_partition_id)),
+  ];
+}
+
+function createPartitionTile(partition, pairs) {
+  const name = formatPartition(partition.partition_id);
+  const busy = partition.utilization >= HIGH_UTILIZATION || pairs.some((pair) => pair.hot);
+  const omittedCount = pairs.length - TILE_PAIR_COUNT;
+  const standbyCount = partition.standby_pair_ids.length;
+  const state = !partition.ready ? createBadge("bad", "not ready")
+    : partition.draining ? createBadge("warn", "draining")
+      : partition.spare && createBadge("active", "spare");
+  return createElement("div", { class: `tile ${!partition.ready ? "bad" : busy ? "warn" : ""}` },
+    createElement("div", { class: "heading" }, createElement("strong", {}, name), state),
+    createElement("div", { class: "heading" },
+      createElement("meter", { value: partition.utilization.toFixed(2), low: HIGH_UTILIZATION, high: 0.9, optimum: 0, "aria-label": `${name} utilization` }),
+      createElement("span", {}, `${Math.round(100 * partition.utilization)}%`),
+      createElement("span", { class: "muted" }, `${formatCompactCount(partition.commands_per_second)}/s`)),
+    createElement("div", { class: "pair-names" },
+      pairs.slice(0, TILE_PAIR_COUNT).map(createPairLink),
+      omittedCount > 0 && createElement("button",
+        { class: "link", "data-action": "list-partition", "data-id": partition.partition_id, title: `List the pairs of ${name}` }, `+${omittedCount}`),
+      pairs.length === 0 && createElement("span", { class: "muted" }, "no pairs"),
+      standbyCount > 0 && createElement("span", { class: "muted" }, formatQuantity(standbyCount, "standby"))));
+}

@@ -1,0 +1,106 @@
+package io.beacon.gateway;
+
+import static io.beacon.cluster.LatencyBuckets.BUCKETS_PER_DOUBLING;
+import static io.beacon.cluster.LatencyBuckets.BUCKET_COUNT;
+
+import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.LatencyBuckets;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.GatewayTrafficEncoder;
+import io.beacon.protocol.codec.RefusalReason;
+import io.beacon.runtime.Metric;
+import io.beacon.runtime.MetricSink;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** Measures what a shard's clients receive, and reports it to the coordinators and as metrics. */
+@SuppressWarnings("EnumOrdinal") // The ordinals only index an array in memory.
+final class TrafficReporter {
+    static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final Metric ACK_LATENCY = Metric.createHistogram(
+            "gateway_ack_latency_seconds", "Time from the arrival of a command until its ack is sent.");
+    private static final Metric REFUSALS =
+            Metric.createCounter("gateway_refusals", "Commands that were refused and not sequenced.", "reason");
+
+    /** The metric has one bucket for each doubling. */
+    private static final double[] UPPER_BOUNDS_SECONDS = IntStream.rangeClosed(0, BUCKET_COUNT / BUCKETS_PER_DOUBLING)
+            .mapToDouble(index -> LatencyBuckets.getUpperBoundNanos(index * BUCKETS_PER_DOUBLING) / 1e9)
+            .toArray();
+
+    private final RoundClock clock;
+    private final MessageBuffer message = new MessageBuffer();
+    private final GatewayTrafficEncoder encoder = new GatewayTrafficEncoder();
+    private final List<PairChannel> activeChannels = new ArrayList<>();
+    private final long[] totalAckCounts = new long[UPPER_BOUNDS_SECONDS.length];
+    private final long[] refusalCounts = new long[RefusalReason.values().length];
+    private double totalLatencySeconds;
+
+    TrafficReporter(RoundClock clock) {
+        this.clock = clock;
+    }
+
+    /** Records a command whose ack or refusal has been passed to the transport. */
+    void recordResult(Slot command) {
+        if (command.state != Slot.State.REFUSED) {
+            command.getSessionPair().channel.traffic.recordAck(clock.getNanos() - command.arrivalNanos);
+            return;
+        }
+        RefusalReason reason = command.refusalReason;
+        refusalCounts[reason.ordinal()]++;
+        if (reason == RefusalReason.OVERLOADED || reason == RefusalReason.PAIR_UNAVAILABLE) {
+            command.getSessionPair().channel.traffic.refusedCount++;
+        }
+    }
+
+    void broadcastTraffic(List<PairChannel> channels, CoordinatorClient coordinators) {
+        activeChannels.clear();
+        for (PairChannel channel : channels) {
+            if (channel.traffic.hasAcks || channel.traffic.refusedCount > 0 || channel.getWaitingNanos() > 0) {
+                activeChannels.add(channel);
+            }
+        }
+        if (activeChannels.isEmpty()) {
+            return;
+        }
+        GatewayTrafficEncoder.PairsEncoder rows = message.beginMessage(encoder).pairsCount(activeChannels.size());
+        for (PairChannel channel : activeChannels) {
+            rows.next().pairId(channel.getPairId()).waitingNanos(channel.getWaitingNanos());
+            drainTraffic(channel.traffic, rows);
+        }
+        coordinators.broadcast(message.getBuffer(), message.getLength());
+    }
+
+    void collectMetrics(MetricSink sink) {
+        sink.addHistogram(ACK_LATENCY, UPPER_BOUNDS_SECONDS, totalAckCounts.clone(), totalLatencySeconds);
+        for (RefusalReason reason : RefusalReason.values()) {
+            // NOT_SEQUENCED is an answer during a login, which does not pass recordResult.
+            if (reason != RefusalReason.NULL_VAL && reason != RefusalReason.NOT_SEQUENCED) {
+                sink.addValue(REFUSALS, (double) refusalCounts[reason.ordinal()], reason);
+            }
+        }
+    }
+
+    private void drainTraffic(PairTraffic traffic, GatewayTrafficEncoder.PairsEncoder row) {
+        int usedBucketCount = 0;
+        for (int count : traffic.ackCounts) {
+            usedBucketCount += count == 0 ? 0 : 1;
+        }
+        GatewayTrafficEncoder.PairsEncoder.BucketsEncoder buckets =
+                row.refusedCount(traffic.refusedCount).bucketsCount(usedBucketCount);
+        for (int index = 0; index < BUCKET_COUNT; index++) {
+            int count = traffic.ackCounts[index];
+            if (count != 0) {
+                buckets.next().bucketIndex((short) index).ackCount(count);
+                totalAckCounts[(index + BUCKETS_PER_DOUBLING - 1) / BUCKETS_PER_DOUBLING] += count;
+                traffic.ackCounts[index] = 0;
+            }
+        }
+        totalLatencySeconds += traffic.latencySumNanos / 1e9;
+        traffic.latencySumNanos = 0;
+        traffic.refusedCount = 0;
+        traffic.hasAcks = false;
+    }
+}

@@ -1,0 +1,38 @@
+package io.beacon.monitoring;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.beacon.runtime.Address;
+import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.Hmac;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/** Decides who may read metrics and the console's data: anyone on a loopback port, else the monitoring token's holder. */
+public final class ReadAccess {
+    private final Address serverAddress;
+    private final byte[] expectedAuthorization;
+
+    public ReadAccess(Address serverAddress, byte[] clusterSecret) {
+        this.serverAddress = serverAddress;
+        expectedAuthorization = ("Bearer " + createToken(clusterSecret)).getBytes(UTF_8);
+    }
+
+    /** Returns the monitoring token, which reveals neither the secret nor the admin token. */
+    public static String createToken(byte[] clusterSecret) {
+        return HexFormat.of().formatHex(Hmac.deriveKey(clusterSecret, "beacon-monitoring-1"));
+    }
+
+    /** The parameters are the request's Host and Authorization headers. */
+    public boolean isAllowed(@Nullable String host, @Nullable String authorization) {
+        if (authorization != null) {
+            return MessageDigest.isEqual(authorization.getBytes(UTF_8), expectedAuthorization);
+        }
+        // Another name in the Host header means a proxy, or a web page whose name resolves to loopback.
+        String hostName = host == null ? "" : host.replaceFirst(":\\d+$", "");
+        return FreePorts.isLoopback(serverAddress)
+                && !hostName.isBlank()
+                && FreePorts.isLoopback(new Address(hostName, serverAddress.port()));
+    }
+}

@@ -1,0 +1,39 @@
+package io.beacon.partition;
+
+import io.beacon.runtime.Metric;
+import io.beacon.runtime.MetricSink;
+
+/** Reads a partition's metrics from the counters that it keeps anyway. */
+final class PartitionMetrics {
+    private static final Metric MEMORY =
+            Metric.createGauge("partition_memory_bytes", "Memory for books and snapshots.", "state");
+    private static final Metric COMMANDS = Metric.createCounter(
+            "partition_commands", "Commands sequenced since this partition became the owner.", "pair_id");
+    private static final Metric COMMIT_STALL = Metric.createGauge(
+            "partition_commit_stall_seconds", "How long the oldest uncommitted entry has waited.", "pair_id");
+    private static final Metric APPLIED_SEQUENCE = Metric.createGauge(
+            "partition_applied_sequence", "The last applied entry of each copy of a pair.", "pair_id", "pair_role");
+    private static final Metric CHECKPOINT_LAG = Metric.createGauge(
+            "partition_checkpoint_lag_entries", "Entries applied since the last checkpoint.", "pair_id");
+
+    private PartitionMetrics() {}
+
+    static void collectMetrics(PartitionContext context, MetricSink sink) {
+        sink.addValue(MEMORY, (double) context.allocator.getUsedBytes(), "used");
+        sink.addValue(MEMORY, (double) context.allocator.getFreeBytes(), "free");
+        for (HostedPair pair : context.pairs.getPairs()) {
+            PairReplica replica = pair.getReplica();
+            if (replica == null) {
+                continue;
+            }
+            long appliedSequence = replica.state.getAppliedSequence();
+            sink.addValue(APPLIED_SEQUENCE, (double) appliedSequence, pair.getPairId(), pair.getRole());
+            if (pair instanceof OwnedPair owned) {
+                sink.addValue(COMMANDS, (double) owned.sequencer.getCommandCount(), pair.getPairId());
+                sink.addValue(COMMIT_STALL, owned.getCommitStallNanos() / 1e9, pair.getPairId());
+                sink.addValue(
+                        CHECKPOINT_LAG, (double) (appliedSequence - replica.checkpointSequence), pair.getPairId());
+            }
+        }
+    }
+}
