@@ -30,6 +30,7 @@
     <module>beacon-simulation</module>
     <module>beacon-cli</module>
     <module>beacon-microbenchmarks</module>
+    <module>beacon-release</module>
   </modules>
 
   <properties>

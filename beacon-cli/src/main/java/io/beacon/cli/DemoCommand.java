@@ -28,8 +28,10 @@ final class DemoCommand implements Callable<Integer> {
     @Option(
             names = "--output",
             paramLabel = "DIR",
-            description = "Receives report.json and the nodes' logs. Default: output/demo next to the beacon script.")
-    Path outputDirectory = Path.of(System.getProperty("beacon.home", ""), "output", "demo");
+            description =
+                    "Receives the reports and the nodes' logs. Default: output/demo in the checkout, or for a release"
+                            + " in the working directory.")
+    Path outputDirectory = Path.of(System.getProperty("beacon.output", "output"), "demo");
 
     @Override
     public Integer call() throws IOException, InterruptedException {

@@ -15,6 +15,7 @@ import io.beacon.coordinator.admin.AdminTokens;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.store.EmbeddedZooKeeper;
 import io.beacon.monitoring.NodeMonitor;
+import io.beacon.monitoring.ReadAccess;
 import io.beacon.runtime.FreePorts;
 import io.beacon.runtime.NettyEnvironment;
 import java.io.IOException;
@@ -107,6 +108,14 @@ class CoordinatorServerTest {
         assertThat(sendRequest("GET", "/health", "", "")).startsWith("200");
         assertThat(sendRequest("GET", "/v1/status", "", "")).startsWith("401");
         assertThat(sendRequest("PUT", "/v1/policy", "x", "{\"enabled\":false}")).startsWith("401");
+        String monitoringToken = ReadAccess.createToken(SECRET);
+        assertThat(sendRequest("GET", "/v1/overview", monitoringToken, "")).startsWith("200");
+        assertThat(sendRequest("GET", "/v1/overview", "x", "")).startsWith("401");
+        assertThat(sendRequest("POST", "/v1/keys", monitoringToken, "{\"account_id\":1}"))
+                .startsWith("401");
+        assertThat(sendRequest("POST", "/v1/pairs/0/migrate", "", "")).startsWith("401");
+        assertThat(sendRequest("GET", "/console/../AdminServer.class", token, ""))
+                .startsWith("404");
         assertThat(sendRequest("GET", "/v1/unknown", token, "")).startsWith("404");
         assertThat(sendRequest("POST", "/v1/pairs/4294967296/abort", token, "")).startsWith("404");
         assertThat(sendRequest("PUT", "/v1/policy", token, "{")).startsWith("400");

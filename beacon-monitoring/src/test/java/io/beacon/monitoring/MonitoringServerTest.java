@@ -1,0 +1,132 @@
+package io.beacon.monitoring;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.runtime.Address;
+import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.Metric;
+import io.beacon.runtime.MetricSink;
+import io.beacon.runtime.MetricSource;
+import io.beacon.runtime.NettyEnvironment;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class MonitoringServerTest {
+    private static final byte[] SECRET = "the secret of the test cluster".getBytes(UTF_8);
+    private static final Metric COMMANDS = Metric.createCounter("test_commands", "Commands.", "pair");
+    private static final Metric LATENCY = Metric.createHistogram("test_latency_seconds", "Latency.");
+
+    private final Address address = new Address(FreePorts.LOOPBACK_HOST, FreePorts.findRange(1));
+    private final NodeMonitor monitor = new NodeMonitor(Duration.ofMillis(10), Duration.ofMillis(500));
+    private final HttpClient client =
+            HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
+    private final List<NettyEnvironment> environments = new ArrayList<>();
+    private volatile String notReadyReason;
+    private MonitoringServer server;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        MetricSource source = new MetricSource() {
+            @Override
+            public String getNotReadyReason() {
+                return notReadyReason;
+            }
+
+            @Override
+            public void collectMetrics(MetricSink sink) {
+                sink.addValue(COMMANDS, 21, "A\"B");
+                sink.addHistogram(LATENCY, new double[] {0.5, 1}, new long[] {1, 2}, 2);
+            }
+        };
+        for (String threadName : List.of("shard-0", "shard-1")) {
+            NettyEnvironment environment = NettyEnvironment.start(threadName);
+            environments.add(environment);
+            environment.execute(() -> environment.addMetricSource(source));
+            monitor.addEnvironment(threadName, environment);
+        }
+        server = new MonitoringServer(address, null, monitor, new ReadAccess(address, SECRET));
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.close();
+        environments.forEach(NettyEnvironment::close);
+    }
+
+    @Test
+    void shouldSumTheShardsAndEscapeLabels() throws Exception {
+        waitForResponse("/ready", "200 ready");
+        assertThat(sendRequest("/metrics"))
+                .contains(
+                        "beacon_test_commands_total{pair=\"A\\\"B\"} 42.0",
+                        "beacon_test_latency_seconds_bucket{le=\"0.5\"} 2",
+                        "beacon_test_latency_seconds_bucket{le=\"+Inf\"} 6",
+                        "beacon_event_loop_busy_seconds_total{thread=\"shard-1\"}",
+                        "jvm_memory_used_bytes");
+        assertThat(sendRequest("/other")).startsWith("404");
+    }
+
+    @Test
+    void shouldGiveTheReasonWhileNotReady() throws Exception {
+        notReadyReason = "loading the journal";
+        waitForResponse("/ready", "503 loading the journal");
+        waitForResponse("/health", "200 running");
+        assertThat(sendRequest("/metrics")).contains("beacon_node_ready 0.0");
+    }
+
+    @Test
+    void shouldAnswerWhileAnEventLoopIsBlocked() throws Exception {
+        waitForResponse("/ready", "200 ready");
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        environments.get(0).execute(release::join);
+        try {
+            waitForResponse("/health", "503 an event loop is stalled: thread=shard-0");
+            assertThat(sendRequest("/ready")).startsWith("503");
+            assertThat(sendRequest("/metrics")).contains("beacon_node_healthy 0.0", "beacon_test_commands_total");
+        } finally {
+            release.complete(null);
+        }
+        waitForResponse("/health", "200 running");
+    }
+
+    @Test
+    void shouldRequireTheTokenExceptOnLoopback() {
+        String authorization = "Bearer " + ReadAccess.createToken(SECRET);
+        ReadAccess local = new ReadAccess(address, SECRET);
+        assertThat(local.isAllowed("localhost:9", null)).isTrue();
+        assertThat(local.isAllowed("console.example:9", null)).isFalse();
+        assertThat(local.isAllowed(null, null)).isFalse();
+        assertThat(local.isAllowed("localhost:9", "Bearer 00")).isFalse();
+        ReadAccess remote = new ReadAccess(new Address("node.example", 9), SECRET);
+        assertThat(remote.isAllowed("localhost:9", null)).isFalse();
+        assertThat(remote.isAllowed("node.example:9", authorization)).isTrue();
+        assertThat(monitor.handleRequest("/metrics", () -> false).status()).isEqualTo(401);
+    }
+
+    private void waitForResponse(String path, String expectedPrefix) throws Exception {
+        while (!sendRequest(path).startsWith(expectedPrefix)) {
+            Thread.sleep(10);
+        }
+    }
+
+    /** Returns the status code and the body. */
+    private String sendRequest(String path) throws Exception {
+        HttpResponse<String> response = client.send(
+                HttpRequest.newBuilder(URI.create("http://" + address + path)).build(),
+                HttpResponse.BodyHandlers.ofString());
+        return response.statusCode() + " " + response.body();
+    }
+}

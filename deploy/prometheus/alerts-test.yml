@@ -1,0 +1,110 @@
+# Run with: promtool test rules alerts-test.yml
+# In each case the first minute is healthy and raises no alert, and the named alert fires at 35 min.
+rule_files: [alerts.yml]
+evaluation_interval: 5s
+tests:
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_pair_available{pair="A"}', values: 1x11 0x480}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconPairUnavailable"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconPairUnavailable", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_cluster_journal_ready_replicas{journal_group="0"}', values: 3x11 1x480}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconJournalQuorumLost"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconJournalQuorumLost", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_pair_ack_p99_seconds{pair="A"}', values: 0.01x11 0.2x480}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconPairLatencyHigh"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconPairLatencyHigh", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_pair_ack_p99_seconds{pair="A"}', values: 0x492}
+      - {series: 'beacon_pair_waiting_seconds{pair="A"}', values: 0x11 2+5x480}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconPairLatencyHigh"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconPairLatencyHigh", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_pair_refusals_total{pair="A"}', values: 0x11 0+100x480}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconOrdersRefused"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconOrdersRefused", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_migration_age_seconds{pair="A"}', values: 0x11 0+5x480}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconMigrationNotConverging"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconMigrationNotConverging", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_disk_bytes{state="free"}', values: 50x11 5x480}
+      - {series: 'beacon_disk_bytes{state="total"}', values: 100x492}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconDiskAlmostFull"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconDiskAlmostFull", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_cluster_journal_ready_replicas{journal_group="0"}', values: 3x11 2x480}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconJournalReplicaDown"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconJournalReplicaDown", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_journal_sync_seconds_total', values: 0x11 0+5x480}
+      - {series: 'beacon_journal_syncs_total', values: 0+100x492}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconJournalSyncSlow"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconJournalSyncSlow", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
+      - {series: 'up{job="beacon"}', values: 1x11 0x480}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconNodeDown"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconNodeDown", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_node_ready', values: 1x11 0x480}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconNodeNotReady"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconNodeNotReady", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_pair_term{pair="A"}', values: 0x2 1x400 2x90}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconPairTakenOver"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconPairTakenOver", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_migrations_finished_total{result="aborted"}', values: 0x400 1x90}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconMigrationAborted"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconMigrationAborted", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_cluster_partition_utilization{partition="1"}', values: 0.5x11 0.95x480}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconPartitionSaturated"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconPartitionSaturated", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_cluster_free_spares', values: 1x11 0x480}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconNoFreeSpare"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconNoFreeSpare", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_cluster_policy_enabled', values: 1x11 0x480}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconPolicyOff"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconPolicyOff", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_coordinator_leader', values: 1x11 0x480}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconNoLeader"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconNoLeader", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}

@@ -1,0 +1,97 @@
+# Example rules for one cluster. alerts-test.yml has their promtool tests.
+groups:
+  - name: beacon
+    rules:
+      - alert: BeaconPairUnavailable
+        expr: max by (pair) (beacon_pair_available) == 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.pair }} accepts no orders; beacon status gives the reason."
+      - alert: BeaconJournalQuorumLost
+        expr: max by (journal_group) (beacon_cluster_journal_ready_replicas) < 2
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "Journal group {{ $labels.journal_group }} has fewer than 2 ready replicas."
+      - alert: BeaconNoLeader
+        expr: absent(beacon_coordinator_leader == 1)
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "No coordinator leads, so a failed pair is not taken over."
+      - alert: BeaconPairLatencyHigh
+        expr: max by (pair) (beacon_pair_ack_p99_seconds) > 0.05 or max by (pair) (beacon_pair_waiting_seconds) > 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Acks on {{ $labels.pair }} take longer than 50 ms."
+      - alert: BeaconOrdersRefused
+        expr: sum by (pair) (rate(beacon_pair_refusals_total[30s])) > 1
+        for: 45s
+        labels: {severity: page}
+        annotations:
+          summary: "Gateways refuse orders on {{ $labels.pair }}."
+      - alert: BeaconMigrationNotConverging
+        expr: max by (pair) (beacon_migration_age_seconds) > 30
+        labels: {severity: page}
+        annotations:
+          summary: "The migration of {{ $labels.pair }} has run for more than 30 s."
+      - alert: BeaconDiskAlmostFull
+        expr: beacon_disk_bytes{state="free"} / ignoring (state) beacon_disk_bytes{state="total"} < 0.1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The data disk of {{ $labels.instance }} is more than 90% full."
+      - alert: BeaconJournalReplicaDown
+        expr: max by (journal_group) (beacon_cluster_journal_ready_replicas) == 2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Journal group {{ $labels.journal_group }} stops if it loses another replica."
+      - alert: BeaconJournalSyncSlow
+        expr: rate(beacon_journal_sync_seconds_total[1m]) / rate(beacon_journal_syncs_total[1m]) > 0.01
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The mean sync of {{ $labels.instance }} takes more than 10 ms."
+      - alert: BeaconNodeDown
+        expr: up{job="beacon"} == 0 or beacon_node_healthy == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer, or an event loop is stalled."
+      - alert: BeaconNodeNotReady
+        expr: beacon_node_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready; its /ready gives the reason."
+      - alert: BeaconPairTakenOver
+        expr: delta((max by (pair) (beacon_pair_term > 0))[5m:5s]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pair }} was taken over in the last 5 min."
+      - alert: BeaconMigrationAborted
+        expr: sum(increase(beacon_migrations_finished_total{result="aborted"}[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A migration was aborted; beacon pair history gives the reason."
+      - alert: BeaconPartitionSaturated
+        expr: max by (partition) (beacon_cluster_partition_utilization) > 0.9
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "partition-{{ $labels.partition }} is above 90% of its capacity."
+      - alert: BeaconNoFreeSpare
+        expr: max(beacon_cluster_free_spares) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "No spare is free for the next hot pair."
+      - alert: BeaconPolicyOff
+        expr: max(beacon_cluster_policy_enabled) == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Automatic migration is off."
