@@ -66,6 +66,12 @@ public final class JvmOptions {
         List<String> options = new ArrayList<>();
         boolean largeMachine = machine.coreCount() >= MIN_LARGE_MACHINE_CORE_COUNT;
         options.add("-XX:CICompilerCount=" + (largeMachine ? 3 : 2));
+        // Compiles branches that have not run yet. A cutover otherwise discards the hot methods' compiled code.
+        options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+        if (largeMachine) {
+            // A nice value for the compiler threads. It needs no privilege, although the JVM warns that it may.
+            options.addAll(List.of("-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=15"));
+        }
         long hostHeapMebibytes = file.getCatalog().members().stream()
                 .filter(other -> other.host().equals(member.host()) && carriesOrders(other.role()))
                 .mapToLong(other -> getHeapMebibytes(file, other, machine))

@@ -1,0 +1,42 @@
+# Handoff: probes, one append, and no holding
+
+## Problem
+
+Between the source's last outcome and the target's first, every trader of the pair waits. The cutover must also be safe
+if either side dies at any instruction.
+
+## Choices
+
+**One append, not a takeover.** A takeover costs a fence round with a sync, an append with a sync, and a read of the
+adopted tail. The handoff costs one hop and one append, which the tail's commands needed anyway. From `SEAL` to
+`EPOCH_START` took 0.5 ms, and until the source heard the confirmation 3 to 5 ms, in a first `slice` run on an
+overloaded machine. A cutover by plain takeover was not built as an option; it runs only when the target fails after
+the seal.
+
+**The target reads the journal, not the source.** Streaming entries from the source would make the handoff trivial, but
+needs a buffer that grows with the snapshot's duration, and a second mechanism for standbys and takeovers. With the
+journal as the buffer, a target, a standby and a partition that takes over are one class, and a target whose source
+dies continues where it is. The source keeps only the entries that the target has not applied, for the `Handoff`.
+
+**A probe measures the drain time.** Lag divided by replay rate is unusable near the end: a target that has caught up
+replays at the intake rate, whatever its capacity. The source instead names its last entry, and times by how much the
+target's answer trails its own. The same answer carries the state hash at that entry, so no cutover happens unverified.
+The budget starts at 1 ms and grows with the time in catch-up, so a slow network needs no setting.
+
+**Duplicates are filtered when applied.** Filtering before the journal would need a session table for uncommitted
+entries, which a takeover would have to roll back. The cost is that resent commands are journaled twice: 77 entries in a
+`slice` run of 11M commands.
+
+**The target does not hold early frames.** The design lets a partition hold commands for an epoch that it is about to
+activate. The `Handoff` is flushed before the route, and has one hop to travel against the gateway's two, so that is
+rare. The target rejects such a subscription and announces its route on activation, at which the gateway resends at
+once. That costs one more round trip in the rare case, and no buffer.
+
+**A fenced owner announces nothing.** The first version passed the replica's promise on to the gateways as a route. A
+promise may never become an epoch, and a second partition can start the same term, after which gateways would ignore the
+true route. Only the holder of an epoch or of its `SEAL` announces it.
+
+**Warm-up on a real pipeline.** Running the matcher alone would leave the socket, journal and migration code cold, and a
+simulated environment would train the compiler on the wrong classes. Each partition instead runs a throwaway cluster on
+loopback for 4 s, about 170 migrations. A run without warm-up was not measured; a cold JVM took 368 ms to load a snapshot
+that a warm one loads in 109 to 163 ms.
