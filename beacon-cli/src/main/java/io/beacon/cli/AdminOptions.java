@@ -1,18 +1,15 @@
 package io.beacon.cli;
 
 import io.beacon.cluster.ClusterFile;
-import io.beacon.cluster.Json;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
 import io.beacon.coordinator.admin.AdminMessages.ErrorResponse;
-import java.io.PrintWriter;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The options, output and exit codes of every command that uses the admin API. docs/operations.md lists the codes. */
@@ -24,8 +21,8 @@ final class AdminOptions {
     @Mixin
     ClusterFileOption cluster = new ClusterFileOption();
 
-    @Option(names = "--json", description = "Print the result, or the coordinator's error, as JSON.")
-    boolean json;
+    @Mixin
+    JsonOption json = new JsonOption();
 
     @Spec(Spec.Target.MIXEE)
     @SuppressWarnings("NullAway.Init") // Injected by picocli.
@@ -37,7 +34,7 @@ final class AdminOptions {
         try {
             return command.applyAsInt(new AdminClient(file));
         } catch (AdminException e) {
-            if (json) {
+            if (json.enabled) {
                 printResult(new ErrorResponse(e.getKind(), e.getMessage()), ErrorResponse::message);
             } else {
                 spec.commandLine().getErr().println("beacon: " + e.getMessage());
@@ -63,8 +60,6 @@ final class AdminOptions {
     }
 
     <T> void printResult(T result, Function<T, String> formatText) {
-        PrintWriter output = spec.commandLine().getOut();
-        output.println(json ? Json.formatIndentedJson(result) : formatText.apply(result));
-        output.flush();
+        json.printResult(result, formatText);
     }
 }

@@ -8,6 +8,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "beacon",
         description = "A partitioned order matching engine that moves a hot pair mid-surge.",
+        versionProvider = VersionProvider.class,
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             DemoCommand.class,
@@ -34,4 +35,7 @@ final class BeaconCommand {
             scope = ScopeType.INHERIT,
             description = "Show this help.")
     boolean helpRequested;
+
+    @Option(names = "--version", versionHelp = true, description = "Show the release version.")
+    boolean versionRequested;
 }

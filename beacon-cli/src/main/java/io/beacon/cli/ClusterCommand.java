@@ -6,11 +6,11 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
-import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.launcher.LocalCluster;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -18,77 +18,140 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** Runs all members of a cluster file on this machine. */
 @Command(name = "cluster", description = "Start, inspect or stop a cluster on this machine.")
 final class ClusterCommand {
+    private static final String MEMBERS_HELP = "Members such as journal-0. Default: all.";
+
+    /** processId is -1 for a stopped member. */
+    record MemberProcess(String name, String address, long processId) {}
+
+    /** notReadyReason is null if the cluster is ready. */
+    record ProcessStatus(
+            List<MemberProcess> members,
+            long runningCount,
+            @Nullable String notReadyReason) {}
+
     @Spec
     @SuppressWarnings("NullAway.Init") // Injected by picocli.
     CommandSpec spec;
 
-    @Command(name = "start", description = "Start the members that are not running, and wait until all are ready.")
+    @Command(name = "start", description = "Start the members that are not running, and wait until they are ready.")
     void startCluster(
             @Mixin ClusterFileOption option,
+            @Parameters(paramLabel = "MEMBER", description = MEMBERS_HELP) @Nullable List<String> memberNames,
             @Option(
                             names = "--timeout-seconds",
                             paramLabel = "N",
                             defaultValue = "180",
-                            description = "Stop the started members if the cluster is not ready by then."
+                            description = "Fail after this long. A failed start of the whole cluster stops it again."
                                     + " Default: ${DEFAULT-VALUE}.")
                     int timeoutSeconds) {
         ClusterFile file = option.readFile();
         NodeRole.validateSettings(file);
         long startNanos = System.nanoTime();
         try (LocalCluster cluster = new LocalCluster(file)) {
-            List<Member> started = cluster.start();
+            List<Member> members = memberNames == null ? file.getCatalog().members() : findMembers(file, memberNames);
+            List<Member> started = cluster.startMembers(members);
             getOutput()
                     .printf(
                             "Started %d of %d processes. Logs: %s%n",
-                            started.size(), file.getCatalog().members().size(), cluster.getLogDirectory());
+                            started.size(), members.size(), cluster.getLogDirectory());
             AdminClient admin = new AdminClient(file);
-            cluster.awaitReady(() -> getNotReadyReason(admin), Duration.ofSeconds(timeoutSeconds));
-            cluster.detach();
+            try {
+                cluster.awaitReady(
+                        () -> memberNames == null ? getNotReadyReason(admin) : getNotReadyReason(admin, members),
+                        Duration.ofSeconds(timeoutSeconds));
+                cluster.detach();
+            } finally {
+                // A member that joins a running cluster keeps running, because it may still be catching up.
+                if (started.size() < file.getCatalog().members().size()) {
+                    cluster.detach();
+                }
+            }
         }
         getOutput().printf("Ready after %.1f s.%n", (System.nanoTime() - startNanos) / 1e9);
+        if (memberNames != null) {
+            return;
+        }
         getOutput().println("Gateways: " + formatClientAddresses(file, Role.GATEWAY));
         getOutput().println("Feeds:    " + formatClientAddresses(file, Role.FEED));
         getOutput().println("Console:  " + file.formatConsoleUrl());
     }
 
     @Command(name = "status", description = "List the processes. Exits with 1 unless all run and the cluster is ready.")
-    int printStatus(@Mixin ClusterFileOption option) {
+    int printStatus(@Mixin ClusterFileOption option, @Mixin JsonOption json) {
         ClusterFile file = option.readFile();
         LocalCluster cluster = new LocalCluster(file);
-        List<Member> members = file.getCatalog().members();
-        String rowFormat = "%-16s %-22s %s%n";
-        getOutput().printf(rowFormat, "MEMBER", "ADDRESS", "PROCESS");
-        int runningCount = 0;
-        for (Member member : members) {
-            long pid = cluster.getProcessId(member);
-            runningCount += pid < 0 ? 0 : 1;
-            getOutput().printf(rowFormat, member.getName(), member.getInternalAddress(), pid < 0 ? "stopped" : pid);
-        }
+        List<MemberProcess> members = file.getCatalog().members().stream()
+                .map(member -> new MemberProcess(
+                        member.getName(), member.getInternalAddress().toString(), cluster.getProcessId(member)))
+                .toList();
+        long runningCount =
+                members.stream().filter(member -> member.processId() >= 0).count();
         String reason = runningCount == 0 ? "the cluster is stopped" : getNotReadyReason(new AdminClient(file));
-        getOutput()
-                .printf(
-                        "%d of %d processes are running. %s%n",
-                        runningCount, members.size(), reason == null ? "Ready." : "Not ready: " + reason);
+        json.printResult(new ProcessStatus(members, runningCount, reason), ClusterCommand::formatStatus);
         return reason == null && runningCount == members.size() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
     @Command(name = "stop", description = "Stop the cluster's processes. Its data stays for the next start.")
-    void stopCluster(@Mixin ClusterFileOption option) {
-        getOutput().printf("Stopped %d processes.%n", new LocalCluster(option.readFile()).stop());
+    void stopCluster(
+            @Mixin ClusterFileOption option,
+            @Parameters(paramLabel = "MEMBER", description = MEMBERS_HELP) @Nullable List<String> memberNames) {
+        ClusterFile file = option.readFile();
+        LocalCluster cluster = new LocalCluster(file);
+        if (memberNames == null) {
+            getOutput().printf("Stopped %d processes.%n", cluster.stop());
+            return;
+        }
+        for (Member member : findMembers(file, memberNames)) {
+            boolean running = cluster.isRunning(member);
+            cluster.killMember(member);
+            getOutput()
+                    .println(
+                            running
+                                    ? "Stopped " + member.getName() + "."
+                                    : member.getName() + " is not running on this machine.");
+        }
     }
 
     static @Nullable String getNotReadyReason(AdminClient admin) {
+        return findProblems(admin, problem -> true);
+    }
+
+    /** A problem of one member starts with its name. */
+    private static @Nullable String getNotReadyReason(AdminClient admin, List<Member> members) {
+        return findProblems(
+                admin, problem -> members.stream().anyMatch(member -> problem.startsWith(member.getName() + ":")));
+    }
+
+    private static @Nullable String findProblems(AdminClient admin, Predicate<String> filter) {
         try {
-            ClusterStatus status = admin.getStatus();
-            return status.ready() ? null : String.join("; ", status.problems());
+            List<String> problems =
+                    admin.getStatus().problems().stream().filter(filter).toList();
+            return problems.isEmpty() ? null : String.join("; ", problems);
         } catch (AdminException e) {
             return e.getMessage();
         }
+    }
+
+    private static List<Member> findMembers(ClusterFile file, List<String> memberNames) {
+        return memberNames.stream().distinct().map(file::getMember).toList();
+    }
+
+    private static String formatStatus(ProcessStatus status) {
+        String rowFormat = "%-16s %-22s %s%n";
+        StringBuilder text = new StringBuilder(rowFormat.formatted("MEMBER", "ADDRESS", "PROCESS"));
+        for (MemberProcess member : status.members()) {
+            text.append(rowFormat.formatted(
+                    member.name(), member.address(), member.processId() < 0 ? "stopped" : member.processId()));
+        }
+        String readiness = status.notReadyReason() == null ? "Ready." : "Not ready: " + status.notReadyReason();
+        return text
+                + (status.runningCount() + " of " + status.members().size() + " processes are running. " + readiness);
     }
 
     private PrintWriter getOutput() {

@@ -10,18 +10,18 @@ import io.beacon.protocol.Epochs;
 import io.beacon.runtime.FileDisk;
 import io.beacon.runtime.NettyEnvironment;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 /** Operates on journal replicas directly, without the coordinator. */
 @Command(
@@ -43,14 +43,14 @@ final class JournalCommand {
             description = "Verify every checksum of a stopped replica on this machine. Exits with 1 on damage.")
     @SuppressWarnings("NullAway.Init") // Injected by picocli.
     static final class Check implements Callable<Integer> {
-        @Spec
-        CommandSpec spec;
-
         @Parameters(paramLabel = "MEMBER", description = "The replica, such as journal-0.")
         String memberName;
 
         @Mixin
         ClusterFileOption cluster;
+
+        @Mixin
+        JsonOption json;
 
         @Override
         public Integer call() throws IOException {
@@ -64,18 +64,23 @@ final class JournalCommand {
             try (FileDisk disk = FileDisk.open(directory)) {
                 report = JournalChecker.checkFiles(disk, member.index());
             }
-            PrintWriter output = spec.commandLine().getOut();
+            json.printResult(report, this::formatReport);
+            return report.problems().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+        }
+
+        private String formatReport(JournalChecker.Report report) {
+            StringJoiner lines = new StringJoiner("\n");
             for (JournalChecker.PairSummary pair : report.pairs()) {
-                output.println("pair_id=" + pair.pairId() + " last_sequence=" + pair.lastSequence()
+                lines.add("pair_id=" + pair.pairId() + " last_sequence=" + pair.lastSequence()
                         + " committed_sequence=" + pair.committedSequence() + " last_epoch="
                         + Epochs.formatEpoch(pair.lastEpoch()) + " promised_epoch="
                         + Epochs.formatEpoch(pair.promisedEpoch()));
             }
-            report.problems().forEach(problem -> output.println("problem: " + problem));
-            output.println(memberName + ": archive_file_count=" + report.archiveFileCount() + " segment_count="
+            report.problems().forEach(problem -> lines.add("problem: " + problem));
+            lines.add(memberName + ": archive_file_count=" + report.archiveFileCount() + " segment_count="
                     + report.segmentCount() + " problem_count="
                     + report.problems().size());
-            return report.problems().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+            return lines.toString();
         }
     }
 
@@ -85,9 +90,6 @@ final class JournalCommand {
                     + " entries can be lost if one of them runs from an old copy of its disk.")
     @SuppressWarnings("NullAway.Init") // Injected by picocli.
     static final class DeclareLost implements Callable<Integer> {
-        @Spec
-        CommandSpec spec;
-
         @Parameters(paramLabel = "MEMBER", description = "The replica that cannot return, such as journal-2.")
         String memberName;
 
@@ -99,12 +101,15 @@ final class JournalCommand {
         @Mixin
         ClusterFileOption cluster;
 
+        @Mixin
+        JsonOption json;
+
         @Override
         public Integer call() {
             ClusterFile file = cluster.readFile();
             Member lostMember = getJournalMember(file, memberName);
             LostReplicaDeclaration declaration = new LostReplicaDeclaration(lostMember, acceptDataLoss);
-            boolean accepted = true;
+            Map<String, LostReplicaDeclaration.Result> resultsByMemberName = new TreeMap<>();
             try (NettyEnvironment environment = NettyEnvironment.start("declare-lost")) {
                 environment.setSecurity(file.createClientSecurity());
                 for (Member member :
@@ -112,16 +117,20 @@ final class JournalCommand {
                     if (!member.equals(lostMember)) {
                         CompletableFuture<LostReplicaDeclaration.Result> future = new CompletableFuture<>();
                         environment.execute(() -> declaration.sendTo(environment, member, future::complete));
-                        LostReplicaDeclaration.Result result = future.join();
-                        spec.commandLine()
-                                .getOut()
-                                .println(
-                                        member.getName() + (result.accepted() ? ": " : ": failed: ") + result.detail());
-                        accepted &= result.accepted();
+                        resultsByMemberName.put(member.getName(), future.join());
                     }
                 }
             }
+            json.printResult(resultsByMemberName, DeclareLost::formatResults);
+            boolean accepted = resultsByMemberName.values().stream().allMatch(LostReplicaDeclaration.Result::accepted);
             return accepted ? ExitCode.OK : ExitCode.SOFTWARE;
+        }
+
+        private static String formatResults(Map<String, LostReplicaDeclaration.Result> resultsByMemberName) {
+            StringJoiner lines = new StringJoiner("\n");
+            resultsByMemberName.forEach(
+                    (name, result) -> lines.add(name + (result.accepted() ? ": " : ": failed: ") + result.detail()));
+            return lines.toString();
         }
     }
 }

@@ -7,17 +7,14 @@ import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.feed.ReplayCheck;
 import io.beacon.feed.ReplayResult;
 import io.beacon.runtime.NettyEnvironment;
-import java.io.PrintWriter;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 /** Runs a {@link ReplayCheck} against a running cluster. */
 @Command(
@@ -35,24 +32,25 @@ final class ReplayCommand implements Callable<Integer> {
     ClusterFileOption cluster = new ClusterFileOption();
 
     @Option(
-            names = "--timeout",
-            paramLabel = "SECONDS",
+            names = "--timeout-seconds",
+            paramLabel = "N",
             description = "Fail after this long without progress. Default: ${DEFAULT-VALUE}.")
     int timeoutSeconds = 30;
 
-    @Spec
-    CommandSpec spec = CommandSpec.create();
+    @Mixin
+    JsonOption json = new JsonOption();
 
     @Override
     public Integer call() {
         if (timeoutSeconds < 1) {
-            throw new IllegalArgumentException("--timeout must be at least 1: timeoutSeconds=" + timeoutSeconds);
+            throw new IllegalArgumentException(
+                    "--timeout-seconds must be at least 1: timeoutSeconds=" + timeoutSeconds);
         }
         ClusterFile file = cluster.readFile();
         PairDefinition pair = findPair(file);
         String apiKey = new ApiKeys(file.readSecret()).createKey(REPLAY_IDENTITY);
         ReplayResult result = runCheck(file, pair, apiKey);
-        printResult(spec.commandLine().getOut(), pair, result);
+        json.printResult(result, value -> formatResult(pair, value));
         return result.failure() == null ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
@@ -88,17 +86,30 @@ final class ReplayCommand implements Callable<Integer> {
         }
     }
 
-    private static void printResult(PrintWriter out, PairDefinition pair, ReplayResult result) {
+    private static String formatResult(PairDefinition pair, ReplayResult result) {
         double seconds = result.elapsedNanos() / 1e9;
-        out.printf(Locale.ROOT, "pair            %s (pairId %d)%n", pair.symbol(), pair.pairId());
-        out.printf(Locale.ROOT, "entries         %,d%n", result.entryCount());
-        out.printf(Locale.ROOT, "equal outcomes  %,d%n", result.outcomeCount());
-        out.printf(Locale.ROOT, "trades          %,d%n", result.tradeCount());
-        out.printf(Locale.ROOT, "epochs          %,d%n", result.epochCount());
-        out.printf(Locale.ROOT, "resting orders  %,d%n", result.restingOrderCount());
-        out.printf(Locale.ROOT, "state hash      %016x%n", result.stateHash());
-        out.printf(Locale.ROOT, "time            %.2f s, %,.0f entries/s%n", seconds, result.entryCount() / seconds);
-        out.println(result.failure() == null ? "PASSED: every outcome is identical" : "FAILED: " + result.failure());
-        out.flush();
+        return String.format(
+                Locale.ROOT,
+                """
+                pair            %s (pairId %d)
+                entries         %,d
+                equal outcomes  %,d
+                trades          %,d
+                epochs          %,d
+                resting orders  %,d
+                state hash      %016x
+                time            %.2f s, %,.0f entries/s
+                %s""",
+                pair.symbol(),
+                pair.pairId(),
+                result.entryCount(),
+                result.outcomeCount(),
+                result.tradeCount(),
+                result.epochCount(),
+                result.restingOrderCount(),
+                result.stateHash(),
+                seconds,
+                result.entryCount() / seconds,
+                result.failure() == null ? "PASSED: every outcome is identical" : "FAILED: " + result.failure());
     }
 }

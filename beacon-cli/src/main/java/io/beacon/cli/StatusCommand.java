@@ -1,10 +1,14 @@
 package io.beacon.cli;
 
+import io.beacon.coordinator.admin.AdminClient;
+import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.ClusterStatus;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "status",
@@ -13,12 +17,28 @@ final class StatusCommand implements Callable<Integer> {
     @Mixin
     AdminOptions options = new AdminOptions();
 
+    @Option(names = "--wait-seconds", paramLabel = "N", description = "First wait this long for a ready cluster.")
+    int waitSeconds;
+
     @Override
     public Integer call() {
         return options.runCommand(client -> {
-            ClusterStatus status = client.getStatus();
+            ClusterStatus status = readStatus(client);
             options.printResult(status, AdminText::formatStatus);
             return status.ready() ? ExitCode.OK : ExitCode.SOFTWARE;
         });
+    }
+
+    private ClusterStatus readStatus(AdminClient client) {
+        if (waitSeconds > 0) {
+            try {
+                return client.waitUntilReady(Duration.ofSeconds(waitSeconds));
+            } catch (AdminException e) {
+                if (e.getKind() != AdminException.Kind.TIMEOUT) {
+                    throw e;
+                }
+            }
+        }
+        return client.getStatus();
     }
 }

@@ -80,6 +80,10 @@ public final class AdminService {
         if (owner == null || leader.ownership.isRecovering(pair)) {
             throw createConflict("the pair has no working owner: pairId=" + pairId);
         }
+        int group = pair.definition.journalGroup();
+        if (!context.failures.hasJournalQuorum(group)) {
+            throw createConflict("journal group " + group + " has fewer than 2 ready replicas: pairId=" + pairId);
+        }
         int targetId = requestedTargetId == null ? leader.migrations.chooseTarget(owner) : requestedTargetId;
         if (requestedTargetId == null && targetId < 0) {
             throw createConflict("no other partition is ready to receive the pair: pairId=" + pairId);

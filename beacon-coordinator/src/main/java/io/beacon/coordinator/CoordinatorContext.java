@@ -3,6 +3,8 @@ package io.beacon.coordinator;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.runtime.Environment;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** The state that a coordinator keeps whether or not it is the leader. */
 final class CoordinatorContext {
@@ -16,6 +18,7 @@ final class CoordinatorContext {
     final MigrationLog migrations;
     final TrafficLog traffic;
     final Instructions instructions = new Instructions();
+    Supplier<List<String>> storeProblemSource = List::of;
 
     CoordinatorContext(Environment environment, Catalog fileCatalog, Member member, CoordinatorSettings settings) {
         this.member = member;

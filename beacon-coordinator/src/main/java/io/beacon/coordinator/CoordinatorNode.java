@@ -10,7 +10,9 @@ import io.beacon.coordinator.store.CoordinatorStore;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.MetricSink;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +49,11 @@ public final class CoordinatorNode {
         connections = new NodeConnections(context, () -> leader != null, this::scheduleRound);
         admin = new AdminService(context, apiKeys, () -> leader);
         isolation = new LeaderIsolation(context);
+    }
+
+    /** Adds the store's failed members to the status. */
+    void setStoreProblemSource(Supplier<List<String>> source) {
+        context.storeProblemSource = source;
     }
 
     public void start() {

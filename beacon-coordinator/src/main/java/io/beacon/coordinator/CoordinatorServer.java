@@ -6,6 +6,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.store.EmbeddedZooKeeper;
 import io.beacon.coordinator.store.ZooKeeperCredentials;
+import io.beacon.coordinator.store.ZooKeeperMonitor;
 import io.beacon.coordinator.store.ZooKeeperStore;
 import io.beacon.monitoring.NodeMonitor;
 import io.beacon.runtime.Environment;
@@ -16,10 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** A production coordinator: a {@link CoordinatorNode} with ZooKeeper and the admin API's HTTP server. */
 public final class CoordinatorServer implements AutoCloseable {
     private final ZooKeeperStore store;
+    private final ZooKeeperMonitor storeMonitor;
     private final AdminServer adminServer;
 
-    private CoordinatorServer(ZooKeeperStore store, AdminServer adminServer) {
+    private CoordinatorServer(ZooKeeperStore store, ZooKeeperMonitor storeMonitor, AdminServer adminServer) {
         this.store = store;
+        this.storeMonitor = storeMonitor;
         this.adminServer = adminServer;
     }
 
@@ -58,14 +61,17 @@ public final class CoordinatorServer implements AutoCloseable {
                 node.getAdmin(),
                 monitor,
                 environmentThread);
+        ZooKeeperMonitor storeMonitor = new ZooKeeperMonitor(catalog.getMembers(Role.ZOOKEEPER));
+        node.setStoreProblemSource(storeMonitor::listProblems);
         node.start();
-        return new CoordinatorServer(store, adminServer);
+        return new CoordinatorServer(store, storeMonitor, adminServer);
     }
 
     /** Leaves the election and stops the HTTP server. The caller closes the environment. */
     @Override
     public void close() {
         store.close();
+        storeMonitor.close();
         adminServer.close();
     }
 }

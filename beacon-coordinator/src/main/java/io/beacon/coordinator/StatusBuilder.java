@@ -86,6 +86,7 @@ final class StatusBuilder {
                 problems.add("the leader has not stored the catalog yet");
             }
         }
+        problems.addAll(context.storeProblemSource.get());
         for (NodeStatus node : nodes) {
             if (!node.ready()) {
                 problems.add(node.name() + ": " + node.unavailableReason());

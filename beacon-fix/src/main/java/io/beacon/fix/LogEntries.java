@@ -11,7 +11,7 @@ import org.agrona.MutableDirectBuffer;
  * is split over consecutive journal entries:
  *
  * <pre>
- * 0   uint8   0x40, which is no EntryType; the journal's own EPOCH_START entries lie between logons
+ * 0   uint8   0x3F + the format version, so no EntryType; the journal's own EPOCH_START entries lie between logons
  * 1   uint8   payload length, plus 0x80 in the last entry of a transaction
  * 2   int64   sequence of the first entry of the last checkpoint before this transaction, or 1
  * 10  58 B    payload
@@ -47,8 +47,14 @@ final class LogEntries {
         entries.putBytes(offset + PAYLOAD_OFFSET, transaction.bytes, payloadStart, length);
     }
 
+    /** Throws IllegalStateException for a later format version, whose entries must not be skipped. */
     static boolean hasPayload(DirectBuffer entries, int offset) {
-        return entries.getByte(offset) == MARKER;
+        byte marker = entries.getByte(offset);
+        if (marker > MARKER) {
+            throw new IllegalStateException(
+                    "session log has another format: expectedVersion=1, version=" + (marker - MARKER + 1));
+        }
+        return marker == MARKER;
     }
 
     static int getPayloadLength(DirectBuffer entries, int offset) {

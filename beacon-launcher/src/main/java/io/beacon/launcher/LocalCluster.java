@@ -51,10 +51,14 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Starts every member that is not running and returns those. Does not wait for them. */
-    public synchronized List<Member> start() {
-        List<Member> stopped = file.getCatalog().members().stream()
-                .filter(member -> !isRunning(member))
-                .toList();
+    public List<Member> start() {
+        return startMembers(file.getCatalog().members());
+    }
+
+    /** Starts those of members that are not running and returns them. Does not wait for them. */
+    public synchronized List<Member> startMembers(List<Member> members) {
+        List<Member> stopped =
+                members.stream().filter(member -> !isRunning(member)).toList();
         stopped.forEach(LocalCluster::requireFreePorts);
         file.readSecret();
         Machine machine = Machine.detectMachine();
@@ -92,12 +96,13 @@ public final class LocalCluster implements AutoCloseable {
         });
     }
 
-    /** Lets the started processes outlive this instance and this JVM. */
+    /** Lets the started processes that still run outlive this instance and this JVM. */
     public synchronized void detach() {
-        requireAllRunning();
         try {
             for (NodeProcess child : children.values()) {
-                child.detach();
+                if (child.isAlive()) {
+                    child.detach();
+                }
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -106,7 +106,9 @@ final class LoadDriver {
             throw new IllegalStateException("the preload failed: expectedOrderCount=" + plan.getPreloadOrderCount()
                     + ", acceptedCount=" + restingCount + ", rejectedCount=" + counters.rejectedCount
                     + ", refusalCount="
-                    + counters.refusalCount + "; check the pairs' limits against the flow's prices and quantities");
+                    + counters.refusalCount
+                    + "; check the pairs' limits against the flow's prices and quantities. With --attach, orders of an"
+                    + " earlier run also make client order identifiers duplicates");
         }
         reportProgress("Preloaded in %.1f s, at %,.0f orders/s", seconds, restingCount / seconds);
     }

@@ -22,7 +22,6 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -149,7 +148,10 @@ public final class NodeContext {
     @SuppressWarnings("FutureReturnValueIgnored") // The action cannot fail.
     void supervise(String threadName, CompletableFuture<?> termination) {
         termination.whenComplete((ignored, failure) -> {
-            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+            Throwable cause = failure;
+            while (cause != null && cause.getCause() != null) {
+                cause = cause.getCause();
+            }
             failureMessage.complete(member.getName() + " stopped: thread=" + threadName + ", cause=" + cause);
         });
     }
