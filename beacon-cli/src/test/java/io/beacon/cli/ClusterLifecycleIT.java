@@ -59,7 +59,7 @@ class ClusterLifecycleIT {
         assertThat(duplicate.exitCode()).isOne();
         assertThat(duplicate.output()).contains("data directory is in use by another node");
 
-        cluster.killMember(file.getMember("journal-0"));
+        assertThat(runCommand("cluster", "stop", "journal-0").output()).contains("Stopped journal-0");
         Result degraded = runCommand("cluster", "status");
         assertThat(degraded.exitCode()).isOne();
         assertThat(degraded.output()).containsPattern("journal-0 .* stopped");
@@ -73,6 +73,32 @@ class ClusterLifecycleIT {
                     .contains("starting: member=" + member.getName())
                     .doesNotContain(secret);
         }
+    }
+
+    @Test
+    void shouldReportZooKeeperMemberThatDoesNotStartAndReplaceIt() throws Exception {
+        file = ClusterFile.createTemporary(SMALL_CLUSTER.replace("zookeepers: 1", "zookeepers: 3"), directory);
+        cluster = new LocalCluster(file);
+        assertThat(runCommand("cluster", "start").exitCode()).isZero();
+        runCommand("cluster", "stop", "zookeeper-0");
+        AdminClient admin = new AdminClient(file);
+        cluster.awaitReady(
+                () -> String.valueOf(ClusterCommand.getNotReadyReason(admin)).contains("zookeeper-0: does not answer")
+                        ? null
+                        : "the stopped member is not reported",
+                READY_TIMEOUT);
+        assertThat(runCommand("status", "--wait-seconds", "1").exitCode()).isOne();
+
+        Path memberDirectory = file.getDataDirectory(file.getMember("zookeeper-0"));
+        Files.writeString(memberDirectory.resolve("zookeeper/version-2/currentEpoch"), "damaged");
+        Result failed = runCommand("cluster", "start", "zookeeper-0");
+        assertThat(failed.exitCode()).isOne();
+        assertThat(failed.output()).containsPattern("zookeeper-0 stopped: .*damaged");
+
+        Files.move(memberDirectory, directory.resolve("damaged-member"));
+        assertThat(runCommand("cluster", "start", "zookeeper-0").output()).contains("Started 1 of 1", "Ready after");
+        assertThat(runCommand("status", "--wait-seconds", "120").exitCode()).isZero();
+        assertThat(runCommand("cluster", "status", "--json").output()).contains("\"running_count\" : 10");
     }
 
     @Test

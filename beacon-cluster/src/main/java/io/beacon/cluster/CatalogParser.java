@@ -17,7 +17,6 @@ final class CatalogParser {
     private static final int MAX_PAIR_COUNT = 10_000;
     private static final int MAX_FIRST_PORT = 65_536 - Member.PORT_COUNT;
     private static final Pattern ADDRESS = Pattern.compile("([\\w.-]+)(?::(\\d{1,5}))?");
-    private static final Pattern SYMBOL = Pattern.compile("[A-Za-z][\\w./-]{0,31}");
 
     private final ClusterDocument document;
     private final String sourceName;
@@ -122,16 +121,15 @@ final class CatalogParser {
     }
 
     private void validatePair(PairDefinition pair, String key) {
-        if (!SYMBOL.matcher(pair.symbol()).matches()) {
-            throw createError(key + ".symbol", "expected " + SYMBOL + ", found \"" + pair.symbol() + "\"");
+        try {
+            PairDefinition.requireValidSymbol(pair.symbol());
+            PairDefinition.normalizeIncrement("tick_size", pair.tickSize());
+            PairDefinition.normalizeIncrement("lot_size", pair.lotSize());
+        } catch (IllegalArgumentException e) {
+            throw createError(key, String.valueOf(e.getMessage()));
         }
         if (!symbols.add(pair.symbol())) {
             throw createError(key + ".symbol", "another pair is called " + pair.symbol());
-        }
-        if (pair.tickSize().signum() <= 0 || pair.lotSize().signum() <= 0) {
-            throw createError(
-                    key,
-                    "expected a positive tick_size and lot_size, found " + pair.tickSize() + " and " + pair.lotSize());
         }
         requireRange(key + ".max_price", pair.maxPrice(), 1, Long.MAX_VALUE);
         requireRange(key + ".min_quantity", pair.minQuantity(), 1, Long.MAX_VALUE);

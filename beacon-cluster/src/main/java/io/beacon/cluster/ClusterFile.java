@@ -27,7 +27,7 @@ public final class ClusterFile {
 
     private static final Duration TEMPORARY_CERTIFICATE_VALIDITY = Duration.ofDays(365);
     private static final String ALL_PROCESSES_SECTION = "all";
-    private static final List<String> SETTINGS_SECTIONS = listSections(
+    public static final List<String> SETTINGS_SECTIONS = listSections(
                     CHECKPOINT_SECTION, FIX_SECTION, WEBSOCKET_SECTION, MARKET_DATA_SECTION)
             .filter(section -> !section.equals(Role.ZOOKEEPER.getLabel()))
             .toList();

@@ -21,6 +21,29 @@ public record PairDefinition(
         int maxAccountOrderCount,
         int maxRestingOrderCount) {
 
+    private static final int MAX_DECIMAL_SCALE = 18;
+    private static final int MAX_SIGNIFICANT_DIGIT_COUNT = 9;
+
+    /** Commands accept a symbol or an identifier, so a symbol needs a letter. Throws IllegalArgumentException. */
+    public static void requireValidSymbol(String symbol) {
+        if (!symbol.matches("(?=.*[A-Za-z])[A-Za-z0-9][\\w./-]{0,31}")) {
+            throw new IllegalArgumentException("symbol must be 1 to 32 letters, digits or the characters _./-, start"
+                    + " with a letter or digit, and contain a letter: symbol=" + symbol);
+        }
+    }
+
+    /** Returns a tick or lot size without trailing zeros. Throws IllegalArgumentException unless an entry can hold it. */
+    public static BigDecimal normalizeIncrement(String name, BigDecimal value) {
+        BigDecimal stripped = value.stripTrailingZeros();
+        if (value.signum() <= 0
+                || Math.abs((long) stripped.scale()) > MAX_DECIMAL_SCALE
+                || stripped.setScale(Math.max(0, stripped.scale())).precision() > MAX_SIGNIFICANT_DIGIT_COUNT) {
+            throw new IllegalArgumentException(name + " must be positive, with at most " + MAX_SIGNIFICANT_DIGIT_COUNT
+                    + " significant digits and " + MAX_DECIMAL_SCALE + " decimal places: " + name + "=" + value);
+        }
+        return stripped.setScale(Math.max(0, stripped.scale()));
+    }
+
     /** Returns a pair with the default tick size, lot size and limits. */
     public static PairDefinition createDefault(int pairId, String symbol, int journalGroup, int homePartitionId) {
         return new PairDefinition(

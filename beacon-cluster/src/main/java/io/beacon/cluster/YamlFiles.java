@@ -1,7 +1,9 @@
 package io.beacon.cluster;
 
 import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -9,13 +11,18 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.type.LogicalType;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.RecordComponent;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
@@ -25,6 +32,8 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Locale;
 import java.util.Set;
+import org.yaml.snakeyaml.error.Mark;
+import org.yaml.snakeyaml.error.MarkedYAMLException;
 
 /**
  * The strict reader of configuration files. Keys are in snake_case and enum values in lower case. An unknown, repeated
@@ -32,6 +41,7 @@ import java.util.Set;
  */
 public final class YamlFiles {
     private static final String BYTE_ORDER_MARK = "\uFEFF";
+    private static final String NO_BREAK_SPACE = "\u00A0";
     private static final Set<Class<?>> INTEGER_TYPES = Set.of(int.class, long.class, Integer.class, Long.class);
     private static final PropertyNamingStrategies.SnakeCaseStrategy SNAKE_CASE =
             new PropertyNamingStrategies.SnakeCaseStrategy();
@@ -45,6 +55,11 @@ public final class YamlFiles {
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .enable(YAMLParser.Feature.PARSE_BOOLEAN_LIKE_WORDS_AS_STRINGS)
+            .withCoercionConfigDefaults(
+                    config -> config.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
+            .withCoercionConfig(
+                    LogicalType.Textual, config -> config.setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
             .disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER)
             .build();
 
@@ -69,14 +84,21 @@ public final class YamlFiles {
 
     public static ObjectNode parseTree(String text, String sourceName) {
         JsonNode root;
+        String content = text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
         try {
-            root = MAPPER.readTree(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text);
+            rejectAmbiguousScalars(content);
+            root = MAPPER.readTree(content);
         } catch (JsonProcessingException e) {
+            if (e.getCause() instanceof MarkedYAMLException syntaxError) {
+                throw describeSyntaxError(syntaxError, sourceName);
+            }
             JsonLocation location = e.getLocation();
             String cause = e instanceof MismatchedInputException
                     ? "expected one YAML document"
                     : e.getOriginalMessage().strip();
             throw new ConfigurationException(sourceName, location == null ? "" : "line " + location.getLineNr(), cause);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
         if (root.isMissingNode() || root.isNull()) {
             return MAPPER.createObjectNode();
@@ -121,6 +143,30 @@ public final class YamlFiles {
         Files.writeString(file, MAPPER.writeValueAsString(content));
     }
 
+    /** Jackson would read an alias as the anchor's name, and an integer with a leading zero as octal. */
+    private static void rejectAmbiguousScalars(String content) throws IOException {
+        try (YAMLParser parser = MAPPER.getFactory().createParser(content)) {
+            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                if (parser.isCurrentAlias()) {
+                    throw new JsonParseException(
+                            parser, "aliases are not supported; repeat the value of *" + parser.getText());
+                }
+                if (token == JsonToken.VALUE_NUMBER_INT && parser.getText().matches("[-+]?0[0-9_]+")) {
+                    throw new JsonParseException(
+                            parser, "a leading zero would make " + parser.getText() + " octal; remove it");
+                }
+            }
+        }
+    }
+
+    private static ConfigurationException describeSyntaxError(MarkedYAMLException error, String sourceName) {
+        Mark mark = error.getContextMark() == null ? error.getProblemMark() : error.getContextMark();
+        String line = mark.get_snippet(0, Integer.MAX_VALUE).lines().findFirst().orElse("");
+        String cause =
+                line.contains(NO_BREAK_SPACE) ? "replace the no-break space (U+00A0) with a space" : error.getProblem();
+        return new ConfigurationException(sourceName, "line " + (mark.getLine() + 1), cause);
+    }
+
     private static JsonNode mergeValue(Object defaultValue, JsonNode override) {
         if (!(defaultValue instanceof Record) || !(override.isObject() || override.isMissingNode())) {
             return override.isMissingNode() ? MAPPER.valueToTree(defaultValue) : override;
@@ -142,7 +188,9 @@ public final class YamlFiles {
 
     private static void rejectEmptyValues(JsonNode node, String sourceName, String key) {
         if (node.isNull()) {
-            throw new ConfigurationException(sourceName, key, "the key has no value");
+            // In a flow mapping, "rate: 1,000" is the key rate and the key 000.
+            String hint = key.matches(".*\\.[0-9]+") ? "; write numbers without commas" : "";
+            throw new ConfigurationException(sourceName, key, "the key has no value" + hint);
         }
         node.properties()
                 .forEach(entry -> rejectEmptyValues(entry.getValue(), sourceName, joinKeys(key, entry.getKey())));

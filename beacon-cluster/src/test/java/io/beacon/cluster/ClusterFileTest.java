@@ -85,7 +85,14 @@ class ClusterFileTest {
             tls: {certificate_file: server.pem}          | tls.enabled: must be true
             pairs: [{symbol: A}, {symbol: A}]            | pairs[1].symbol: another pair is called A
             pairs: [{partition: 2}]                      | pairs[0].partition: expected 0 to 1, found 2
-            pairs: [{tick_size: 0}]                      | pairs[0]: expected a positive tick_size
+            pairs: [{tick_size: 0}]                      | pairs[0]: tick_size must be positive
+            pairs: [{lot_size: 0.1234567891}]            | pairs[0]: lot_size must be positive, with at most 9
+            pairs: [{symbol: 2-10}]                      | pairs[0]: symbol must be
+            pairs: [{symbol: True}]                      | pairs[0].symbol: expected a string, found true
+            pairs: [{tick_size: 0,01}]                   | pairs[0].01: the key has no value; write numbers without commas
+            pairs: 010                                   | line 1: a leading zero would make 010 octal
+            pairs: [{symbol: &a A}, {symbol: *a}]        | line 1: aliases are not supported
+            base_port: ""                                | base_port: expected an integer, found ""
             pairs: [{tick: 1}]                           | pairs[0].tick: unknown key
             settings: {gateways: {}}                     | settings.gateways: unknown key
             settings: {feed: {limits: {max_cuont: 1}}}   | settings.feed.limits.max_cuont: unknown key
@@ -98,6 +105,23 @@ class ClusterFileTest {
         assertThatThrownBy(() -> readText(text).getSettings("feed", DEFAULTS))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageStartingWith(directory.resolve("cluster.yaml") + ": " + expectedMessage);
+    }
+
+    @Test
+    void shouldNameLineOfSyntaxError() {
+        assertThatThrownBy(() -> readText("spares: 1\npairs:\n\t- {symbol: A}\n"))
+                .hasMessageContainingAll("line 3: ", "TAB");
+        assertThatThrownBy(() -> readText("spares: 1\nfeeds:\u00A02\ngateways: 1\n"))
+                .hasMessageEndingWith("line 2: replace the no-break space (U+00A0) with a space");
+    }
+
+    @Test
+    void shouldReadSymbolsAsWritten() throws IOException {
+        assertThat(readText("pairs: [{symbol: ON}, {symbol: 1INCH-USD}]")
+                        .getCatalog()
+                        .getTradingPairs())
+                .extracting(PairDefinition::symbol)
+                .containsExactly("ON", "1INCH-USD");
     }
 
     @Test

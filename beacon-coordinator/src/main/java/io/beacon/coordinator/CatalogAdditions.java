@@ -18,16 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates requests for a new pair or partition, and fills in their defaults. */
 final class CatalogAdditions {
-    private static final int MAX_DECIMAL_SCALE = 18;
 
     private CatalogAdditions() {}
 
     static PairDefinition createPair(Catalog catalog, Set<Integer> drainingPartitionIds, AddPairRequest request) {
-        String symbol = request.symbol();
-        // The command line accepts a symbol or an identifier, so a symbol cannot be a number.
-        if (symbol == null || !symbol.matches("(?!\\d+$)[A-Za-z0-9][\\w./-]{0,31}")) {
-            throw createInvalidRequest(
-                    "symbol must be 1 to 32 letters, digits or the characters _./- and not a number: symbol=" + symbol);
+        String symbol = request.symbol() == null ? "" : request.symbol();
+        try {
+            PairDefinition.requireValidSymbol(symbol);
+        } catch (IllegalArgumentException e) {
+            throw createInvalidRequest(String.valueOf(e.getMessage()));
         }
         if (catalog.pairs().stream().anyMatch(pair -> pair.symbol().equalsIgnoreCase(symbol))) {
             throw new AdminException(Kind.CONFLICT, "the pair exists: symbol=" + symbol);
@@ -100,15 +99,11 @@ final class CatalogAdditions {
 
     /** A PAIR_CONFIGURATION entry holds an increment as a 32-bit unscaled value and an 8-bit scale. */
     private static BigDecimal requireIncrement(String name, BigDecimal value) {
-        BigDecimal stripped = value.stripTrailingZeros();
-        if (value.signum() <= 0
-                || stripped.scale() > MAX_DECIMAL_SCALE
-                || stripped.scale() < -MAX_DECIMAL_SCALE
-                || stripped.setScale(Math.max(0, stripped.scale())).precision() > 9) {
-            throw createInvalidRequest(name + " must be positive, with at most 9 significant digits and "
-                    + MAX_DECIMAL_SCALE + " decimal places: " + name + "=" + value);
+        try {
+            return PairDefinition.normalizeIncrement(name, value);
+        } catch (IllegalArgumentException e) {
+            throw createInvalidRequest(String.valueOf(e.getMessage()));
         }
-        return stripped.setScale(Math.max(0, stripped.scale()));
     }
 
     private static AdminException createInvalidRequest(String message) {

@@ -182,6 +182,17 @@ class AdminServiceTest {
         assertRefusal(Kind.CONFLICT, admin -> admin.migratePair(1, 1));
     }
 
+    @Test
+    void shouldRefuseAMigrationWithoutAJournalQuorum() {
+        cluster.getProcess("journal-0").kill();
+        cluster.getProcess("journal-1").kill();
+        cluster.runMillis(1_000);
+
+        assertThatExceptionOfType(AdminException.class)
+                .isThrownBy(() -> cluster.callAdmin(admin -> admin.migratePair(1, null)))
+                .withMessageContaining("journal group 0 has fewer than 2 ready replicas");
+    }
+
     private void assertRefusal(Kind kind, Function<AdminService, ?> operation) {
         assertThatExceptionOfType(AdminException.class)
                 .isThrownBy(() -> cluster.callAdmin(operation))

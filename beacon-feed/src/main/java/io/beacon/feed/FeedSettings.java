@@ -1,5 +1,9 @@
 package io.beacon.feed;
 
+import static io.beacon.cluster.SettingChecks.requireAtLeast;
+import static io.beacon.cluster.SettingChecks.requirePositive;
+import static io.beacon.cluster.SettingChecks.requireRange;
+
 /**
  * The settings of a {@link FeedNode}.
  *
@@ -28,26 +32,20 @@ public record FeedSettings(
         int regenerationReadAheadCount,
         int maxSubscriberCount) {
     public FeedSettings {
-        checkRange("blockOutcomeCount", blockOutcomeCount, 1, Block.MAX_OUTCOME_COUNT);
-        checkRange("flushIntervalMillis", flushIntervalMillis, 1, Integer.MAX_VALUE);
-        checkRange("cacheBlockCount", cacheBlockCount, 1, Integer.MAX_VALUE);
-        checkRange("maxPendingBlockCount", maxPendingBlockCount, 2, Integer.MAX_VALUE);
-        checkRange("segmentBytes", segmentBytes, 1, 1 << 30);
-        checkRange("maxSegmentCount", maxSegmentCount, 2, Integer.MAX_VALUE);
-        checkRange("minFreeBytes", minFreeBytes, 0, Long.MAX_VALUE);
-        checkRange("syncIntervalBytes", syncIntervalBytes, 1, Integer.MAX_VALUE);
-        checkRange("maxRegenerationCount", maxRegenerationCount, 1, 1024);
-        checkRange("regenerationReadAheadCount", regenerationReadAheadCount, 1, Integer.MAX_VALUE);
-        checkRange("maxSubscriberCount", maxSubscriberCount, 1, Integer.MAX_VALUE);
+        requireRange("block_outcome_count", blockOutcomeCount, 1, Block.MAX_OUTCOME_COUNT);
+        requirePositive("flush_interval_millis", flushIntervalMillis);
+        requirePositive("cache_block_count", cacheBlockCount);
+        requireAtLeast("max_pending_block_count", maxPendingBlockCount, 2);
+        requireRange("segment_bytes", segmentBytes, 1, 1 << 30);
+        requireAtLeast("max_segment_count", maxSegmentCount, 2);
+        requireAtLeast("min_free_bytes", minFreeBytes, 0);
+        requirePositive("sync_interval_bytes", syncIntervalBytes);
+        requireRange("max_regeneration_count", maxRegenerationCount, 1, 1024);
+        requirePositive("regeneration_read_ahead_count", regenerationReadAheadCount);
+        requirePositive("max_subscriber_count", maxSubscriberCount);
     }
 
     public static FeedSettings createDefault() {
         return new FeedSettings(512, 1000, 1024, 2048, 128 << 20, 64, 1L << 30, 512 << 10, 4, 1 << 20, 8192);
-    }
-
-    private static void checkRange(String name, long value, long min, long max) {
-        if (value < min || value > max) {
-            throw new IllegalArgumentException(name + "=" + value + " is outside the range from " + min + " to " + max);
-        }
     }
 }

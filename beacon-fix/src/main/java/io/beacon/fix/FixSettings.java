@@ -1,5 +1,8 @@
 package io.beacon.fix;
 
+import static io.beacon.cluster.SettingChecks.requirePositive;
+import static io.beacon.cluster.SettingChecks.requireRange;
+
 /**
  * Limits of a gateway's FIX port; docs/fix.md describes what a client sees of them.
  *
@@ -26,11 +29,11 @@ public record FixSettings(
     public FixSettings {
         requireRange("thread_count", threadCount, 0, MAX_THREAD_COUNT);
         requireRange("max_message_bytes", maxMessageBytes, 256, 1 << 20);
-        requireRange("logon_timeout_millis", logonTimeoutMillis, 1, Integer.MAX_VALUE);
-        requireRange("max_connection_count", maxConnectionCount, 1, Integer.MAX_VALUE);
+        requirePositive("logon_timeout_millis", logonTimeoutMillis);
+        requirePositive("max_connection_count", maxConnectionCount);
         requireRange("max_open_order_count", maxOpenOrderCount, 1, 1_000_000);
         requireRange("retained_id_count", retainedIdCount, 1, 1_000_000);
-        requireRange("checkpoint_entry_count", checkpointEntryCount, 1, Integer.MAX_VALUE);
+        requirePositive("checkpoint_entry_count", checkpointEntryCount);
         if (!compId.matches("[!-~]{1,64}")) {
             throw new IllegalArgumentException("comp_id=" + compId + " must be 1 to 64 printable ASCII characters");
         }
@@ -38,11 +41,5 @@ public record FixSettings(
 
     public static FixSettings createDefault() {
         return new FixSettings(2, "BEACON", 4096, 10_000, 1024, 100_000, 10_000, 16_384);
-    }
-
-    private static void requireRange(String name, int value, int minimum, int maximum) {
-        if (value < minimum || value > maximum) {
-            throw new IllegalArgumentException(name + "=" + value + " is outside " + minimum + " to " + maximum);
-        }
     }
 }

@@ -2,6 +2,7 @@ package io.beacon.fix;
 
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.beacon.protocol.codec.EntryType;
 import java.util.ArrayList;
@@ -27,6 +28,18 @@ class TransactionDecoderTest {
             decoder.onEntry(3 + index, entry, 0);
         }
         assertThat(values).containsExactly("3:" + "b".repeat(107));
+    }
+
+    @Test
+    void shouldRejectALaterFormatVersion() {
+        UnsafeBuffer entry = new UnsafeBuffer(new byte[ENTRY_LENGTH]);
+        LogEntries.encodeEntry(createTransaction("a"), 0, 1, entry, 0);
+        entry.putByte(0, (byte) 0x41);
+        TransactionDecoder decoder = new TransactionDecoder((type, record, sequence) -> {});
+
+        assertThatIllegalStateException()
+                .isThrownBy(() -> decoder.onEntry(1, entry, 0))
+                .withMessageContaining("expectedVersion=1, version=2");
     }
 
     private static RecordBuffer createTransaction(String value) {

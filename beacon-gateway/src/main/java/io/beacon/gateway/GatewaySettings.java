@@ -1,5 +1,8 @@
 package io.beacon.gateway;
 
+import static io.beacon.cluster.SettingChecks.requirePositive;
+import static io.beacon.cluster.SettingChecks.requireRange;
+
 /**
  * Limits and timeouts of a gateway. docs/binary-protocol.md describes what a client sees of them.
  *
@@ -33,7 +36,7 @@ public record GatewaySettings(
     public static final int MAX_SHARD_COUNT = 16;
 
     public GatewaySettings {
-        requirePositive("shard_count", shardCount);
+        requireRange("shard_count", shardCount, 1, MAX_SHARD_COUNT);
         requirePositive("max_queue_delay_millis", maxQueueDelayMillis);
         requirePositive("overload_interval_millis", overloadIntervalMillis);
         requirePositive("overload_queue_delay_millis", overloadQueueDelayMillis);
@@ -45,19 +48,10 @@ public record GatewaySettings(
         requirePositive("login_timeout_millis", loginTimeoutMillis);
         requirePositive("idle_timeout_millis", idleTimeoutMillis);
         requirePositive("feed_timeout_millis", feedTimeoutMillis);
-        if (shardCount > MAX_SHARD_COUNT) {
-            throw new IllegalArgumentException("shard_count=" + shardCount + " is above " + MAX_SHARD_COUNT);
-        }
     }
 
     public static GatewaySettings createDefault() {
         return new GatewaySettings(
                 4, 50, 500, 10, 65_536, 2_000_000, 48L << 20, 96L << 20, 32_768, 10_000, 10_000, 200);
-    }
-
-    private static void requirePositive(String name, long value) {
-        if (value <= 0) {
-            throw new IllegalArgumentException(name + "=" + value + " must be positive");
-        }
     }
 }

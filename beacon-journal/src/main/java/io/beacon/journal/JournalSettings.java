@@ -1,5 +1,8 @@
 package io.beacon.journal;
 
+import static io.beacon.cluster.SettingChecks.requirePositive;
+import static io.beacon.cluster.SettingChecks.requireRange;
+
 /**
  * Settings of a journal replica.
  *
@@ -28,16 +31,16 @@ public record JournalSettings(
         int memoryChunkShift) {
 
     public JournalSettings {
-        requireRange("segmentBytes", segmentBytes, 256, 1 << 29);
-        requireRange("initialSegmentBytes", initialSegmentBytes, 256, segmentBytes);
-        requireRange("maxUnarchivedBytes", maxUnarchivedBytes, 2L * segmentBytes, 1 << 30);
-        requireRange("maxBatchBytes", maxBatchBytes, 1, 1 << 28);
-        requireRange("backgroundStepBytes", backgroundStepBytes, 64, 1 << 26);
-        requireRange("backgroundPauseMicros", backgroundPauseMicros, 0, 1_000_000);
-        requireRange("blockEntryCount", blockEntryCount, 1, 1 << 16);
-        requireRange("readEntryCount", readEntryCount, 1, 1 << 16);
-        requireRange("scrubIntervalMillis", scrubIntervalMillis, 1, Integer.MAX_VALUE);
-        requireRange("memoryChunkShift", memoryChunkShift, 0, 16);
+        requireRange("segment_bytes", segmentBytes, 256, 1 << 29);
+        requireRange("initial_segment_bytes", initialSegmentBytes, 256, segmentBytes);
+        requireRange("max_unarchived_bytes", maxUnarchivedBytes, 2L * segmentBytes, 1 << 30);
+        requireRange("max_batch_bytes", maxBatchBytes, 1, 1 << 28);
+        requireRange("background_step_bytes", backgroundStepBytes, 64, 1 << 26);
+        requireRange("background_pause_micros", backgroundPauseMicros, 0, 1_000_000);
+        requireRange("block_entry_count", blockEntryCount, 1, 1 << 16);
+        requireRange("read_entry_count", readEntryCount, 1, 1 << 16);
+        requirePositive("scrub_interval_millis", scrubIntervalMillis);
+        requireRange("memory_chunk_shift", memoryChunkShift, 0, 16);
     }
 
     public static JournalSettings createDefault() {
@@ -47,11 +50,5 @@ public record JournalSettings(
     /** Returns settings that make a few dozen entries fill a segment, for simulations. */
     public static JournalSettings createSmall() {
         return new JournalSettings(2 << 10, 16 << 10, 256 << 10, 64 << 10, 4 << 10, 1_000, 16, 64, 200, 4);
-    }
-
-    private static void requireRange(String name, long value, long minimum, long maximum) {
-        if (value < minimum || value > maximum) {
-            throw new IllegalArgumentException(name + "=" + value + " is outside " + minimum + " to " + maximum);
-        }
     }
 }

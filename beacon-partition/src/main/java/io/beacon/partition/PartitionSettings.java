@@ -1,5 +1,9 @@
 package io.beacon.partition;
 
+import static io.beacon.cluster.SettingChecks.requireAtLeast;
+import static io.beacon.cluster.SettingChecks.requirePositive;
+import static io.beacon.cluster.SettingChecks.requireRange;
+
 /**
  * Limits and timeouts of a partition.
  *
@@ -40,6 +44,26 @@ public record PartitionSettings(
         int progressTimeoutMillis,
         int handoffTimeoutMillis,
         int warmUpMillis) {
+
+    public PartitionSettings {
+        requirePositive("slice_work_units", sliceWorkUnits);
+        requirePositive("round_work_units", roundWorkUnits);
+        requirePositive("max_unapplied_entry_count", maxUnappliedEntryCount);
+        requirePositive("max_queued_entry_count", maxQueuedEntryCount);
+        requirePositive("outcome_retention_millis", outcomeRetentionMillis);
+        requirePositive("max_retained_outcome_count", maxRetainedOutcomeCount);
+        requirePositive("checkpoint_entry_count", checkpointEntryCount);
+        requirePositive("gateway_loss_millis", gatewayLossMillis);
+        requirePositive("cutover_budget_micros", cutoverBudgetMicros);
+        requirePositive("catch_up_millis", catchUpMillis);
+        requirePositive("progress_timeout_millis", progressTimeoutMillis);
+        requirePositive("handoff_timeout_millis", handoffTimeoutMillis);
+        requireRange("queue_chunk_shift", queueChunkShift, 0, 16);
+        requireAtLeast("reserve_mebibytes", reserveMebibytes, 0);
+        requireAtLeast("spare_reserve_mebibytes", spareReserveMebibytes, 0);
+        requireAtLeast("snapshot_bytes_per_second", snapshotBytesPerSecond, 0);
+        requireAtLeast("warm_up_millis", warmUpMillis, 0);
+    }
 
     public static PartitionSettings createDefault() {
         return new PartitionSettings(

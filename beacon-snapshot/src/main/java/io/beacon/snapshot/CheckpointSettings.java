@@ -1,5 +1,8 @@
 package io.beacon.snapshot;
 
+import static io.beacon.cluster.SettingChecks.requireAtLeast;
+import static io.beacon.cluster.SettingChecks.requirePositive;
+
 /**
  * The settings of a {@link CheckpointServer}.
  *
@@ -12,12 +15,10 @@ package io.beacon.snapshot;
 public record CheckpointSettings(
         int retainedCount, int syncIntervalBytes, long maxWriteBytesPerSecond, long minFreeBytes) {
     public CheckpointSettings {
-        if (retainedCount < 2 || syncIntervalBytes < 1 || maxWriteBytesPerSecond < 0 || minFreeBytes < 0) {
-            throw new IllegalArgumentException("checkpoint settings need retainedCount >= 2, syncIntervalBytes >= 1 "
-                    + "and no negative value: retainedCount=" + retainedCount + ", syncIntervalBytes="
-                    + syncIntervalBytes + ", maxWriteBytesPerSecond=" + maxWriteBytesPerSecond + ", minFreeBytes="
-                    + minFreeBytes);
-        }
+        requireAtLeast("retained_count", retainedCount, 2);
+        requirePositive("sync_interval_bytes", syncIntervalBytes);
+        requireAtLeast("max_write_bytes_per_second", maxWriteBytesPerSecond, 0);
+        requireAtLeast("min_free_bytes", minFreeBytes, 0);
     }
 
     public static CheckpointSettings createDefault() {

@@ -1,6 +1,6 @@
 package io.beacon.websocket;
 
-import static io.beacon.websocket.WebSocketSettings.requirePositive;
+import static io.beacon.cluster.SettingChecks.requirePositive;
 
 /**
  * The settings of a {@link MarketDataServer}.

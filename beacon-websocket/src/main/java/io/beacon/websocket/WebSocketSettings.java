@@ -1,5 +1,7 @@
 package io.beacon.websocket;
 
+import static io.beacon.cluster.SettingChecks.requirePositive;
+
 /**
  * The limits that WebSocket order entry adds to those of the gateway.
  *
@@ -14,11 +16,5 @@ public record WebSocketSettings(int maxMessageBytes, int maxMessagesPerSecond) {
 
     public static WebSocketSettings createDefault() {
         return new WebSocketSettings(128 << 10, 500_000);
-    }
-
-    static void requirePositive(String name, long value) {
-        if (value <= 0) {
-            throw new IllegalArgumentException(name + "=" + value + " must be positive");
-        }
     }
 }

@@ -33,6 +33,11 @@ public record PolicySettings(
         if (surgeFactor <= 2) {
             throw new IllegalArgumentException("surge_factor must be above 2: surge_factor=" + surgeFactor);
         }
+        if (!(overloadUtilization > 0 && overloadUtilization <= 1 && targetUtilization > 0 && targetUtilization <= 1)) {
+            throw new IllegalArgumentException(
+                    "a utilization is a fraction above 0 and at most 1: overload_utilization=" + overloadUtilization
+                            + ", target_utilization=" + targetUtilization);
+        }
         if (minHotCommandsPerSecond <= 0 || hotCommandsPerSecond < minHotCommandsPerSecond) {
             throw new IllegalArgumentException("min_hot_commands_per_second must be positive and at most"
                     + " hot_commands_per_second: min_hot_commands_per_second=" + minHotCommandsPerSecond
