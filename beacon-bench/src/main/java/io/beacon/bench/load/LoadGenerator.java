@@ -66,7 +66,7 @@ public final class LoadGenerator implements LoadSource {
         }
         List<List<SessionPlan>> sessionsByThread =
                 placement.divideSessions(plan, target, Runtime.getRuntime().availableProcessors());
-        int shardCount = sessionsByThread.size() * processCount;
+        int shardCount = sessionsByThread.size();
         for (int index = 0; index < sessionsByThread.size(); index++) {
             List<SessionPlan> sessions = sessionsByThread.get(index);
             int shardIndex = index * processCount + placement.processIndex();

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * the origin of time, so they can run in different processes. Used only on the environment's thread.
  */
 final class LoadShard {
-    /** Over all shards. The first stays below a listen backlog, and the second below a gateway's credits. */
+    /** Over the shardCount shards of a process. The first stays below a listen backlog, and the second below a gateway's credits. */
     private static final int MAX_PENDING_LOGIN_COUNT = 512;
 
     private static final int MAX_PENDING_PRELOAD_COUNT = Records.DEFAULT_CREDIT_LIMIT;
