@@ -68,6 +68,11 @@ final class BookSide {
         return cache[index] == key ? cache[index + 1] : NO_LEVEL;
     }
 
+    /** See {@link PriceTree#findLeaves}. */
+    int findLeaves(long[] keys, int keyCount, long[] leaves) {
+        return tree.findLeaves(keys, keyCount, leaves);
+    }
+
     /** Must follow each removal of the first or last order of a level. */
     void onOrderRemoved(long level, long key) {
         // Whether the level is empty is unpredictable, so it is tested last.

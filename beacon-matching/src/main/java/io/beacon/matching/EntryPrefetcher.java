@@ -1,44 +1,47 @@
 package io.beacon.matching;
 
+import static io.beacon.matching.EntryRecord.BUY;
+import static io.beacon.matching.EntryRecord.SELL;
 import static io.beacon.matching.NativeMemory.getInt;
-import static io.beacon.matching.RecordPool.NO_RECORD;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
 /**
- * Looks up the sessions and orders of a group of entries in advance, and loads the lines that they will probably use.
- * One entry follows a chain of dependent steps: hash, bucket, record, neighbors. One pass over the group for each step
- * makes the latencies and cache misses of different entries overlap. Java has no prefetch instruction, so these are
- * ordinary loads. An earlier entry of the group can invalidate a result, so each is verified when it is used.
+ * Looks up the orders of a group of entries in advance, and loads the lines that the entries will probably use. One
+ * entry follows a chain of dependent steps: hash, bucket, record, neighbors, level. One pass over the group for each
+ * step makes the latencies and cache misses of different entries overlap. An earlier entry of the group can invalidate
+ * a result, so each is verified when it is used. Entries are not validated yet, so any field can have any value.
  */
 final class EntryPrefetcher {
     static final int GROUP_SIZE = 64;
 
-    /** Below this many orders and sessions the state fits in the level 2 cache, and extra loads only cost time. */
-    private static final int MIN_UNCACHED_RECORD_COUNT = 16_384;
+    /** Below this many orders, or sessions, they fit in the level 2 cache, and extra loads only cost time. */
+    private static final int MIN_UNCACHED_RECORD_COUNT = 8_192;
 
     private final SessionTable sessions;
     private final OrderBook book;
-    private final HashIndex sessionIndex;
     private final HashIndex orderIndex;
-    private final long[] sessionLocators = new long[GROUP_SIZE];
+    /** The largest pass adds 4 neighbors and an account's last order per entry, and 2 lines per level. */
+    private final LineLoader loader = new LineLoader(5 * GROUP_SIZE + 2 * LevelPrefetcher.MAX_KEY_COUNT);
+    /** Bids, then asks. */
+    private final LevelPrefetcher[] levelPrefetchers;
+
     private final long[] orderLocators = new long[GROUP_SIZE];
-    private final long[] levels = new long[GROUP_SIZE];
-    private final int[] sessionCandidates = new int[GROUP_SIZE];
     private final int[] orderCandidates = new int[GROUP_SIZE];
-    /** The addresses that the next call of loadLines reads. */
-    private final long[] addresses = new long[5 * GROUP_SIZE];
+    private final int[] sessionIndexes = new int[GROUP_SIZE];
+    /** The positions in the group of the entries with an order candidate, and of the other entries. */
+    private final int[] changePositions = new int[GROUP_SIZE];
 
+    private final int[] additionPositions = new int[GROUP_SIZE];
     private int orderIndexPageCount;
-
-    /** Consumes the loaded values, so that the compiler keeps the loads. */
-    @SuppressWarnings("UnusedVariable")
-    private int loadedValueSum;
 
     EntryPrefetcher(SessionTable sessions, OrderBook book) {
         this.sessions = sessions;
         this.book = book;
-        sessionIndex = sessions.getSessionsById();
         orderIndex = book.getOrdersByClientId();
+        levelPrefetchers = new LevelPrefetcher[] {
+            new LevelPrefetcher(book, book.getBookSide(BUY), loader),
+            new LevelPrefetcher(book, book.getBookSide(SELL), loader)
+        };
     }
 
     void prefetchEntries(long firstEntry, int entryCount) {
@@ -46,22 +49,24 @@ final class EntryPrefetcher {
         if (orderIndexPageCount == 0) {
             return;
         }
-        boolean isUncached = book.getOrderCount() + sessions.getEndIndex() >= MIN_UNCACHED_RECORD_COUNT;
-        locateKeys(firstEntry, entryCount);
-        if (isUncached) {
-            loadBuckets(entryCount);
+        boolean isBookUncached = book.getOrderCount() >= MIN_UNCACHED_RECORD_COUNT;
+        locateOrders(firstEntry, entryCount);
+        if (isBookUncached) {
+            addBuckets(entryCount);
+        }
+        if (isBookUncached || sessions.getEndIndex() >= MIN_UNCACHED_RECORD_COUNT) {
+            addSessions(firstEntry, entryCount);
+            loader.loadLines();
         }
         findCandidates(entryCount);
-        if (isUncached) {
-            loadRecords(firstEntry, entryCount);
-            loadNeighbors(entryCount);
+        if (isBookUncached) {
+            loadBookLines(firstEntry, entryCount);
         }
     }
 
-    /** Passes the results for the entry at index in the group to the session table and the book. */
-    void supplyCandidates(long entry, int index) {
+    /** Passes the results for the entry at index in the group to the book. */
+    void supplyCandidate(long entry, int index) {
         if (orderIndexPageCount > 0) {
-            sessions.setCandidate(sessionCandidates[index]);
             book.setCandidate(
                     EntryRecord.getAccountId(entry),
                     EntryRecord.getClientOrderId(entry),
@@ -71,78 +76,103 @@ final class EntryPrefetcher {
         }
     }
 
-    private void locateKeys(long firstEntry, int entryCount) {
+    private static long getEntry(long firstEntry, int index) {
+        return firstEntry + (long) index * ENTRY_LENGTH;
+    }
+
+    private void locateOrders(long firstEntry, int entryCount) {
         for (int index = 0; index < entryCount; index++) {
-            long entry = firstEntry + (long) index * ENTRY_LENGTH;
-            sessionLocators[index] = sessionIndex.locateKey(EntryRecord.getSessionId(entry), 0);
+            long entry = getEntry(firstEntry, index);
             orderLocators[index] =
                     orderIndex.locateKey(EntryRecord.getAccountId(entry), EntryRecord.getClientOrderId(entry));
         }
     }
 
-    private void loadBuckets(int entryCount) {
+    private void addBuckets(int entryCount) {
         for (int index = 0; index < entryCount; index++) {
-            addresses[2 * index] = sessionIndex.getHomeBucket(sessionLocators[index]);
-            addresses[2 * index + 1] = orderIndex.getHomeBucket(orderLocators[index]);
-        }
-        loadLines(2 * entryCount);
-    }
-
-    private void findCandidates(int entryCount) {
-        for (int index = 0; index < entryCount; index++) {
-            sessionCandidates[index] = sessionIndex.findCandidate(sessionLocators[index]);
-            orderCandidates[index] = orderIndex.findCandidate(orderLocators[index]);
+            loader.addAddress(orderIndex.getHomeBucket(orderLocators[index]));
         }
     }
 
     /** The address of NO_RECORD is a page header, which is readable. */
-    private void loadRecords(long firstEntry, int entryCount) {
-        int count = 0;
+    private void addSessions(long firstEntry, int entryCount) {
         for (int index = 0; index < entryCount; index++) {
-            addresses[count++] = sessions.getAddress(sessionCandidates[index]);
-            addresses[count++] = book.getAddress(orderCandidates[index]);
-            long entry = firstEntry + (long) index * ENTRY_LENGTH;
-            long level = book.findCachedLevel(EntryRecord.getSide(entry), EntryRecord.getPrice(entry));
-            levels[index] = level;
-            if (level != PriceTree.NO_LEVEL) {
-                addresses[count++] = level;
-                addresses[count++] = PriceTree.getLeafTagAddress(level);
-            }
+            sessionIndexes[index] = sessions.findSession(EntryRecord.getSessionId(getEntry(firstEntry, index)));
+            loader.addAddress(sessions.getAddress(sessionIndexes[index]));
         }
-        loadLines(count);
     }
 
-    private void loadNeighbors(int entryCount) {
-        int count = 0;
+    private void findCandidates(int entryCount) {
         for (int index = 0; index < entryCount; index++) {
-            if (levels[index] != PriceTree.NO_LEVEL) {
-                // At a stale address these bytes are 0 or a past order index, so they are still safe to follow.
-                addresses[count++] = getLinkedOrder(levels[index] + PriceTree.LEVEL_LAST_ORDER);
-            }
-            if (orderCandidates[index] != NO_RECORD) {
-                long order = book.getAddress(orderCandidates[index]);
-                addresses[count++] = getLinkedOrder(order + OrderRecord.PREVIOUS_IN_LEVEL);
-                addresses[count++] = getLinkedOrder(order + OrderRecord.NEXT_IN_LEVEL);
-                addresses[count++] = getLinkedOrder(order + OrderRecord.PREVIOUS_IN_ACCOUNT);
-                addresses[count++] = getLinkedOrder(order + OrderRecord.NEXT_IN_ACCOUNT);
-            } else if (sessionCandidates[index] != NO_RECORD) {
-                addresses[count++] =
-                        getLinkedOrder(sessions.getAddress(sessionCandidates[index]) + SessionTable.ACCOUNT_LAST_ORDER);
-            }
+            orderCandidates[index] = orderIndex.findCandidate(orderLocators[index]);
         }
-        loadLines(count);
     }
 
-    private long getLinkedOrder(long link) {
-        return book.getAddress(getInt(link));
+    private void loadBookLines(long firstEntry, int entryCount) {
+        int changeCount = partitionEntries(entryCount);
+        for (int index = 0; index < changeCount; index++) {
+            loader.addAddress(book.getAddress(orderCandidates[changePositions[index]]));
+        }
+        loader.loadLines();
+        for (int index = 0; index < changeCount; index++) {
+            int position = changePositions[index];
+            addChangedLines(getEntry(firstEntry, position), book.getAddress(orderCandidates[position]));
+        }
+        for (int index = 0; index < entryCount - changeCount; index++) {
+            int position = additionPositions[index];
+            addAppendedLines(getEntry(firstEntry, position), sessionIndexes[position]);
+        }
+        for (LevelPrefetcher levelPrefetcher : levelPrefetchers) {
+            levelPrefetcher.locateLevels();
+        }
+        loader.loadLines();
+        for (LevelPrefetcher levelPrefetcher : levelPrefetchers) {
+            levelPrefetcher.addLastOrders();
+        }
+        loader.loadLines();
     }
 
-    /** This loop has nothing but the loads, so that as many as possible are in flight. */
-    private void loadLines(int addressCount) {
-        int sum = 0;
-        for (int index = 0; index < addressCount; index++) {
-            sum += getInt(addresses[index]);
+    /** Fills changePositions and additionPositions without a branch, and returns the length of the first. */
+    private int partitionEntries(int entryCount) {
+        int changeCount = 0;
+        for (int index = 0; index < entryCount; index++) {
+            changePositions[changeCount] = index;
+            additionPositions[index - changeCount] = index;
+            changeCount += countPositive(orderCandidates[index]);
         }
-        loadedValueSum += sum;
+        return changeCount;
+    }
+
+    /** Adds the lines that a cancel or a replace of order writes. */
+    private void addChangedLines(long entry, long order) {
+        int previous = getInt(order + OrderRecord.PREVIOUS_IN_LEVEL);
+        int next = getInt(order + OrderRecord.NEXT_IN_LEVEL);
+        loader.addAddress(book.getAddress(previous));
+        loader.addAddress(book.getAddress(next));
+        loader.addAddress(book.getAddress(getInt(order + OrderRecord.PREVIOUS_IN_ACCOUNT)));
+        loader.addAddress(book.getAddress(getInt(order + OrderRecord.NEXT_IN_ACCOUNT)));
+        int side = OrderRecord.getSide(order);
+        // Only the removal of a level's first or last order reads the level.
+        addLevel(side, OrderRecord.getPrice(order), 1 - (countPositive(previous) & countPositive(next)));
+        addLevel(side, EntryRecord.getPrice(entry), countPositive(EntryRecord.getPrice(entry)));
+    }
+
+    /** Adds the lines that a new order writes. */
+    private void addAppendedLines(long entry, int sessionIndex) {
+        if (sessionIndex != RecordPool.NO_RECORD) {
+            loader.addAddress(
+                    book.getAddress(getInt(sessions.getAddress(sessionIndex) + SessionTable.ACCOUNT_LAST_ORDER)));
+        }
+        addLevel(EntryRecord.getSide(entry), EntryRecord.getPrice(entry), countPositive(EntryRecord.getPrice(entry)));
+    }
+
+    private void addLevel(int side, long price, int increment) {
+        int validSide = SELL - (side & 1);
+        levelPrefetchers[validSide - BUY].addKey(OrderBook.getKey(validSide, price), increment);
+    }
+
+    /** Returns 1 if value is positive, and 0 otherwise, without a branch. */
+    private static int countPositive(long value) {
+        return (int) ((-value & ~value) >>> 63);
     }
 }

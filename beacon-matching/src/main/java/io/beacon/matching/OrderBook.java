@@ -136,10 +136,8 @@ final class OrderBook {
         return getBookSide(side).findFirstOrderAfter(getKey(side, getPrice(order)));
     }
 
-    /** Returns a readable address at which the level once was, or NO_LEVEL. The arguments need not be valid. */
-    long findCachedLevel(int side, long price) {
-        int validSide = EntryRecord.SELL - (side & 1);
-        return getBookSide(validSide).findCachedLevel(getKey(validSide, price));
+    BookSide getBookSide(int side) {
+        return bookSides[side - EntryRecord.BUY];
     }
 
     /** Adds a copy of the order at source, as the last of its level and of its account. */
@@ -232,10 +230,6 @@ final class OrderBook {
                 && accountId == candidateAccountId
                 && candidatePageCount == ordersByClientId.getPageCount();
         return isCandidate ? candidateLocator : ordersByClientId.locateKey(accountId, clientOrderId);
-    }
-
-    private BookSide getBookSide(int side) {
-        return bookSides[side - EntryRecord.BUY];
     }
 
     private long getWritableAccount(long order) {

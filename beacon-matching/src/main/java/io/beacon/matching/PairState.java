@@ -184,7 +184,7 @@ public final class PairState implements AutoCloseable {
         int remainingBudget = workBudget;
         for (int index = 0; index < groupSize && remainingBudget > 0; index++) {
             long entry = firstEntry + (long) index * ENTRY_LENGTH;
-            prefetcher.supplyCandidates(entry, index);
+            prefetcher.supplyCandidate(entry, index);
             processor.startEntry(entry);
             remainingBudget--;
             if (processor.isActive()) {

@@ -7,6 +7,7 @@ import static io.beacon.matching.NativeMemory.putLong;
 import static io.beacon.matching.RecordPool.NO_RECORD;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * The price levels of one side, in a B+ tree. Keys are from 0 to Long.MAX_VALUE - 1, and a better price has a higher key.
@@ -89,6 +90,23 @@ final class PriceTree {
             }
         }
         return NO_LEVEL;
+    }
+
+    /**
+     * Writes the address of each key's leaf to leaves without reading a leaf, and returns their number, which is 0 if the
+     * tree has no inner node. All keys descend one height at a time, so that their cache misses overlap.
+     */
+    int findLeaves(long[] keys, int keyCount, long[] leaves) {
+        if (height == 0) {
+            return 0;
+        }
+        Arrays.fill(leaves, 0, keyCount, nodes.getAddress(root));
+        for (int nodeHeight = height; nodeHeight > 0; nodeHeight--) {
+            for (int index = 0; index < keyCount; index++) {
+                leaves[index] = getChild(searchNode(leaves[index], keys[index]));
+            }
+        }
+        return keyCount;
     }
 
     /** Returns the address of the level with key. A new level has no orders. */

@@ -41,6 +41,9 @@ final class SessionTable {
     private static final long GATEWAY_ID_FACTOR = 0x27D4EB2F165667C5L;
     private static final long FLAGS_FACTOR = 0xFF51AFD7ED558CCDL;
 
+    private static final int MIN_CACHE_LENGTH = 16;
+    private static final int MAX_CACHE_LENGTH = 1 << 16;
+
     private final PageStore store;
     private final RecordPool records;
     private final HashIndex sessionsById;
@@ -49,7 +52,8 @@ final class SessionTable {
     private final Int2IntCounterMap flaggedSessionCounts = new Int2IntCounterMap(0);
 
     private long stateHash;
-    private int candidateIndex;
+    /** A direct-mapped cache of sessionsById: sessionId in the high half and index in the low half, or 0. */
+    private long[] cache = new long[MIN_CACHE_LENGTH];
 
     SessionTable(PageStore store, long hashSeed) {
         this.store = store;
@@ -62,10 +66,6 @@ final class SessionTable {
         return stateHash;
     }
 
-    HashIndex getSessionsById() {
-        return sessionsById;
-    }
-
     int getEndIndex() {
         return records.getEndIndex();
     }
@@ -74,17 +74,17 @@ final class SessionTable {
         return records.getAddress(index);
     }
 
-    /** Names the session that the next search probably returns. A wrong candidate only costs time. */
-    void setCandidate(int index) {
-        candidateIndex = index;
+    /** Returns the index of the session, or NO_RECORD. */
+    int findSession(int sessionId) {
+        long cached = cache[sessionId & (cache.length - 1)];
+        return (int) (cached >>> Integer.SIZE) == sessionId && (int) cached != NO_RECORD
+                ? (int) cached
+                : searchIndex(sessionId);
     }
 
     /** Returns the index of the session. accountId applies only if the session is new. */
     int findOrAddSession(int sessionId, int accountId) {
-        if (candidateIndex != NO_RECORD && getSessionId(records.getAddress(candidateIndex)) == sessionId) {
-            return candidateIndex;
-        }
-        int index = sessionsById.findRecord(sessionsById.locateKey(sessionId, 0), sessionId, 0);
+        int index = findSession(sessionId);
         return index != NO_RECORD ? index : addSession(sessionId, accountId);
     }
 
@@ -168,6 +168,15 @@ final class SessionTable {
         records.readFields(fields);
         sessionsById.readFields(fields);
         accountsById.readFields(fields);
+    }
+
+    private int searchIndex(int sessionId) {
+        if (cache.length < Math.min(2L * getEndIndex(), MAX_CACHE_LENGTH)) {
+            cache = new long[2 * cache.length];
+        }
+        int index = sessionsById.findRecord(sessionsById.locateKey(sessionId, 0), sessionId, 0);
+        cache[sessionId & (cache.length - 1)] = (long) sessionId << Integer.SIZE | index;
+        return index;
     }
 
     private int addSession(int sessionId, int accountId) {
