@@ -94,7 +94,8 @@ class WebPagesIT {
             assertThat(browser.getText("header")).contains(MARKUP);
             assertThat(browser.getText("main")).contains(MARKUP, "never accepted", "kill partition-1");
             assertThat(browser.countElements("img, b")).isZero();
-            assertThat(browser.countElements("svg")).isEqualTo(3);
+            assertThat(browser.countElements("svg[role=img]")).isEqualTo(3);
+            assertThat(browser.countElements(".phase-bar rect")).isEqualTo(4);
             assertThat(browser.countElements("svg .band")).isEqualTo(3 * 4);
             assertThat(browser.countElements("svg .infinite")).isEqualTo(2);
             assertThat(browser.takeErrors()).isEmpty();

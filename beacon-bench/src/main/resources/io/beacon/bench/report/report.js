@@ -1,6 +1,7 @@
 // Renders report.json. ReportHtml inlines it after the console's dom.js, format.js and chart.js.
 
 const SERIES_COLOR_COUNT = 5;
+const PHASE_BAR_WIDTH = 320;
 const report = JSON.parse(document.getElementById("report-data").textContent);
 const mainElement = document.querySelector("main");
 // A population of one name has one color in every chart.
@@ -53,7 +54,7 @@ function createSummary() {
     createCard("Verification", passed ? "good" : "bad", passed ? "Passed" : "Failed",
       `${formatQuantity(report.violation_count, "violation")}, ${formatQuantity(report.unresolved_command_count, "unresolved command")}.`),
     createCard("Throughput", "", `${formatCount(report.accepted_per_second)} commands/s`,
-      `${formatCount(report.accepted_command_count)} accepted, ${formatCount(report.rejected_command_count)} rejected, `
+      `${formatCount(report.accepted_command_count)} accepted, of which the matcher rejected ${formatCount(report.rejected_command_count)}; `
         + `${formatCount(report.never_accepted_command_count)} never accepted.`),
     createCard("Worst one-second p99", "", formatMillis(overall.worst_window_p99_ms),
       `The generator's own send lag had a worst p99 of ${formatMillis(generator.send_lag_worst_window_p99_ms)}.`),
@@ -95,9 +96,20 @@ function createPopulationSection(name, index) {
       ({ name: label, className, points: listPoints((second) => second.populations[name][key]) }))));
 }
 
+/** The phases are too short to tell apart on the scale of a whole run, so each migration also has a bar of its own. */
+function createPhaseBar(migration) {
+  const bands = listPhaseBands(migration);
+  const getWidth = (seconds) => PHASE_BAR_WIDTH * seconds / (bands.at(-1).endTime - bands[0].startTime || 1);
+  return [
+    createElement("svg", { class: "chart phase-bar", width: PHASE_BAR_WIDTH, height: 10 }, bands.map((band) => createElement("rect", {
+      class: band.className, x: getWidth(band.startTime - bands[0].startTime), width: getWidth(band.endTime - band.startTime), height: 10,
+    }))),
+    createElement("div", { class: "legend" }, bands.map((band) =>
+      createElement("span", { class: `key ${band.className}` }, `${band.name} ${formatMillis((band.endTime - band.startTime) * 1000)}`))),
+  ];
+}
+
 function createTables() {
-  const formatPhases = (migration) => listPhaseBands(migration)
-    .map((band) => `${band.name} ${formatMillis((band.endTime - band.startTime) * 1000)}`).join(", ");
   return [
     report.migrations.length > 0 && createSection("Migrations", createTable([
       ["Start", "number", (migration) => formatSeconds(migration.start_seconds)],
@@ -109,7 +121,7 @@ function createTables() {
       ["Detection", "number", (migration) => formatMillis(migration.detection_ms)],
       ["Duration", "number", (migration) => formatMillis(migration.duration_ms)],
       ["Cutover p99", "number", (migration) => formatMillis(migration.cutover_p99_ms)],
-      ["Phases", "text", formatPhases],
+      ["Phases", "text", createPhaseBar],
       ["Reason", "text", (migration) => migration.explanation],
     ], report.migrations)),
     report.faults.length > 0 && createSection("Faults", createTable([

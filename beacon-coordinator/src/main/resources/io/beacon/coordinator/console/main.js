@@ -53,7 +53,6 @@ async function pollOverview() {
     const [pair, venue] = await Promise.all([api.fetchTraffic(chartPairId), api.fetchTraffic(null)]);
     Object.assign(state, { model, chartPairId, histories: { pair, venue } });
     showConnectionError(null);
-    renderPage();
   } catch (error) {
     if (error.status === 401) {
       api.signOut();
@@ -62,9 +61,9 @@ async function pollOverview() {
       const age = state.model ? ` This page shows the state at ${formatTime(state.model.nowMillis)} UTC.` : "";
       showConnectionError(`No coordinator answers (${error.message}).${age} Retrying.`);
     }
-    renderSignInButton();
   }
   setTimeout(pollOverview, state.model?.activeMigrations.length ? MIGRATION_POLL_MILLIS : IDLE_POLL_MILLIS);
+  renderPage();
 }
 
 /** Among pairs that are not hot the choice stays, because their order by rate changes all the time. */
@@ -81,15 +80,17 @@ function chooseChartPair(model) {
 }
 
 function renderPage() {
-  renderSignInButton();
+  updateChildren(getElement("sign-in"), [api.hasToken() ? "Sign out" : "Sign in"]);
   const { model, histories } = state;
   if (!model) return;
   mainElement.hidden = false;
   getElement("problems").hidden = model.status.ready;
-  document.title = model.status.ready ? "Beacon" : `Beacon: ${formatQuantity(model.status.problems.length, "problem")}`;
+  const stale = mainElement.classList.contains("stale");
+  document.title = stale ? "Beacon: no data"
+    : model.status.ready ? "Beacon" : `Beacon: ${formatQuantity(model.status.problems.length, "problem")}`;
   const chartWidth = getElement("charts").clientWidth - CHART_PADDING;
   const contentById = {
-    "cluster-state": renderClusterState(model),
+    "cluster-state": stale ? [] : renderClusterState(model),
     summary: renderSummary(model, histories.venue),
     problems: renderProblems(model),
     migration: renderMigrations(model),
@@ -102,18 +103,10 @@ function renderPage() {
   Object.entries(contentById).forEach(([id, content]) => updateChildren(getElement(id), content));
 }
 
-function renderSignInButton() {
-  updateChildren(getElement("sign-in"), [api.hasToken() ? "Sign out" : "Sign in"]);
-}
-
 function showConnectionError(message) {
   getElement("connection").hidden = message === null;
   updateChildren(getElement("connection"), [message]);
   mainElement.classList.toggle("stale", message !== null);
-  if (message !== null) {
-    document.title = "Beacon: no data";
-    updateChildren(getElement("cluster-state"), []);
-  }
 }
 
 function showNotice(message, failed) {
@@ -162,6 +155,7 @@ document.addEventListener("click", (event) => {
     renderPage();
   }
 });
+window.addEventListener("resize", renderPage);
 getElement("pair-filter").addEventListener("input", renderPage);
 getElement("sign-in-dialog").addEventListener("close", () => { getElement("token").value = ""; });
 getElement("sign-in-form").addEventListener("submit", async (event) => {

@@ -66,7 +66,6 @@ export function renderCharts(model, pair, histories, rangeSeconds, width) {
         { "data-action": "select-range", "data-id": seconds, "aria-pressed": String(seconds === rangeSeconds) }, `${seconds / 60} min`)]))),
     createChart({ ...common, title: "Commands per second", formatValue: formatCompactCount, series: [
       { name: pair.symbol, className: "series-0", points: listPoints(histories.pair, "commands_per_second") },
-      { name: "all pairs", className: "series-1", points: listPoints(histories.venue, "commands_per_second") },
       { name: "refused", className: "series-bad", points: listPoints(histories.pair, "refused_counts", (count) => count || null) },
     ] }),
     createChart({ ...common, title: "p99 at the gateways", formatValue: formatMillis, logarithmic: true, limit: LATENCY_LIMIT_MILLIS, series: [
@@ -95,7 +94,7 @@ function createMigrationView(migration, model) {
   const figures = [
     ["Epoch", progress.phase === "ABORTED" ? sourceEpoch : `${sourceEpoch} → ${formatEpoch(migration.source_epoch + 1)}`],
     ["Replay lag", `${formatCount(progress.lag_entry_count)} entries`],
-    ["Intake / replay", `${formatCompactCount(progress.intake_per_second)} / ${formatCompactCount(progress.replay_per_second)}`],
+    ["Intake / replay", `${formatCompactCount(progress.intake_per_second)} / ${progress.replay_per_second ? formatCompactCount(progress.replay_per_second) : "–"}`],
     ["Throttle", createElement("span", { class: progress.throttled && "warn-text" },
       throttle ? `${formatCount(throttle)}/s` : progress.throttled ? "was on" : "off")],
     finished ? ["Worst p99", createLatency(impact?.pair_p99_micros)] : ["p99 now", createLatency(traffic?.p99_micros)],
