@@ -145,6 +145,11 @@ class MonitoringIT {
                             migration.symbol() + " " + migration.progress().phase())
                     .containsExactly("ETH-USD COMPLETED", "BTC-USD ABORTED");
 
+            int ownerId = cluster.admin.getStatus().findPair(1).ownerPartitionId();
+            cluster.processes.killMember(cluster.getMembers(Role.PARTITION).get(ownerId));
+            browser.waitForText("#summary section:nth-child(2) .headline", "Took over");
+            browser.waitForText("#summary", "partition-" + ownerId + " → " + (1 - ownerId));
+
             Object urls = browser.driver.executeScript(
                     "return location.href + performance.getEntriesByType('resource').map(entry => entry.name)");
             assertThat((String) urls).contains("/v1/overview").doesNotContain(token);

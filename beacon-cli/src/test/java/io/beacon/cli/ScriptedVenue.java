@@ -111,6 +111,7 @@ final class ScriptedVenue implements AutoCloseable {
                         .toList(),
                 migrations,
                 List.of(new Overview.MigrationImpact(100, 84_000, 4800, 14_000)),
+                List.of(new Overview.Takeover(12, "P12-USD", 11, 12, NOW_MILLIS - 300_000)),
                 LongStream.range(0, 8).map(group -> 300 * group).boxed().toList());
     }
 

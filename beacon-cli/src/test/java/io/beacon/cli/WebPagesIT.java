@@ -22,7 +22,8 @@ class WebPagesIT {
             browser.driver.get(venue.getUrl());
             browser.waitForText("#summary", "Moving BTC-USD");
             assertThat(browser.getText("#summary"))
-                    .contains("200,000 commands/s", "Yes, now: BTC-USD", "9,000 refused");
+                    .contains(
+                            "200,000 commands/s", "Yes, now: BTC-USD", "9,000 refused", "Took over P12-USD 5 min ago");
             assertThat(browser.getText("#migration")).contains("3.1 → 3.2", "48,211 entries", "191,000/s", "84 ms");
             assertThat(browser.getText("#migration .current")).startsWith("catch up");
             assertThat(browser.getText("#nodes .node-row")).contains("Group 6", "2 of 3", "journal-19");

@@ -44,6 +44,7 @@ final class LoadReports {
             PairView pair = view.findPair(row.pairId());
             if (pair != null) {
                 changed |= applyRow(getCopy(pair, partition), row, nowNanos);
+                pair.detectTakeover(clock);
             }
         }
         for (int index = partition.copies.size() - 1; index >= 0; index--) {

@@ -1,8 +1,11 @@
 package io.beacon.coordinator;
 
 import io.beacon.cluster.PairDefinition;
+import io.beacon.coordinator.admin.Overview;
 import io.beacon.coordinator.policy.PolicySettings;
 import io.beacon.coordinator.policy.SurgeDetector;
+import io.beacon.protocol.Epochs;
+import io.beacon.protocol.codec.PairRole;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +22,30 @@ final class PairView {
     @Nullable
     PairCopy lastOwner;
 
+    Overview.@Nullable Takeover lastTakeover;
+
+    private int ownerTerm;
+    private int ownerPartitionId = -1;
+
     PairView(PairDefinition definition, PolicySettings settings) {
         this.definition = definition;
         traffic = new TrafficSeries(definition.pairId());
         surge = new SurgeDetector(settings, definition.isTradingPair());
+    }
+
+    /** Records a takeover if {@link #lastOwner} has a higher term than the previous owner had. */
+    void detectTakeover(RunClock clock) {
+        if (lastOwner == null || lastOwner.role != PairRole.OWNER) {
+            return;
+        }
+        int term = Epochs.getTerm(lastOwner.epoch);
+        int partitionId = lastOwner.partition.getId();
+        if (ownerPartitionId >= 0 && term > ownerTerm) {
+            lastTakeover = new Overview.Takeover(
+                    getId(), definition.symbol(), ownerPartitionId, partitionId, clock.getEpochNanos() / 1_000_000);
+        }
+        ownerTerm = term;
+        ownerPartitionId = partitionId;
     }
 
     int getId() {

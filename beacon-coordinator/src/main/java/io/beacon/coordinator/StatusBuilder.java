@@ -72,6 +72,10 @@ final class StatusBuilder {
                         .map(migration -> context.traffic.findImpact(migration.migrationId()))
                         .filter(Objects::nonNull)
                         .toList(),
+                context.view.pairs.stream()
+                        .map(pair -> pair.lastTakeover)
+                        .filter(Objects::nonNull)
+                        .toList(),
                 Arrays.stream(commitStallMicros).boxed().toList());
     }
 

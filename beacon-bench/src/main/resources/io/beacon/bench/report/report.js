@@ -101,7 +101,7 @@ function createPhaseBar(migration) {
   const bands = listPhaseBands(migration);
   const getWidth = (seconds) => PHASE_BAR_WIDTH * seconds / (bands.at(-1).endTime - bands[0].startTime || 1);
   return [
-    createElement("svg", { class: "chart phase-bar", width: PHASE_BAR_WIDTH, height: 10 }, bands.map((band) => createElement("rect", {
+    createElement("svg", { class: "chart phase-bar", width: PHASE_BAR_WIDTH, height: 10, viewBox: `0 0 ${PHASE_BAR_WIDTH} 10` }, bands.map((band) => createElement("rect", {
       class: band.className, x: getWidth(band.startTime - bands[0].startTime), width: getWidth(band.endTime - band.startTime), height: 10,
     }))),
     createElement("div", { class: "legend" }, bands.map((band) =>

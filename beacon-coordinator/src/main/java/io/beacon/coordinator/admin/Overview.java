@@ -10,6 +10,7 @@ import java.util.List;
  * @param venue the traffic of all trading pairs together; its pairId is -1
  * @param migrations the newest migrations, newest first
  * @param impacts for each of migrations that this coordinator has observed
+ * @param takeovers the last takeover of each pair, as far as this coordinator has observed it
  * @param commitStallMicros for each journal group, the longest current wait of an owner for a commit
  */
 public record Overview(
@@ -19,7 +20,11 @@ public record Overview(
         List<Traffic> pairs,
         List<MigrationRecord> migrations,
         List<MigrationImpact> impacts,
+        List<Takeover> takeovers,
         List<Long> commitStallMicros) {
+
+    /** A pair's owner in a new term, and when this coordinator first heard from it. */
+    public record Takeover(int pairId, String symbol, int formerPartitionId, int partitionId, long epochMillis) {}
 
     /**
      * The last second of one pair, and its last 10 minutes.

@@ -18,6 +18,7 @@ export function createModel(overview) {
     status,
     nowMillis: overview.epoch_millis,
     venue: overview.venue,
+    takeovers: overview.takeovers.toSorted((first, second) => second.epoch_millis - first.epoch_millis),
     commitStallMicros: overview.commit_stall_micros,
     pairs,
     tradingPairs: pairs.filter((pair) => pair.pair_id !== SESSION_REGISTRY_PAIR_ID),

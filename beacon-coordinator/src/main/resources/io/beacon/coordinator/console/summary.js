@@ -60,6 +60,14 @@ function createHotCard({ status, tradingPairs }) {
 function createActionCard(model) {
   const title = "What Beacon did";
   const migration = model.activeMigrations[0] ?? model.migrations[0];
+  const takeovers = model.takeovers.filter((takeover) => model.nowMillis - takeover.epoch_millis < RECENT_MILLIS);
+  const [takeover] = takeovers;
+  const takeoverHeadline = takeover && `Took over ${formatSymbols(takeovers)} ${formatAge(model.nowMillis - takeover.epoch_millis)} ago`;
+  const takeoverLine = takeover && `${takeoverHeadline}.`;
+  if (takeover && (!migration || takeover.epoch_millis > getEndMillis(migration, model))) {
+    return createCard(title, "warn", takeoverHeadline,
+      `${takeover.symbol}: ${formatPartition(takeover.former_partition_id)} → ${takeover.partition_id}, after its owner failed.`);
+  }
   if (!migration) return createCard(title, "good", "No migration", "The history is empty.");
   const { phase, abort_reason: abortReason, throttle_per_second: throttle } = migration.progress;
   const recentCount = model.migrations.filter((other) => model.nowMillis - getStartMillis(other) < RECENT_MILLIS).length;
@@ -67,15 +75,15 @@ function createActionCard(model) {
   if (model.activeMigrations.length > 0) {
     return createCard(title, "active", `Moving ${formatSymbols(model.activeMigrations)}`,
       `${formatRoute(migration)}, in ${phase === "NONE" ? "request" : formatConstant(phase)}`
-        + `${throttle ? `, throttled to ${formatCount(throttle)}/s` : ""}.`, cause);
+        + `${throttle ? `, throttled to ${formatCount(throttle)}/s` : ""}.`, cause, takeoverLine);
   }
   const endMillis = getEndMillis(migration, model);
   const age = `${formatAge(model.nowMillis - endMillis)} ago`;
   return phase === "COMPLETED"
     ? createCard(title, "good", `Moved ${migration.symbol} ${age}`,
-      `${formatRoute(migration)} in ${formatMillis(endMillis - getStartMillis(migration))}.`, cause)
+      `${formatRoute(migration)} in ${formatMillis(endMillis - getStartMillis(migration))}.`, cause, takeoverLine)
     : createCard(title, "warn", `Aborted moving ${migration.symbol} ${age}`,
-      `${formatRoute(migration)}. Reason: ${formatConstant(abortReason)}.`, cause);
+      `${formatRoute(migration)}. Reason: ${formatConstant(abortReason)}.`, cause, takeoverLine);
 }
 
 function createImpactCard({ status, pairs, tradingPairs, venue, nowMillis }, venueHistory) {
