@@ -21,10 +21,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A shard's traffic on one pair. The window holds the forwarded entries that have no outcome yet, in the order in which
  * they were first sent; the owner's credit limit bounds it, and every new subscription resends it. Other entries wait
- * with their sessions, which get free credits in round-robin order.
+ * with their sessions, which get free credits in round-robin order. Delayed cancels may also use reserved credits.
  */
 final class PairChannel implements PairSubscription.Listener {
     private static final int MAX_BATCH_ENTRY_COUNT = 16_384;
+
+    /** A saturated owner serves shards in proportion to their windows, and a shard's cancels can exceed an equal share. */
+    private static final int RESERVED_CREDITS_PER_CREDIT = 2;
 
     private final Router router;
     private final ShardResources resources;
@@ -33,6 +36,7 @@ final class PairChannel implements PairSubscription.Listener {
     private final OutcomeDecoder outcome = new OutcomeDecoder();
     private final SlotQueue window = new SlotQueue();
     private final ArrayDeque<SessionPair> waitingSessions = new ArrayDeque<>();
+    private int usedReservedCreditCount;
     private @Nullable Slot firstUnsent;
     private @Nullable GapRecovery gapRecovery;
 
@@ -72,7 +76,7 @@ final class PairChannel implements PairSubscription.Listener {
     /** Takes a slot that holds an entry. It is sent at the end of this round if a credit is free. */
     void submitEntry(SessionPair sessionPair, Slot slot, boolean refusable) {
         if (waitingSessions.isEmpty() && hasCredit() && !isDeferred(sessionPair, slot)) {
-            forwardEntry(sessionPair, slot);
+            forwardEntry(sessionPair, slot, false);
             router.scheduleFlush(this);
             return;
         }
@@ -101,10 +105,11 @@ final class PairChannel implements PairSubscription.Listener {
                 deferredCount++;
             } else {
                 deferredCount = 0;
-                forwardEntry(sessionPair, sessionPair.removeOldestCommand());
+                forwardEntry(sessionPair, sessionPair.removeOldestCommand(), false);
             }
             rescheduleSession(sessionPair);
         }
+        forwardDelayedCancels();
         while (firstUnsent != null && subscription.canSendCommands()) {
             int entryCount = 0;
             for (; firstUnsent != null && entryCount < MAX_BATCH_ENTRY_COUNT; firstUnsent = firstUnsent.next) {
@@ -133,8 +138,8 @@ final class PairChannel implements PairSubscription.Listener {
             }
             rescheduleSession(sessionPair);
         }
-        if (hasWaitingSessions() && hasCredit()) {
-            router.scheduleFlush(this); // The commands behind a refused scan can leave now.
+        if (hasWaitingSessions()) {
+            router.scheduleFlush(this); // A command behind a refused order may be able to leave now.
         }
     }
 
@@ -172,7 +177,34 @@ final class PairChannel implements PairSubscription.Listener {
     }
 
     private boolean hasCredit() {
-        return subscription.canSendCommands() && window.getSlotCount() < subscription.getCreditLimit();
+        return subscription.canSendCommands()
+                && window.getSlotCount() - usedReservedCreditCount < subscription.getCreditLimit();
+    }
+
+    /** Gives reserved credits, in round-robin order, to cancels that have waited longer than any order may. */
+    private void forwardDelayedCancels() {
+        if (waitingSessions.isEmpty()
+                || !subscription.canSendCommands()
+                || pairId == Records.SESSION_REGISTRY_PAIR_ID) {
+            return;
+        }
+        long latestQueuedNanos = resources.clock().getNanos()
+                - MILLISECONDS.toNanos(resources.settings().maxQueueDelayMillis());
+        int reservedCreditCount = RESERVED_CREDITS_PER_CREDIT * subscription.getCreditLimit();
+        int skippedCount = 0;
+        while (skippedCount < waitingSessions.size() && usedReservedCreditCount < reservedCreditCount) {
+            SessionPair sessionPair = waitingSessions.removeFirst();
+            Slot cancel = sessionPair.unrefusableCommands.peekFirst();
+            if (cancel != null
+                    && cancel.queuedNanos <= latestQueuedNanos
+                    && cancel == sessionPair.peekOldestCommand()) {
+                skippedCount = 0;
+                forwardEntry(sessionPair, sessionPair.removeOldestCommand(), true);
+            } else {
+                skippedCount += sessionPair.hasQueuedCommands() ? 1 : 0;
+            }
+            rescheduleSession(sessionPair);
+        }
     }
 
     /** While the owner reduces the credits, a session has one scan at a time, so others wait for at most that one. */
@@ -182,7 +214,9 @@ final class PairChannel implements PairSubscription.Listener {
                 && slot.isScan();
     }
 
-    private void forwardEntry(SessionPair sessionPair, Slot slot) {
+    private void forwardEntry(SessionPair sessionPair, Slot slot, boolean usesReservedCredit) {
+        slot.usesReservedCredit = usesReservedCredit;
+        usedReservedCreditCount += usesReservedCredit ? 1 : 0;
         slot.state = Slot.State.FORWARDED;
         sessionPair.forwarded = true;
         sessionPair.forwardedScanCount += slot.isScan() ? 1 : 0;
@@ -278,6 +312,7 @@ final class PairChannel implements PairSubscription.Listener {
         }
         Slot slot = window.removeAfter(previous);
         slot.getSessionPair().forwardedScanCount -= slot.isScan() ? 1 : 0;
+        usedReservedCreditCount -= slot.usesReservedCredit ? 1 : 0;
         return slot;
     }
 

@@ -31,6 +31,10 @@ final class Slot {
 
     final UnsafeBuffer record = new UnsafeBuffer(new byte[OUTCOME_LENGTH]);
     State state = State.QUEUED;
+
+    /** While FORWARDED, whether the entry uses one of the credits that are reserved for cancels. */
+    boolean usesReservedCredit;
+
     long requestSequence;
     long arrivalNanos;
     long queuedNanos;

@@ -133,6 +133,53 @@ class AdmissionTest {
     }
 
     @Test
+    void shouldGiveDelayedCancelsReservedCreditsWithoutStarvingAnotherSession() {
+        startCluster(Map.of());
+        TestClient lightClient = TestClient.createLoggedIn(cluster, 2, 0);
+        limitCredits(10);
+        for (int count = 0; count < 1000; count++) {
+            client.sendCancel(1, 1);
+        }
+        cluster.runForMillis(45);
+        assertThat(pair.uncommittedEntries).hasSize(10);
+        cluster.runForMillis(15);
+        assertThat(pair.uncommittedEntries).hasSize(30);
+
+        lightClient.sendOrders(1, 1);
+        for (int millis = 0; millis < 10; millis++) {
+            pair.commitEntries(10);
+            cluster.runForMillis(1);
+        }
+
+        assertThat(lightClient.getUnresolvedCount()).isZero();
+        pair.committing = true;
+        assertThat(lightClient.waitForResults()).containsExactly("ACCEPTED 1");
+        assertThat(client.waitForResults()).hasSize(1000);
+        assertThat(pair.maxUncommittedCount).isEqualTo(30);
+    }
+
+    @Test
+    void shouldPassCancelsAboveTheirShardsEqualShareOfASaturatedPair() {
+        startCluster(Map.of());
+        TestClient otherShardClient = TestClient.createLoggedIn(cluster, 2, 1);
+        limitCredits(20);
+        for (int millis = 0; millis < 1000; millis++) {
+            for (int count = 0; count < 7; count++) {
+                client.sendCancel(1, 1);
+            }
+            otherShardClient.sendOrders(1, 10);
+            pair.commitEntries(10);
+            cluster.runForMillis(1);
+        }
+        int unresolvedCount = client.getUnresolvedCount();
+        pair.committing = true;
+        client.waitForResults();
+        otherShardClient.waitForResults();
+
+        assertThat(unresolvedCount).isLessThan(7 * 70);
+    }
+
+    @Test
     void shouldLimitOrderRateAndExemptCancels() {
         startCluster(Map.of("max_orders_per_second", 2));
         client.sendOrders(1, 3);
