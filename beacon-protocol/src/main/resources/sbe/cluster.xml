@@ -93,7 +93,8 @@
   </sbe:message>
 
   <!-- Partition or feed to consumer; the payload is the selected outcomes in (previousCursor, cursor]. creditLimit
-       is the number of unresolved commands that this gateway may have on the pair. -->
+       is the number of unresolved commands that this gateway may have on the pair; delayed cancels may add twice as
+       many. -->
   <sbe:message name="OutcomeBatch" id="104">
     <field name="pairId" id="1" type="int32"/>
     <field name="subscriptionId" id="2" type="int32"/>
@@ -279,8 +280,8 @@
     <field name="sequence" id="1" type="int64"/>
   </sbe:message>
 
-  <!-- Target to source, periodically and on reaching a probe. stepCount grows while the target prepares memory or
-       loads the snapshot. appliedSequence is -1 until the state is loaded. probeSequence is the last probe
+  <!-- Target to source, periodically and on reaching a probe. stepCount grows while the target prepares memory, loads
+       the snapshot or matches. appliedSequence is -1 until the state is loaded. probeSequence is the last probe
        reached, or -1. -->
   <sbe:message name="MigrationProgress" id="143">
     <field name="stepCount" id="1" type="int64"/>

@@ -4,6 +4,8 @@ import io.beacon.protocol.codec.MigrationProbeEncoder;
 import io.beacon.protocol.codec.MigrationProgressDecoder;
 import io.beacon.runtime.Connection;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The source's view of the catch-up phase. It names its last sequenced entry as a probe; both sides hash their state
@@ -17,12 +19,16 @@ final class CatchUp {
         HASH_MISMATCH
     }
 
+    private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
+
     /** Bounds the Handoff message, and the applied entries that the source keeps for it. */
     private static final int MAX_TAIL_ENTRY_COUNT = 1 << 17;
     /** A slow network adds its round trip to every probe, so the budget grows until cutover is possible. */
     private static final int BUDGET_GROWTH_DIVISOR = 50;
 
     private static final long MAX_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long LARGE_ENTRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private final PartitionContext context;
     private final OwnedPair pair;
     private final MigrationReport report;
@@ -30,6 +36,8 @@ final class CatchUp {
     private final CatchUpThrottle throttle;
     private final MigrationProbeEncoder probeEncoder = new MigrationProbeEncoder();
     private long targetSequence;
+    private long targetStepCount;
+    private long targetEntryStartNanos;
     private long probeSequence;
     private long probeSentNanos;
     private long answerNanos;
@@ -51,6 +59,7 @@ final class CatchUp {
         this.connection = connection;
         this.targetSequence = targetSequence;
         progressNanos = context.getNanos();
+        targetEntryStartNanos = progressNanos;
         throttle = new CatchUpThrottle(
                 progressNanos,
                 TimeUnit.MILLISECONDS.toNanos(context.settings.catchUpMillis()),
@@ -60,10 +69,17 @@ final class CatchUp {
     }
 
     void onProgress(MigrationProgressDecoder progress) {
+        long nowNanos = context.getNanos();
+        if (progress.appliedSequence() != targetSequence) {
+            targetEntryStartNanos = nowNanos;
+        } else if (progress.stepCount() != targetStepCount && nowNanos - targetEntryStartNanos > LARGE_ENTRY_NANOS) {
+            smallestLag = Long.MAX_VALUE; // The lag grows during one large command; progress counts from its end.
+        }
+        targetStepCount = progress.stepCount();
         targetSequence = progress.appliedSequence();
         if (!answered && targetSequence >= probeSequence) {
             answered = true;
-            answerNanos = context.getNanos();
+            answerNanos = nowNanos;
             answerHasHash = progress.probeSequence() == probeSequence;
             answerHash = progress.probeHash();
         }
@@ -113,6 +129,17 @@ final class CatchUp {
         long limitPerSecond = throttle.updateLimit(nowNanos, sourceSequence, targetSequence);
         report.replayPerSecond = throttle.getReplayPerSecond();
         if (limitPerSecond != report.throttlePerSecond) {
+            if (report.throttlePerSecond == 0 || limitPerSecond == 0) {
+                LOG.info(
+                        "throttle {}: pairId={}, migrationId={}, limitPerSecond={}, demandPerSecond={}, replayPerSecond={}, lagEntryCount={}",
+                        limitPerSecond == 0 ? "ends" : "starts",
+                        report.pairId,
+                        report.migrationId,
+                        limitPerSecond,
+                        throttle.getDemandPerSecond(),
+                        report.replayPerSecond,
+                        report.lagEntryCount);
+            }
             if (report.throttlePerSecond == 0) {
                 smallestLag = Long.MAX_VALUE; // The lag grew until now; progress counts from here.
             }

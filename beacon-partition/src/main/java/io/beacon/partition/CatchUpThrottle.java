@@ -14,13 +14,19 @@ final class CatchUpThrottle {
     private static final int MIN_WINDOW_COUNT = 3;
 
     /** A target that has applied nothing for this many windows has stopped. */
-    private static final int STALL_WINDOW_COUNT = 2;
+    private static final int STALL_WINDOW_COUNT = 3;
 
     /** With less backlog than this, the target waits for entries, and its rate says nothing about its capacity. */
     private static final double MIN_BACKLOG_SECONDS = 0.01;
 
-    /** Intake is never cut below this share of the replay rate. */
+    /** With less backlog than this, a throttled target replays only what the throttle admits. */
+    private static final double FINAL_BACKLOG_SECONDS = 0.1;
+
+    /** Intake is never cut below this share of the replay rate, nor below this share of the demand if that converges. */
     private static final double MIN_INTAKE_SHARE = 0.5;
+
+    /** An intake of at most this share of the replay rate converges although the rates are inexact. */
+    private static final double CONVERGING_INTAKE_SHARE = 0.75;
 
     /** No throttle starts for a target that replays less than this share of the demand. It is abandoned instead. */
     private static final double START_REPLAY_SHARE = 0.2;
@@ -66,25 +72,40 @@ final class CatchUpThrottle {
         }
         windowCount++;
         storePositions(nowNanos, sourceSequence, targetSequence);
-        replayPerSecond = computeRate(targetSequences);
-        if (startCount == 0) {
-            demandPerSecond = computeRate(sourceSequences);
-        }
         long lag = sourceSequence - targetSequence;
+        if (limitPerSecond > 0 && lag < replayPerSecond * FINAL_BACKLOG_SECONDS) {
+            // Following the measured rate here would lower the limit, and with it that rate, in every window.
+            limitPerSecond = isStalled()
+                    ? 0
+                    : Math.min(limitPerSecond, (long) Math.ceil(replayPerSecond * CONVERGING_INTAKE_SHARE));
+            return limitPerSecond;
+        }
+        replayPerSecond = computeRate(targetSequences, RATE_WINDOW_COUNT);
+        if (startCount == 0) {
+            demandPerSecond = computeRate(sourceSequences, RATE_WINDOW_COUNT);
+        }
         if (windowCount >= MIN_WINDOW_COUNT && lag > Math.max(replayPerSecond * MIN_BACKLOG_SECONDS, 1)) {
             limitPerSecond = computeLimit(nowNanos, lag);
         }
         return limitPerSecond;
     }
 
+    /** Returns the target's rate in the last window. */
     long getReplayPerSecond() {
-        return (long) replayPerSecond;
+        return windowCount == 0 ? 0 : (long) computeRate(targetSequences, 1);
+    }
+
+    long getDemandPerSecond() {
+        return (long) demandPerSecond;
+    }
+
+    private boolean isStalled() {
+        return targetSequences[getIndex(0)] == targetSequences[getIndex(STALL_WINDOW_COUNT)];
     }
 
     private long computeLimit(long nowNanos, long lag) {
         boolean throttling = limitPerSecond > 0;
-        boolean stalled = targetSequences[getIndex(0)] == targetSequences[getIndex(STALL_WINDOW_COUNT)];
-        if (stalled || replayPerSecond < demandPerSecond * (throttling ? STOP_REPLAY_SHARE : START_REPLAY_SHARE)) {
+        if (isStalled() || replayPerSecond < demandPerSecond * (throttling ? STOP_REPLAY_SHARE : START_REPLAY_SHARE)) {
             return 0;
         }
         if (!throttling) {
@@ -96,7 +117,11 @@ final class CatchUpThrottle {
             throttledDeadlineNanos = nowNanos + catchUpNanos;
         }
         double intake = computeConvergingIntake(lag, throttledDeadlineNanos - nowNanos);
-        return (long) Math.ceil(Math.max(intake, replayPerSecond * MIN_INTAKE_SHARE));
+        // Cancels are about 40% of the demand and are never refused, so a lower limit would queue them.
+        double minIntake = Math.min(
+                Math.max(replayPerSecond, demandPerSecond) * MIN_INTAKE_SHARE,
+                replayPerSecond * CONVERGING_INTAKE_SHARE);
+        return (long) Math.ceil(Math.max(intake, minIntake));
     }
 
     /** Returns the intake at which the lag reaches 0 after remainingNanos. It is negative if there is none. */
@@ -104,9 +129,9 @@ final class CatchUpThrottle {
         return replayPerSecond - lag / Math.max(remainingNanos / NANOS_PER_SECOND, MIN_REMAINING_SECONDS);
     }
 
-    private double computeRate(long[] sequences) {
+    private double computeRate(long[] sequences, int maxWindowCount) {
         int newestIndex = getIndex(0);
-        int oldestIndex = getIndex(Math.min(windowCount, RATE_WINDOW_COUNT));
+        int oldestIndex = getIndex(Math.min(windowCount, maxWindowCount));
         return (sequences[newestIndex] - sequences[oldestIndex])
                 * NANOS_PER_SECOND
                 / (timesNanos[newestIndex] - timesNanos[oldestIndex]);

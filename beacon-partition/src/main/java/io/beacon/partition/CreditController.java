@@ -9,7 +9,7 @@ import java.util.function.IntSupplier;
  */
 final class CreditController {
     /** The work that all shards together may have outstanding on a saturated or expensive pair. */
-    private static final double MAX_OUTSTANDING_WORK_UNITS = 65_536;
+    private static final double MAX_OUTSTANDING_WORK_UNITS = 32_768;
 
     /** Lets ordinary commands pass at a useful rate next to an expensive one. */
     private static final int MIN_CREDIT_LIMIT = 64;

@@ -6,6 +6,7 @@ import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.EntryDecoder;
 import java.nio.ByteOrder;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This partition's copy of a pair: its state, the entries that wait to be applied and its recent outcomes. It applies
@@ -33,6 +34,7 @@ final class PairReplica {
     private long reachedProbeSequence = -1;
     private long probeHash;
     private long probeNanos;
+    private @Nullable Runnable boundaryTask;
 
     PairReplica(PartitionContext context, PairDefinition definition, PairState state) {
         this.context = context;
@@ -69,6 +71,9 @@ final class PairReplica {
         long startNanos = context.getNanos();
         long sequence = state.getAppliedSequence() + 1;
         int entryCount = entries.getContiguousCount(sequence, Math.min(committedSequence, probeSequence));
+        if (boundaryTask != null) {
+            entryCount = 1;
+        }
         int completedCount = state.applyEntries(
                 entries.getBuffer(sequence), entries.getOffset(sequence), entryCount, workUnits, outcomes);
         workUnitCount += completedCount < entryCount ? workUnits : completedCount;
@@ -76,6 +81,13 @@ final class PairReplica {
         long elapsedNanos = context.getNanos() - startNanos;
         busyNanos += elapsedNanos;
         longestSliceNanos = Math.max(longestSliceNanos, elapsedNanos);
+        runBoundaryTask();
+    }
+
+    /** Runs task now, or at the end of the current entry, which need not be the end of a round. null cancels it. */
+    void runBetweenEntries(@Nullable Runnable task) {
+        boundaryTask = task;
+        runBoundaryTask();
     }
 
     /** Records the state hash when entry sequence has been applied. Has no effect if the state is past it. */
@@ -140,6 +152,14 @@ final class PairReplica {
         entries.reset(0);
         outcomes.reset(0);
         state.close();
+    }
+
+    private void runBoundaryTask() {
+        Runnable task = boundaryTask;
+        if (task != null && state.isBetweenEntries()) {
+            boundaryTask = null;
+            task.run();
+        }
     }
 
     private void checkProbe() {

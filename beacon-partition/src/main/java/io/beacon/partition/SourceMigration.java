@@ -154,26 +154,31 @@ final class SourceMigration implements ConnectionHandler {
     }
 
     private void advanceSnapshot(Connection target) {
-        PairState state = pair.replica.state;
         long pauseNanos = pair.replica.takeLongestSliceNanos();
-        if (freezePending && state.isBetweenEntries() && !state.hasOpenSnapshot()) {
-            freezePending = false;
-            long startNanos = context.getNanos();
-            Snapshot snapshot = state.freeze();
-            report.snapshotMaxPauseNanos = context.getNanos() - startNanos;
-            report.restingOrderCount = state.getRestingOrderCount();
-            report.snapshotBytes = snapshot.getSizeBytes();
-            sender = new SnapshotSender(
-                    context.environment,
-                    context.snapshotWorker,
-                    target,
-                    snapshot,
-                    context.settings.snapshotBytesPerSecond(),
-                    () -> {});
-        } else if (sender != null) {
+        if (sender != null) {
             // A slice includes the page copies that the open snapshot causes.
             report.snapshotMaxPauseNanos = Math.max(report.snapshotMaxPauseNanos, pauseNanos);
+        } else if (freezePending && !pair.replica.state.hasOpenSnapshot()) {
+            progressNanos = context.getNanos(); // Waiting for the end of a large command is not the target's failure.
+            pair.replica.runBetweenEntries(() -> startSnapshot(target));
         }
+    }
+
+    private void startSnapshot(Connection target) {
+        freezePending = false;
+        PairState state = pair.replica.state;
+        long startNanos = context.getNanos();
+        Snapshot snapshot = state.freeze();
+        report.snapshotMaxPauseNanos = context.getNanos() - startNanos;
+        report.restingOrderCount = state.getRestingOrderCount();
+        report.snapshotBytes = snapshot.getSizeBytes();
+        sender = new SnapshotSender(
+                context.environment,
+                context.snapshotWorker,
+                target,
+                snapshot,
+                context.settings.snapshotBytesPerSecond(),
+                () -> {});
     }
 
     private void onProgress(Connection target, MigrationProgressDecoder progress) {
@@ -243,6 +248,7 @@ final class SourceMigration implements ConnectionHandler {
     }
 
     private void close() {
+        pair.replica.runBetweenEntries(null);
         closeSender();
         if (timer != null) {
             timer.cancel();

@@ -184,7 +184,7 @@ final class TargetMigration implements ConnectionHandler {
         PairReplica replica = pair.getReplica();
         context.message
                 .beginMessage(progressEncoder)
-                .stepCount(stepCount)
+                .stepCount(replica == null ? stepCount : replica.getWorkUnitCount())
                 .appliedSequence(replica == null ? -1 : replica.state.getAppliedSequence())
                 .probeSequence(replica == null || !canAppend() ? -1 : replica.getReachedProbeSequence())
                 .probeHash(replica == null ? 0 : replica.getProbeHash());

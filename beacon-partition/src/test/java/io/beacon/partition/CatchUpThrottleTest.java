@@ -40,8 +40,9 @@ class CatchUpThrottleTest {
     void shouldConvergeWhenReplayIsSlowerThanIntake() {
         Result result = runCatchUp(200_000, 150_000, 600_000);
 
-        assertThat(result.seconds()).isLessThan(10);
-        assertThat(result.lowestLimit()).isGreaterThanOrEqualTo(74_000);
+        // Half of the demand passes, so the lag falls by 50,000 entries per second.
+        assertThat(result.seconds()).isBetween(12.0, 12.5);
+        assertThat(result.lowestLimit()).isGreaterThanOrEqualTo(100_000);
     }
 
     @Test

@@ -23,7 +23,7 @@ class CreditControllerTest {
     @Test
     void shouldBoundTheTotalOfAllShardsWhileThePairIsSaturated() {
         runRounds(30, 1024, 2048, true);
-        assertThat(credits.computeCreditLimit(nowNanos, 0)).isEqualTo(32_768 / SENDER_COUNT);
+        assertThat(credits.computeCreditLimit(nowNanos, 0)).isEqualTo(16_384 / SENDER_COUNT);
 
         runRounds(1, 1024, 2048, false);
         assertThat(credits.computeCreditLimit(nowNanos, 0)).isEqualTo(DEFAULT_CREDIT_LIMIT);

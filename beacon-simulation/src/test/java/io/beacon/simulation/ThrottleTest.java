@@ -58,8 +58,8 @@ class ThrottleTest {
 
         assertThat(result.migration().isCompleted()).isTrue();
         assertThat(result.migration().progress().throttled()).isTrue();
-        // The initial lag of 6,000 entries, and 1,000 more for each of up to 6 s of catch-up.
-        assertThat(result.refusalCount()).isBetween(6_000L, 12_000L);
+        // The initial lag of 6,000 entries, and 1,000 more for each of up to 7 s of catch-up.
+        assertThat(result.refusalCount()).isBetween(6_000L, 13_000L);
     }
 
     @Test
