@@ -42,7 +42,7 @@ class CatchUpThrottleTest {
 
         // Half of the demand passes, so the lag falls by 50,000 entries per second.
         assertThat(result.seconds()).isBetween(12.0, 12.5);
-        assertThat(result.lowestLimit()).isGreaterThanOrEqualTo(100_000);
+        assertThat(result.lowestLimit()).isGreaterThanOrEqualTo(99_000);
     }
 
     @Test

@@ -88,11 +88,11 @@ final class Trader {
         command.quantity = quantity;
     }
 
-    /** The limit is the highest price, so the matcher has to consider every sell order. */
+    /** The limit is the highest price whose product with quantity is valid, so the matcher has to consider every sell order. */
     void prepareFillOrKillBuy(Command command, long quantity) {
         prepareMarketOrder(command, Side.BUY, quantity);
         command.kind = CommandKind.FILL_OR_KILL;
-        command.price = pair.definition().maxPrice();
+        command.price = Math.min(pair.definition().maxPrice(), Long.MAX_VALUE / Math.max(1, quantity));
     }
 
     private CommandKind adjustKind(CommandKind kind) {

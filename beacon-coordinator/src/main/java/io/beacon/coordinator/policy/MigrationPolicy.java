@@ -26,7 +26,7 @@ public final class MigrationPolicy {
     private static final long SUSTAINED_OVERLOAD_NANOS = MILLISECONDS.toNanos(1_000);
     /** A move between shared partitions must lower the higher of their utilizations by this much. */
     private static final double MIN_IMPROVEMENT = 0.1;
-    /** A hot pair with at least this load displaces one from a spare, if it has DISPLACEMENT_FACTOR times its load. */
+    /** A hot pair with at least this load displaces one from a spare, if it has DISPLACEMENT_FACTOR times its load and rate. */
     private static final double MIN_DISPLACING_LOAD = 0.2;
 
     private static final double DISPLACEMENT_FACTOR = 2;
@@ -149,6 +149,8 @@ public final class MigrationPolicy {
             List<PairLoad> occupants = pairs.stream()
                     .filter(other -> other.state().isHot() && !other.pinned() && isMovable(other))
                     .filter(other -> other.load() * DISPLACEMENT_FACTOR <= pair.load())
+                    // Loads on different partitions are too noisy to compare by themselves.
+                    .filter(other -> other.commandsPerSecond() * DISPLACEMENT_FACTOR <= pair.commandsPerSecond())
                     .filter(other -> getSource(other).reported.spare()
                             && getSource(other).countHotPairs() == 1)
                     .sorted(Comparator.comparingDouble(PairLoad::load))

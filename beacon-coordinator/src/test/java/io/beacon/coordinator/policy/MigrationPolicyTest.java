@@ -119,8 +119,8 @@ class MigrationPolicyTest {
     }
 
     @Test
-    void shouldNotDisplaceAHotPairOfSimilarLoad() {
-        pairs.add(new PairLoad(1, 2, 1, -1, List.of(), false, State.SURGING, 3e5, 1e4, 0.3, 0));
+    void shouldNotDisplaceAHotPairOfSimilarRate() {
+        pairs.add(new PairLoad(1, 2, 1, -1, List.of(), false, State.SURGING, 3e5, 1e4, 0.2, 0));
         addPair(2, 0, State.SURGING, 0.5);
         addPair(3, 0, State.COOL, 0.1);
 
