@@ -46,8 +46,47 @@ arriving at the next one. `AutomaticMigrationTest.shouldGiveAWaitingHotPairASpar
 A coordinator that starts during a surge learns the surge's rate as the baseline, and would send the pair home. The
 leader therefore stores each hot pair's baseline.
 
-## Not measured
+In the first `choke` run, three of the nine steady pairs passed the maximum threshold of 100,000/s while a backlog drained,
+and moved. That maximum now applies only to a pair with at least half of its partition's commands.
 
-The `overload` rule and the move to a shared partition have run only against modelled load, not in the `choke` and
-`correlated` scenarios. The overload limits, the factor 2 on matching time and the assumed capacity are first
-estimates.
+In the first `correlated` run, two small surges were confirmed first and took both spares, so ranking by harm had no
+effect. Two further pairs moved because the source still counted as overloaded after a planned move had relieved it, and
+two cool pairs went to another partition because their home was briefly unsuitable.
+
+## Comparison
+
+`MarketEventTest` runs the real coordinator against modelled partitions of 1,000,000 commands/s: three shared, two spares,
+nine pairs. In each event four pairs ramp to between 30,000/s and 850,000/s for 8 s. A migration takes 200 ms and costs
+nothing in this model. Figures are means per event, over 10 seeds of 6 events.
+
+| Policy | Migrations | Seconds of calm pairs on a partition over half full | Commands above capacity |
+|---|---|---|---|
+| Overload only, without a rate threshold | 1.2 | 13.4 | 89,817 |
+| One threshold of 100,000/s | 3.5 | 4.3 | 4,312 |
+| Baseline threshold, the first pair keeps its spare | 3.6 | 6.2 | 1,623 |
+| With displacement, and 10 s before any further move | 4.2 | 4.9 | 19,905 |
+| **With displacement, and 1 s before leaving an overload** | 4.2 | 4.9 | 3,525 |
+| The same with a cool-down of 1 s | 5.1 | 3.4 | 0 |
+
+Displacement alone made overload worse: a move decided during a ramp can put two large pairs together, and neither could
+move again. The fixed threshold does about as well here, because the small surges that it ignores are harmless in the
+model, but it misses the 20,000/s surge of a small machine. The short cool-down is best in a model where moves are free.
+It was not chosen because the pair in `flapping`, calm for 1 to 3 s at a time, would be free to return between surges.
+
+On real processes, noise in the load estimate let a pair at 126,000/s displace one at 93,000/s. Displacement therefore
+also requires twice the rate. That condition was added after this table was measured.
+
+## Calibration
+
+Per-second means of load reports, on a 32-core machine with a load average of 20 to 65 from other work:
+
+| Partition | Commands/s | Thread busy | Time spent matching |
+|---|---|---|---|
+| One large book, light | 240,000 | 76 to 88% | 15 to 21% |
+| One large book, moderate | 600,000 | 90% | 26% |
+| One large book, saturated | 580,000 to 1,310,000 | 92 to 100% | 41 to 49% |
+| Ten pairs, saturated | 600,000 to 700,000 | 89 to 100% | 40 to 44% |
+
+The saturated rate varied twofold with the machine's other load, while the share of matching stayed near 45%. Utilization
+is therefore that share divided by 0.45. The second term, for cheap commands, assumed a capacity of 1,000,000/s. It now
+uses 2,200,000/s, the highest rate seen on a quiet machine. The 45% was not measured on a quiet machine.

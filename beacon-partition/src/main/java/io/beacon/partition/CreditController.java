@@ -12,7 +12,7 @@ final class CreditController {
     private static final double MAX_OUTSTANDING_WORK_UNITS = 32_768;
 
     /** Lets ordinary commands pass at a useful rate next to an expensive one. */
-    private static final int MIN_CREDIT_LIMIT = 64;
+    private static final int MIN_CREDIT_LIMIT = 256;
 
     /** While throttled, gateways may have this much time of commands outstanding. */
     private static final long THROTTLED_MILLIS = 10;

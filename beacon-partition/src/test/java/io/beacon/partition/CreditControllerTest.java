@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class CreditControllerTest {
-    private static final int SENDER_COUNT = 80;
+    private static final int SENDER_COUNT = 40;
 
     private final CreditController credits = new CreditController(() -> SENDER_COUNT, 0, 0, 0);
     private long nowNanos;
@@ -32,7 +32,7 @@ class CreditControllerTest {
     @Test
     void shouldReduceCreditsForExpensiveCommandsUntilCheapOnesFollow() {
         runRounds(10, 1, 50_000, false);
-        assertThat(credits.computeCreditLimit(nowNanos, 0)).isEqualTo(64);
+        assertThat(credits.computeCreditLimit(nowNanos, 0)).isEqualTo(256);
 
         runRounds(80, 64, 64, false);
         assertThat(credits.computeCreditLimit(nowNanos, 0)).isEqualTo(DEFAULT_CREDIT_LIMIT);

@@ -1,0 +1,42 @@
+# Throttling a pair during catch-up
+
+## Problem
+
+A target that replays more slowly than commands arrive never reaches cutover. A throttle makes it converge, and each
+command that it withholds is a refusal. The worst result is to refuse orders and then abort, which the first design did in
+`slow-catch-up`.
+
+## Options
+
+`ThrottleTest` runs real nodes in the simulator: 4,000 orders/s without retries, and a target that starts 1.4 s behind.
+Each cell gives the refusals and the duration of catch-up. Replay rates are shares of the demand.
+
+| Throttle | Replays 125% | Replays 75% | 75%, in bursts of 40 ms every 160 ms | Replays 10% | 75%, stops after 1 s |
+|---|---|---|---|---|---|
+| None | 0, 6.1 s | 0, aborted | 0, aborted | 0, aborted | 0, aborted |
+| Stop intake | 4,391, 1.4 s | 8,154, 2.4 s | 8,282, 2.4 s | running after 15 s | 4,296, aborted |
+| Half of the demand | 3,652, 2.2 s | 12,477, 6.6 s | 12,453, 6.6 s | 3,941, aborted | 2,109, aborted |
+| 3 s deadline, rates of one 100 ms window | 2,830, 3.0 s | 10,081, 4.3 s | 1,475, aborted | 0, aborted | 2,190, aborted |
+| Rates of 500 ms, floor at half of the replay rate | 0, 6.1 s | 10,634, 4.7 s | 10,099, 4.3 s | 0, aborted | 2,234, aborted |
+| **The same, floor at half of the demand** | 0, 6.1 s | 12,454, 6.6 s | 12,506, 6.6 s | 0, aborted | 2,021, aborted |
+
+Stopping intake refuses least when a throttle is needed at all, because the deficit accrues for the shortest time. It also
+stops cancels: its slowest result took 853 ms, against at most 67 ms for the others. The same reason chose the last row
+over the one before it. Cancels are 42% of the benchmark's flow, and half of a replay rate of 80% is less than that. This
+test sends no cancels, so it shows only the cost of that choice.
+
+A target that gains on the source needs no throttle, and waiting refuses nothing. It gets 12 s.
+
+## What failed
+
+- One window without progress ended the throttle, the queued commands inflated the measured demand, and the lag set no new
+  minimum. Rates are now averages, the demand is measured only before the first start, and stopping has a lower threshold
+  than starting.
+- A target that has caught up replays only what the throttle admits, so a limit derived from its rate would fall in every
+  window. The estimate is now held during the last 100 ms of backlog.
+- Reporting the averaged replay rate gave the benchmark's `restrict_cpu` controller a delayed input. With it, one of two
+  throttled migrations in `slow-catch-up --scale 0.5` aborted. With the last window's rate reported, the held estimate and
+  the higher floor, both completed, after 3.9 and 4.7 s of catch-up. Those three changes were not measured separately.
+- A mass cancel of 2,100,000 orders delayed a snapshot by 1.5 s, close to the progress timeout of 2 s. In
+  `LargeCommandTest` a longer one aborted the migration. Work on one large command now counts as progress, and the source
+  freezes at the end of that command instead of waiting for a round to end between two commands.

@@ -1,0 +1,62 @@
+# What real overload found
+
+All runs were single runs on a 32-core machine with a load average of 15 to 80 from other work. One partition saturated at
+about 1,000,000 commands/s there, so the larger scenarios were scaled down. Tail latencies include that noise.
+
+## A fixed credit limit does not bound delay
+
+A forwarded command cannot be refused or overtaken, and 4,096 credits are milliseconds of ordinary commands but seconds of
+expensive ones. One session sent 1,000 unfillable fill-or-kill orders per second for 2 s, each examining 50,000 orders.
+Twenty other sessions sent 6,000 commands/s, half of them on that pair.
+
+| Credits | Others' worst-second p99 | Others refused |
+|---|---|---|
+| Always 4,096 | 15.7 s | 20.5% |
+| By work, at least 64; one scan per session | infinite: some orders were never accepted | 6.6% |
+| **By work, at least 256; one scan per session** | 346 ms in the first second, then under 40 ms | 0.8% |
+
+With 64 credits the ordinary commands could not get past one check at a time. The average cost is in work units, not time,
+so that a descheduled thread does not look like an expensive pair. The total of 32,768 units for a saturated pair is
+reasoned, not tuned: about 15 ms of work on this machine, whatever the number of shards.
+
+The first version of this experiment showed no harm with any design. Its orders were rejected for their notional value and
+examined nothing.
+
+## Equal shares starve a shard's cancels
+
+A saturated owner serves shards in proportion to their windows. In `AdmissionTest`, one shard sends cancels at 70% of the
+capacity and another sends orders at 100%. After 1 s the first had 2,010 unresolved cancels, and growing. With reserved
+credits it has 398.
+
+The reserve first applied to cancels that had waited 10 ms. In an overload every cancel waits that long behind orders, so
+the reserve only deepened the owner's queue: in `overload --scale 0.4` the cancels' median was 103 to 145 ms, against 33 to
+81 ms without a reserve, though on a machine that was about 15% slower at the time. It now applies after 50 ms, which no
+order can cause.
+
+## Resuming a long chain was quadratic
+
+A market maker with 2,100,000 orders was disconnected as a slow consumer when its book was cancelled, and had not finished
+its login 40 s later. The gateway requests a chain one buffer at a time, and the feed walked the whole remainder backward
+for each request. The feed now keeps the interval boundaries that it has found. That run has not been repeated with a
+disconnection, so the gain is not measured.
+
+## Runs
+
+| Scenario | Result |
+|---|---|
+| `overload --scale 0.4`: 1,320,000/s for 4 s | Goodput of 695,000/s in the first second, with the generator 758 ms late, then 1,100,000 to 1,280,000/s. The p99 was back at 9 ms in the second second after the load fell. In another run, a gateway grew by 2% and the partition from 815 to 1,145 MiB, including the preload. |
+| `choke --scale 0.35` | The hot pair moved in 427 ms, 211 ms after the threshold. |
+| `large-commands` | All three migrations completed. Worst-second p99 of `colocated` was 16 ms, and of `other` 13 ms. |
+| `flapping` | Three migrations and no return. The added spare received a pair 6 s after it was announced. |
+
+| `choke --scale 0.35`, worst-second p99 and refused share | With migration | Without |
+|---|---|---|
+| `hot` | 141 ms, 0.15% | infinite, 24% |
+| `colocated` | 68 ms, 0 | 506 ms, 0.04% |
+| `shared_session` | 75 ms, 0 | 485 ms, 0 |
+| `other` | 58 ms, 0 | 299 ms, 0 |
+| The generator's send lag | 55 ms | 492 ms |
+
+The send lag accounts for most of the figures of the last three populations, so these runs neither confirm nor refute the
+floor of 50 ms for `colocated`. In the saturated seconds with a send lag under 10 ms, its p99 was 21 and 28 ms without
+migration.
