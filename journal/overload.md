@@ -46,7 +46,7 @@ disconnection, so the gain is not measured.
 |---|---|
 | `overload --scale 0.4`: 1,320,000/s for 4 s | Goodput of 695,000/s in the first second, with the generator 758 ms late, then 1,100,000 to 1,280,000/s. The p99 was back at 9 ms in the second second after the load fell. In another run, a gateway grew by 2% and the partition from 815 to 1,145 MiB, including the preload. |
 | `choke --scale 0.35` | The hot pair moved in 427 ms, 211 ms after the threshold. |
-| `large-commands` | All three migrations completed. Worst-second p99 of `colocated` was 16 ms, and of `other` 13 ms. |
+| `large-commands` | All three migrations completed. Worst-second p99 of `colocated` was 22 ms, and of `other` 27 ms. |
 | `flapping` | Three migrations and no return. The added spare received a pair 6 s after it was announced. |
 
 | `choke --scale 0.35`, worst-second p99 and refused share | With migration | Without |
