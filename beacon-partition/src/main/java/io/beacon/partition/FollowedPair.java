@@ -31,7 +31,6 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
     private @Nullable LogWriter writer;
     private @Nullable WriterEvents writerEvents;
     private long takeoverMinimumEpoch = NO_TAKEOVER;
-    private @Nullable Runnable takeoverConfirmation;
     private boolean readerPaused;
     private boolean caughtUp;
 
@@ -101,9 +100,28 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
         if (current == null || getNewestEpoch(current) > sourceEpoch) {
             return false;
         }
+        closeReader();
         migration = null;
-        takeoverConfirmation = onActive;
-        requestTakeover(Epochs.getNextHandoffEpoch(sourceEpoch));
+        RecordQueue entries = current.entries;
+        while (entries.getNextSequence() < tail.getNextSequence()) {
+            long sequence = entries.getNextSequence();
+            int count = tail.getContiguousCount(sequence, tail.getNextSequence() - 1);
+            entries.appendRecords(tail.getBuffer(sequence), tail.getOffset(sequence), count);
+        }
+        current.advanceCommittedSequence(committedSequence);
+        WriterEvents events = new WriterEvents(this);
+        LogWriter handoffWriter = context.getJournal(definition)
+                .continueAfterSeal(
+                        getPairId(),
+                        Epochs.getNextHandoffEpoch(sourceEpoch),
+                        context.partitionId,
+                        context.incarnation,
+                        committedSequence,
+                        sourceEpoch,
+                        tail,
+                        events);
+        entries.appendRecords(events.getEpochStartEntry(), 0, 1);
+        new OwnedPair(context, current, handoffWriter, events, onActive).start();
         return true;
     }
 
@@ -172,7 +190,7 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
                 getPairId(),
                 Epochs.formatEpoch(writerEvents.getEpoch()),
                 writerEvents.getEpochStartSequence());
-        new OwnedPair(context, current, writer, writerEvents, takeoverConfirmation).start();
+        new OwnedPair(context, current, writer, writerEvents, null).start();
         return true;
     }
 

@@ -192,7 +192,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
 
     @Override
     public void onFenced(long higherEpoch, int ownerPartitionId) {
-        if (sealed) {
+        if (sealed && higherEpoch == Epochs.getNextHandoffEpoch(epoch)) {
             return; // The target's first append. Its confirmation, or the handoff timeout, ends the migration.
         }
         LOG.warn(
