@@ -123,8 +123,8 @@ final class CatalogParser {
     private void validatePair(PairDefinition pair, String key) {
         try {
             PairDefinition.requireValidSymbol(pair.symbol());
-            PairDefinition.normalizeIncrement("tick_size", pair.tickSize());
-            PairDefinition.normalizeIncrement("lot_size", pair.lotSize());
+            PairDefinition.requireValidIncrement("tick_size", pair.tickSize());
+            PairDefinition.requireValidIncrement("lot_size", pair.lotSize());
         } catch (IllegalArgumentException e) {
             throw createError(key, String.valueOf(e.getMessage()));
         }

@@ -32,16 +32,14 @@ public record PairDefinition(
         }
     }
 
-    /** Returns a tick or lot size without trailing zeros. Throws IllegalArgumentException unless an entry can hold it. */
-    public static BigDecimal normalizeIncrement(String name, BigDecimal value) {
-        BigDecimal stripped = value.stripTrailingZeros();
+    /** Throws IllegalArgumentException unless a PAIR_CONFIGURATION entry can hold the tick or lot size as written. */
+    public static void requireValidIncrement(String name, BigDecimal value) {
         if (value.signum() <= 0
-                || Math.abs((long) stripped.scale()) > MAX_DECIMAL_SCALE
-                || stripped.setScale(Math.max(0, stripped.scale())).precision() > MAX_SIGNIFICANT_DIGIT_COUNT) {
+                || Math.abs((long) value.scale()) > MAX_DECIMAL_SCALE
+                || value.setScale(Math.max(0, value.scale())).precision() > MAX_SIGNIFICANT_DIGIT_COUNT) {
             throw new IllegalArgumentException(name + " must be positive, with at most " + MAX_SIGNIFICANT_DIGIT_COUNT
                     + " significant digits and " + MAX_DECIMAL_SCALE + " decimal places: " + name + "=" + value);
         }
-        return stripped.setScale(Math.max(0, stripped.scale()));
     }
 
     /** Returns a pair with the default tick size, lot size and limits. */

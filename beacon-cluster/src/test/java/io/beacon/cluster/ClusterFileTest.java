@@ -86,7 +86,7 @@ class ClusterFileTest {
             pairs: [{symbol: A}, {symbol: A}]            | pairs[1].symbol: another pair is called A
             pairs: [{partition: 2}]                      | pairs[0].partition: expected 0 to 1, found 2
             pairs: [{tick_size: 0}]                      | pairs[0]: tick_size must be positive
-            pairs: [{lot_size: 0.1234567891}]            | pairs[0]: lot_size must be positive, with at most 9
+            pairs: [{lot_size: 0.1000000000}]            | pairs[0]: lot_size must be positive, with at most 9
             pairs: [{symbol: 2-10}]                      | pairs[0]: symbol must be
             pairs: [{symbol: True}]                      | pairs[0].symbol: expected a string, found true
             pairs: [{tick_size: 0,01}]                   | pairs[0].01: the key has no value; write numbers without commas

@@ -99,11 +99,13 @@ final class CatalogAdditions {
 
     /** A PAIR_CONFIGURATION entry holds an increment as a 32-bit unscaled value and an 8-bit scale. */
     private static BigDecimal requireIncrement(String name, BigDecimal value) {
+        BigDecimal stripped = value.stripTrailingZeros();
         try {
-            return PairDefinition.normalizeIncrement(name, value);
+            PairDefinition.requireValidIncrement(name, stripped);
         } catch (IllegalArgumentException e) {
             throw createInvalidRequest(String.valueOf(e.getMessage()));
         }
+        return stripped.setScale(Math.max(0, stripped.scale()));
     }
 
     private static AdminException createInvalidRequest(String message) {
