@@ -13,6 +13,11 @@
       <type name="blockLength" primitiveType="uint16"/>
       <type name="numInGroup" primitiveType="uint16"/>
     </composite>
+    <!-- A replica has one log per FIX session, so it can have more than groupSizeEncoding can count. -->
+    <composite name="largeGroupSizeEncoding">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="numInGroup" primitiveType="uint32" maxValue="16777216"/>
+    </composite>
     <composite name="varString">
       <type name="length" primitiveType="uint32" maxValue="16777216"/>
       <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
@@ -78,7 +83,8 @@
     <field name="promisedPartitionId" id="3" type="int32"/>
   </sbe:message>
 
-  <!-- Writer to replica, when no append can carry it. It applies only if the replica holds (sequence, epoch). -->
+  <!-- Writer to replica, when no append can carry it, or from a peer that repairs a file.
+       It applies only if the replica holds (sequence, epoch). -->
   <sbe:message name="JournalCommitNotice" id="206">
     <field name="pairId" id="1" type="int32"/>
     <field name="sequence" id="2" type="int64"/>
@@ -118,7 +124,7 @@
   <sbe:message name="JournalRecoveryState" id="221">
     <field name="requestVector" id="1" type="int64"/>
     <field name="incarnationVector" id="2" type="int64"/>
-    <group name="pairs" id="3">
+    <group name="pairs" id="3" dimensionType="largeGroupSizeEncoding">
       <field name="pairId" id="4" type="int32"/>
       <field name="partitionId" id="5" type="int32"/>
       <field name="promisedEpoch" id="6" type="int64"/>

@@ -3,8 +3,10 @@ package io.beacon.journal;
 import io.beacon.cluster.Member;
 import io.beacon.journal.ArchiveContent.PairEntries;
 import io.beacon.journal.JournalFiles.DamageException;
+import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.JournalCommitNoticeEncoder;
 import io.beacon.runtime.Environment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -38,10 +40,13 @@ final class ArchiveRepair {
     private final JournalSettings settings;
     private final JournalStorage storage;
     private final List<Member> group;
+    private final ReplicaLinks peers;
     private final LongConsumer onReplaced;
     private final BackgroundJobs jobs;
     private final TreeSet<Long> suspectIds = new TreeSet<>();
+    private final MessageBuffer message = new MessageBuffer();
     private @Nullable ReaderChannel readers;
+    private @Nullable Range awaitedRange;
     private long scrubbedId;
     private boolean busy;
 
@@ -52,12 +57,14 @@ final class ArchiveRepair {
             JournalSettings settings,
             JournalStorage storage,
             List<Member> group,
+            ReplicaLinks peers,
             LongConsumer onReplaced) {
         this.environment = environment;
         this.files = files;
         this.settings = settings;
         this.storage = storage;
         this.group = group;
+        this.peers = peers;
         this.onReplaced = onReplaced;
         jobs = new BackgroundJobs(environment, "journal-repair", settings);
         environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(settings.scrubIntervalMillis()), () -> {
@@ -73,6 +80,9 @@ final class ArchiveRepair {
     }
 
     void onTimer() {
+        if (awaitedRange != null) {
+            announceCommit(awaitedRange);
+        }
         if (busy || suspectIds.isEmpty()) {
             return;
         }
@@ -139,6 +149,16 @@ final class ArchiveRepair {
         }
     }
 
+    /** A peer serves only entries that it knows to be committed, and this replica may be the only one that knows. */
+    private void announceCommit(Range range) {
+        EpochHistory history = storage.getState().getLog(range.pairId()).getEpochHistory();
+        message.beginMessage(new JournalCommitNoticeEncoder())
+                .pairId(range.pairId())
+                .sequence(range.lastSequence())
+                .epoch(history.getEpoch(range.lastSequence()));
+        peers.broadcastMessage(message);
+    }
+
     private ReaderChannel getReaders() {
         if (readers == null) {
             readers = new ReaderChannel(environment, group, settings.readEntryCount());
@@ -176,6 +196,7 @@ final class ArchiveRepair {
                 Range range = ranges.element();
                 entries = new RecordQueue(pool, range.firstSequence());
                 if (range.firstSequence() <= range.lastSequence()) {
+                    awaitedRange = range;
                     reader = getReaders().openReader(range.pairId(), range.firstSequence(), this);
                     return;
                 }
@@ -190,6 +211,7 @@ final class ArchiveRepair {
         }
 
         private void completeRange() {
+            awaitedRange = null;
             Range range = ranges.remove();
             pairs.add(
                     PairEntries.referenceEntries(range.pairId(), entries, range.firstSequence(), range.lastSequence()));

@@ -61,7 +61,7 @@ final class Replica {
         recovery = new Recovery(self, peerMembers, storage, replies, peers, catchUp);
         acceptor = new Acceptor(storage, replies, catchUp, recovery::isRecovered);
         readServer = new ReadServer(environment, storage, settings, files, this::onDamagedArchive);
-        repair = new ArchiveRepair(environment, files, settings, storage, group, readServer::onArchiveReplaced);
+        repair = new ArchiveRepair(environment, files, settings, storage, group, peers, readServer::onArchiveReplaced);
         environment.addPoller(this::pollWork);
         environment.scheduleRepeating(TIMER_NANOS, this::onTimer);
         environment.listen(self.getInternalAddress(), ConnectionKind.INTERNAL, RequestHandler::new);

@@ -52,7 +52,11 @@ final class ReplicaState {
     /** Frees the memory of entries that are durable in an archive file. */
     void releaseArchivedEntries(ArchiveContent content) {
         for (ArchiveContent.PairEntries pair : content.pairs()) {
-            getLog(pair.pairId()).getMemoryEntries().removeBefore(pair.lastSequence() + 1);
+            RecordQueue entries = getLog(pair.pairId()).getMemoryEntries();
+            entries.removeBefore(pair.lastSequence() + 1);
+            if (entries.getRecordCount() == 0) {
+                entries.reset(entries.getNextSequence()); // Otherwise each idle log would keep a chunk forever.
+            }
         }
     }
 }

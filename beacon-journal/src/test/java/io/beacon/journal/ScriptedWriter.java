@@ -1,6 +1,7 @@
 package io.beacon.journal;
 
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
@@ -92,6 +93,21 @@ final class ScriptedWriter implements ReplicaLinks.Listener {
                 .targetSequence(0)
                 .targetEpoch(0);
         return exchangeMessage(replicaIndex, new byte[0]);
+    }
+
+    /** A replica creates a log when a message first names it. */
+    void createEmptyLogs(int replicaIndex, int logCount) {
+        group.waitUntil("the link is open", () -> links.isConnected(replicaIndex));
+        process.execute(() -> {
+            for (int pairId = 1000; pairId < 1000 + logCount; pairId++) {
+                message.beginMessage(new JournalCommitNoticeEncoder())
+                        .pairId(pairId)
+                        .sequence(0)
+                        .epoch(Epochs.NONE);
+                links.sendMessage(replicaIndex, message);
+            }
+        });
+        assertThat(sendRead(replicaIndex)).isNotEqualTo(NO_REPLY);
     }
 
     @Override

@@ -166,23 +166,7 @@ class StorageTest {
 
     @Test
     void shouldRecoverWhenOnlyReplicaThatKnowsCommitHasDamagedArchive() throws IOException {
-        ScriptedWriter script = new ScriptedWriter(group, 2);
-        commitAndSettle(0);
-        writer.close();
-        script.sendAppend(1, 1, 1, 100, 1);
-        script.sendAppend(0, 1, 1, 101, 101);
-        group.killReplica(0);
-        loadState();
-        long newestArchiveId = files.findNewestArchiveId(0);
-        for (long segmentId = 1; segmentId <= newestArchiveId; segmentId++) {
-            if (!new ArchiveReader(files)
-                    .readIndex(segmentId)
-                    .getPair(PAIR_ID)
-                    .blocks()
-                    .isEmpty()) {
-                disk.flipBit(JournalFiles.getArchivePath(segmentId), 0);
-            }
-        }
+        ScriptedWriter script = damageOnlyReplicaThatKnowsCommit();
         for (int index = 0; index < 3; index++) {
             group.restartReplica(index);
         }
@@ -190,6 +174,45 @@ class StorageTest {
         group.waitUntilReady();
 
         assertThat(script.sendFence(2)).isEqualTo("granted sequence=102 term=2");
+    }
+
+    /** The takeover adopts the log of replica 0, which the voting replica 1 has to copy. */
+    @Test
+    void shouldTakeOverWhenOnlyReplicaThatKnowsCommitHasDamagedArchive() throws IOException {
+        damageOnlyReplicaThatKnowsCommit();
+        group.startReplica(0);
+        group.waitUntilReady();
+        group.killReplica(2);
+        ScriptedWriter successor = new ScriptedWriter(group, 3);
+
+        assertThat(successor.sendFence(0)).isEqualTo("granted sequence=102 term=2");
+        assertThat(successor.sendFence(1)).isEqualTo("granted sequence=101 term=2");
+        assertThat(successor.sendAppend(1, 102, 2, 0, 0)).isEqualTo("refused");
+        assertThat(successor.sendAppend(1, 102, 2, 1, 0)).isEqualTo("ack 103");
+    }
+
+    /** No writer tells replica 1 of the commit, as in the log of a FIX session that is logged out. */
+    @Test
+    void shouldRepairIdleLogFromPeerThatDoesNotKnowCommit() throws IOException {
+        damageOnlyReplicaThatKnowsCommit();
+        group.startReplica(0);
+        group.restartReplica(2);
+
+        group.waitUntilReady();
+
+        group.world.runFor(20 * SECOND);
+        assertThat(group.checkFiles(0).problems()).isEmpty();
+    }
+
+    @Test
+    void shouldRecoverFromPeersWithMoreThan65535Logs() {
+        new ScriptedWriter(group, 2).createEmptyLogs(1, 70_000);
+        commitAndSettle(3);
+        group.restartReplica(0);
+
+        group.waitUntilReady();
+
+        group.verifyLog(PAIR_ID);
     }
 
     @Test
@@ -237,6 +260,28 @@ class StorageTest {
         disk.restoreImage(group.getDisk(1).copyImage());
 
         assertThatThrownBy(this::loadState).hasMessageContaining("memberIndex=1; expected");
+    }
+
+    /** Replica 0 is stopped and has 102 entries, of which it knows 101 as committed. Replica 1 has 101, and knows 1. */
+    private ScriptedWriter damageOnlyReplicaThatKnowsCommit() throws IOException {
+        ScriptedWriter script = new ScriptedWriter(group, 2);
+        commitAndSettle(0);
+        writer.close();
+        script.sendAppend(1, 1, 1, 100, 1);
+        script.sendAppend(0, 1, 1, 101, 101);
+        group.killReplica(0);
+        loadState();
+        long newestArchiveId = files.findNewestArchiveId(0);
+        for (long segmentId = 1; segmentId <= newestArchiveId; segmentId++) {
+            if (!new ArchiveReader(files)
+                    .readIndex(segmentId)
+                    .getPair(PAIR_ID)
+                    .blocks()
+                    .isEmpty()) {
+                disk.flipBit(JournalFiles.getArchivePath(segmentId), 0);
+            }
+        }
+        return script;
     }
 
     private void commitAndSettle(int entryCount) {
