@@ -118,7 +118,9 @@
   </sbe:message>
 
   <!-- Gateway to feed. The answer is one OutcomeBatch with subscriptionId = requestId, sent once the feed can
-       advance the cursor. The gateway repeats the request until its cursor suffices. -->
+       advance the cursor. The gateway repeats the request until its cursor suffices.
+       While it reaches no feed, it sends the request to the owner with requestId 0. The owner then sends batches
+       until the gateway subscribes again. -->
   <sbe:message name="ReadGatewayOutcomes" id="110">
     <field name="pairId" id="1" type="int32"/>
     <field name="requestId" id="2" type="int32"/>
@@ -147,8 +149,15 @@
     <data name="detail" id="6" type="varString"/>
   </sbe:message>
 
-  <!-- Coordinator to a partition, which returns it at once. A coordinator has at most one outstanding per connection. -->
+  <!-- Coordinator or gateway to a partition, which returns it at once. At most one is outstanding per connection. -->
   <sbe:message name="Ping" id="124"/>
+
+  <!-- Gateway to each coordinator, periodically: the partitions that have not answered a Ping for a second. -->
+  <sbe:message name="UnreachablePartitions" id="126">
+    <group name="partitions" id="1">
+      <field name="partitionId" id="2" type="int32"/>
+    </group>
+  </sbe:message>
 
   <!-- Coordinator to a node whose catalogVersion is old. -->
   <sbe:message name="CatalogUpdate" id="121">

@@ -57,6 +57,9 @@ public final class PairSubscription {
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(PairSubscription.class);
+    /** Identifies regenerated batches; no subscription has this identifier. */
+    private static final int REGENERATION_REQUEST_ID = 0;
+
     private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MAX_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -148,6 +151,15 @@ public final class PairSubscription {
         }
     }
 
+    /** Asks the owner to recompute the outcomes that it does not retain. The caller repeats it while recovering. */
+    public void requestRegeneration() {
+        PartitionLinks.Route route = links.findRoute(pairId);
+        Connection ownerConnection = route == null ? null : links.findConnection(route.partitionId());
+        if (state == State.RECOVERING && ownerConnection != null) {
+            links.sendOutcomeRead(ownerConnection, pairId, REGENERATION_REQUEST_ID, cursor);
+        }
+    }
+
     /** Ends delivery. The owner keeps sending until this consumer subscribes again or disconnects. */
     public void close() {
         if (state != State.CLOSED) {
@@ -180,6 +192,10 @@ public final class PairSubscription {
     }
 
     void onOutcomeBatch(OutcomeBatchDecoder batch, DirectBuffer buffer, int offset, int length) {
+        if (batch.subscriptionId() == REGENERATION_REQUEST_ID && state == State.RECOVERING) {
+            applyRecoveredBatch(batch, buffer, offset, length);
+            return;
+        }
         if (!isCurrentAttempt(batch.subscriptionId())) {
             return;
         }

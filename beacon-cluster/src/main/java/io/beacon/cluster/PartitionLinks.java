@@ -5,6 +5,7 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CommandBatchEncoder;
 import io.beacon.protocol.codec.ConsumerHelloEncoder;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
+import io.beacon.protocol.codec.ReadGatewayOutcomesEncoder;
 import io.beacon.protocol.codec.RouteDecoder;
 import io.beacon.protocol.codec.SubscribeEncoder;
 import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
@@ -104,6 +105,15 @@ public final class PartitionLinks {
                 .gatewayId(gatewayId);
         connection.send(message.getBuffer(), message.getLength());
         return lastSubscriptionId;
+    }
+
+    void sendOutcomeRead(Connection connection, int pairId, int requestId, long cursor) {
+        message.beginMessage(new ReadGatewayOutcomesEncoder())
+                .pairId(pairId)
+                .requestId(requestId)
+                .gatewayId(gatewayId)
+                .cursor(cursor);
+        connection.send(message.getBuffer(), message.getLength());
     }
 
     CommandBatchEncoder beginCommandBatch() {

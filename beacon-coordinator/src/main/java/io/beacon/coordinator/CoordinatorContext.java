@@ -14,6 +14,7 @@ final class CoordinatorContext {
     final RunClock clock;
     final ClusterView view;
     final FailureDetector failures;
+    final GatewayReachability reachability;
     final LoadReports loadReports;
     final MigrationLog migrations;
     final TrafficLog traffic;
@@ -27,6 +28,7 @@ final class CoordinatorContext {
         clock = new RunClock(environment);
         view = new ClusterView(fileCatalog, settings.policy());
         failures = new FailureDetector(view, clock, settings);
+        reachability = new GatewayReachability(view, failures, clock);
         loadReports = new LoadReports(view, clock);
         migrations = new MigrationLog(view, clock, settings.migrationHistoryCount());
         traffic = new TrafficLog(this);

@@ -116,7 +116,7 @@ final class FailureDetector {
     }
 
     boolean isReady(NodeView node) {
-        return node.notReadyReason == null && isRunning(node);
+        return getNotReadyReason(node) == null && isRunning(node);
     }
 
     @Nullable
@@ -125,7 +125,7 @@ final class FailureDetector {
             return node.connectionNumber == 0 ? "has not connected" : "connection lost";
         }
         return isRunning(node)
-                ? node.notReadyReason
+                ? getNotReadyReason(node)
                 : "no heartbeat for " + (clock.getNanos() - node.heartbeatNanos) / 1_000_000 + " ms";
     }
 
@@ -160,6 +160,12 @@ final class FailureDetector {
             }
         }
         return readyCount > Catalog.JOURNAL_GROUP_SIZE / 2;
+    }
+
+    private static @Nullable String getNotReadyReason(NodeView node) {
+        return node instanceof PartitionView partition && partition.cutOffFromGateways
+                ? "most gateways cannot reach it"
+                : node.notReadyReason;
     }
 
     private boolean isIsolated(long nowNanos) {

@@ -13,6 +13,7 @@ import io.beacon.protocol.codec.MigrationStatusDecoder;
 import io.beacon.protocol.codec.NodeHeartbeatDecoder;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
 import io.beacon.protocol.codec.PingEncoder;
+import io.beacon.protocol.codec.UnreachablePartitionsDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import java.util.ArrayList;
@@ -112,6 +113,12 @@ final class NodeConnections {
                     String json = Messages.wrapMessage(new CatalogUpdateDecoder(), buffer, offset)
                             .json();
                     context.adoptCatalog(Json.parseJson(json, Catalog.class));
+                }
+                case UnreachablePartitionsDecoder.TEMPLATE_ID -> {
+                    if (node != null) {
+                        GatewayReachability.applyReport(
+                                node, Messages.wrapMessage(new UnreachablePartitionsDecoder(), buffer, offset));
+                    }
                 }
                 case PingEncoder.TEMPLATE_ID -> pingOutstanding = false;
                 default -> {} // From a newer version.

@@ -2,11 +2,15 @@ package io.beacon.coordinator;
 
 import io.beacon.cluster.Member;
 import io.beacon.runtime.Connection;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** What a coordinator has heard from one member. Times are those of {@link RunClock}. */
 class NodeView {
     Member member;
+
+    /** What a gateway last reported. */
+    final IntHashSet unreachablePartitionIds = new IntHashSet();
 
     @Nullable
     Connection connection;

@@ -68,7 +68,7 @@ final class OwnershipReconciler {
     private void reconcilePair(PairView pair) {
         PairCopy owner = failures.findOwner(pair);
         Recovery recovery = recoveries.get(pair.getId());
-        boolean working = owner != null && !stalls.isCutOff(owner);
+        boolean working = owner != null && !owner.partition.cutOffFromGateways && !stalls.isCutOff(owner);
         // An ordered takeover may already have fenced an owner that has reappeared, so it runs to its end.
         if (owner != null && working && (recovery == null || !isOrderOpen(pair, recovery, owner))) {
             if (recovery != null) {
@@ -198,7 +198,7 @@ final class OwnershipReconciler {
     }
 
     private String describeCause(PairView pair, @Nullable PairCopy stalledOwner) {
-        if (stalledOwner != null) {
+        if (stalledOwner != null && !stalledOwner.partition.cutOffFromGateways) {
             return "commits of " + stalledOwner.partition.member.getName() + " stalled for "
                     + stalledOwner.commitStallNanos / 1_000_000 + " ms";
         }

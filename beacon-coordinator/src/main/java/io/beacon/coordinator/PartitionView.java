@@ -18,6 +18,11 @@ final class PartitionView extends NodeView {
 
     long readyNanos;
     long queueDelayNanos;
+
+    /** Set by {@link GatewayReachability}. */
+    boolean cutOffFromGateways;
+
+    long gatewayCutStartNanos;
     /** The partition's own clock at the end of the last load sample. */
     long sampledMonotonicNanos;
 

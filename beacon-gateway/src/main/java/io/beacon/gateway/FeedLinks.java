@@ -28,6 +28,9 @@ final class FeedLinks {
 
         /** Receives the batches of every attempt, so they may repeat outcomes or start after the reader's cursor. */
         void onBatch(OutcomeBatchDecoder batch, DirectBuffer buffer, int offset, int length);
+
+        /** Called in place of a request while no feed of the pair is connected. It may close the read. */
+        default void onFeedsUnreachable() {}
     }
 
     private static final int MAX_TIMEOUT_DOUBLING_COUNT = 4;
@@ -102,6 +105,9 @@ final class FeedLinks {
                 connection.send(message.getBuffer(), message.getLength());
             }
             restartTimer();
+            if (connection == null) {
+                reader.onFeedsUnreachable();
+            }
         }
 
         void recordProgress() {

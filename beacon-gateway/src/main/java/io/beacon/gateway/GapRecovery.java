@@ -6,7 +6,10 @@ import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesEncoder;
 import org.agrona.DirectBuffer;
 
-/** Reads this gateway's outcomes from a feed until the subscription's cursor reaches what the owner retains. */
+/**
+ * Reads this gateway's outcomes from a feed until the subscription's cursor reaches what the owner retains. Trading
+ * must not depend on a feed, so the owner regenerates them while none is reachable.
+ */
 final class GapRecovery implements FeedLinks.Reader {
     private final PairSubscription subscription;
     private final int gatewayId;
@@ -30,6 +33,15 @@ final class GapRecovery implements FeedLinks.Reader {
                 .requestId(requestId)
                 .gatewayId(gatewayId)
                 .cursor(subscription.getCursor());
+    }
+
+    @Override
+    public void onFeedsUnreachable() {
+        if (subscription.isRecovering()) {
+            subscription.requestRegeneration();
+        } else {
+            close();
+        }
     }
 
     @Override

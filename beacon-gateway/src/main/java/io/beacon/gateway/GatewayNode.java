@@ -33,6 +33,7 @@ public final class GatewayNode {
 
     private final Catalog initialCatalog;
     private final Member self;
+    private final int shardIndex;
     private final long incarnation;
     private final ShardResources resources;
     private final Router router;
@@ -66,6 +67,7 @@ public final class GatewayNode {
         initialCatalog = catalog;
         newestCatalog = catalog;
         this.self = self;
+        this.shardIndex = shardIndex;
         this.incarnation = incarnation;
         RoundClock clock = new RoundClock(environment);
         resources = new ShardResources(
@@ -119,6 +121,9 @@ public final class GatewayNode {
         environment.scheduleRepeating(
                 TrafficReporter.INTERVAL_NANOS,
                 () -> resources.traffic().broadcastTraffic(router.getTradingChannels(), coordinators));
+        if (shardIndex == 0) {
+            new PartitionProbe(environment, coordinators).start();
+        }
     }
 
     /** Opens a session for the adapter of another client protocol, which runs on this shard's thread. */

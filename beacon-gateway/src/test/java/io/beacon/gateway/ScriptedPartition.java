@@ -8,6 +8,8 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.ConsumerHelloDecoder;
+import io.beacon.protocol.codec.PingDecoder;
+import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
 import io.beacon.protocol.codec.RouteEncoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejectedEncoder;
@@ -131,6 +133,8 @@ final class ScriptedPartition {
                 case SubscribeDecoder.TEMPLATE_ID ->
                     onSubscribe(connection, Messages.wrapMessage(new SubscribeDecoder(), buffer, offset));
                 case CommandBatchDecoder.TEMPLATE_ID -> onCommands(connection, buffer, offset, length);
+                case PingDecoder.TEMPLATE_ID,
+                        ReadGatewayOutcomesDecoder.TEMPLATE_ID -> {} // Tested in beacon-simulation.
                 default -> throw new AssertionError("templateId=" + Messages.getTemplateId(buffer, offset));
             }
         }

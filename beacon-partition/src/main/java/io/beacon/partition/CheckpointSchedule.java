@@ -1,8 +1,10 @@
 package io.beacon.partition;
 
 import io.beacon.matching.PairState;
+import io.beacon.matching.Snapshot;
 import io.beacon.runtime.Environment;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,14 +16,16 @@ final class CheckpointSchedule {
 
     private final PartitionContext context;
     private final PairReplica replica;
+    private final Supplier<Snapshot> freezeState;
     private Environment.@Nullable Cancellable runningStore;
     private long earliestStartNanos;
     /** Random, so that pairs with equal rates do not all store their checkpoints at once. */
     private double intervalFactor;
 
-    CheckpointSchedule(PartitionContext context, PairReplica replica) {
+    CheckpointSchedule(PartitionContext context, PairReplica replica, Supplier<Snapshot> freezeState) {
         this.context = context;
         this.replica = replica;
+        this.freezeState = freezeState;
         // A pair that has just arrived is left alone while its backlog drains.
         earliestStartNanos = context.getNanos() + RETRY_NANOS;
         chooseIntervalFactor();
@@ -38,7 +42,7 @@ final class CheckpointSchedule {
                 || state.hasOpenSnapshot()) {
             return;
         }
-        runningStore = context.checkpoints.storeCheckpoint(replica.definition, state.freeze(), stored -> {
+        runningStore = context.checkpoints.storeCheckpoint(replica.definition, freezeState.get(), stored -> {
             runningStore = null;
             if (stored) {
                 replica.checkpointSequence = sequence;

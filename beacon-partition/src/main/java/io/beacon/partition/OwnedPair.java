@@ -1,6 +1,7 @@
 package io.beacon.partition;
 
 import io.beacon.journal.LogWriter;
+import io.beacon.matching.Snapshot;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.CommandBatchDecoder;
@@ -32,6 +33,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     final Sequencer sequencer;
     final Publisher publisher;
     final CheckpointSchedule checkpoints;
+    final OutcomeRegeneration regeneration;
     private final PartitionContext context;
     private final LogWriter writer;
     private final GatewayLossDetector gatewayLossDetector;
@@ -68,7 +70,8 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         publisher = new Publisher(context, replica, epoch);
         credits = new CreditController(
                 publisher::countSenders, startNanos, replica.getWorkUnitCount(), replica.state.getAppliedSequence());
-        checkpoints = new CheckpointSchedule(context, replica);
+        checkpoints = new CheckpointSchedule(context, replica, this::freezeState);
+        regeneration = new OutcomeRegeneration(context, replica, epoch);
         gatewayLossDetector = new GatewayLossDetector(context, replica.state, publisher, sequencer);
         events.setReceiver(this);
     }
@@ -123,6 +126,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         }
         updateCreditLimit();
         boolean hasWork = active && publisher.publishOutcomes(false);
+        hasWork |= !sealed && regeneration.advance();
         if (replica.state.getAppliedSequence() >= sampledSequence) {
             queueDelayNanos = Math.max(queueDelayNanos, context.getNanos() - sampledCommitNanos);
             sampledSequence = NO_SAMPLE;
@@ -148,13 +152,20 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         }
         intake.addSample(context.getNanos(), sequencer.getCommandCount());
         publisher.publishOutcomes(++tickCount % IDLE_CURSOR_TICK_COUNT == 0);
-        if (context.getNanos() - startNanos > RESUBSCRIPTION_NANOS) {
+        regeneration.onTick();
+        if (context.getNanos() - startNanos > RESUBSCRIPTION_NANOS && !regeneration.isRunning()) {
             replica.trimOutcomes(publisher.getRequiredSequence());
         }
         gatewayLossDetector.checkGateways();
         if (migration == null) {
             checkpoints.storeIfDue();
         }
+    }
+
+    /** A successor that starts from the snapshot has no earlier outcomes, so every consumer's cursor is advanced first. */
+    Snapshot freezeState() {
+        publisher.publishOutcomes(true);
+        return replica.state.freeze();
     }
 
     void startMigration(MigrationReport report, Address targetAddress) {
@@ -297,6 +308,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         }
         writer.close();
         checkpoints.cancelStore();
+        regeneration.close();
         publisher.rejectAllSubscriptions();
     }
 }

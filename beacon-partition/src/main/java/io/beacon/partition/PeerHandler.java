@@ -6,6 +6,8 @@ import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.ConsumerHelloDecoder;
 import io.beacon.protocol.codec.MigrationOfferDecoder;
 import io.beacon.protocol.codec.PairRole;
+import io.beacon.protocol.codec.PingEncoder;
+import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
 import io.beacon.runtime.Connection;
@@ -18,6 +20,7 @@ final class PeerHandler implements ConnectionHandler {
     private final PartitionContext context;
     private final CommandBatchDecoder batchDecoder = new CommandBatchDecoder();
     private final SubscribeDecoder subscribeDecoder = new SubscribeDecoder();
+    private final PingEncoder ping = new PingEncoder();
     private @Nullable TargetMigration migration;
 
     PeerHandler(PartitionContext context) {
@@ -35,6 +38,12 @@ final class PeerHandler implements ConnectionHandler {
             case SubscribeDecoder.TEMPLATE_ID ->
                 onSubscribe(connection, Messages.wrapMessage(subscribeDecoder, buffer, offset));
             case ConsumerHelloDecoder.TEMPLATE_ID -> onConsumerHello(connection);
+            case ReadGatewayOutcomesDecoder.TEMPLATE_ID ->
+                onOutcomeRead(connection, Messages.wrapMessage(new ReadGatewayOutcomesDecoder(), buffer, offset));
+            case PingEncoder.TEMPLATE_ID -> {
+                context.message.beginMessage(ping);
+                context.sendMessage(connection);
+            }
             case MigrationOfferDecoder.TEMPLATE_ID ->
                 onMigrationOffer(connection, Messages.wrapMessage(new MigrationOfferDecoder(), buffer, offset));
             default -> connection.close();
@@ -51,6 +60,7 @@ final class PeerHandler implements ConnectionHandler {
         for (HostedPair pair : context.pairs.getPairs()) {
             if (pair instanceof OwnedPair owned) {
                 owned.publisher.removeSubscription(connection);
+                owned.regeneration.removeRequest(connection);
             }
         }
     }
@@ -68,11 +78,19 @@ final class PeerHandler implements ConnectionHandler {
     private void onSubscribe(Connection connection, SubscribeDecoder request) {
         OwnedPair owner = findOwner(request.pairId(), request.epoch());
         if (owner != null) {
+            owner.regeneration.removeRequest(connection);
             owner.publisher.addSubscription(
                     connection, request.subscriptionId(), request.gatewayId(), request.cursor());
         } else {
             context.routes.rejectSubscription(
                     connection, request.pairId(), request.subscriptionId(), SubscriptionRejection.WRONG_EPOCH, 0);
+        }
+    }
+
+    /** Any other partition ignores the request; the gateway repeats it, and follows the next route. */
+    private void onOutcomeRead(Connection connection, ReadGatewayOutcomesDecoder request) {
+        if (context.pairs.findPair(request.pairId()) instanceof OwnedPair owned && owned.getRole() == PairRole.OWNER) {
+            owned.regeneration.addRequest(connection, request);
         }
     }
 

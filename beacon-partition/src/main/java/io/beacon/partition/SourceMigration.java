@@ -168,7 +168,7 @@ final class SourceMigration implements ConnectionHandler {
         freezePending = false;
         PairState state = pair.replica.state;
         long startNanos = context.getNanos();
-        Snapshot snapshot = state.freeze();
+        Snapshot snapshot = pair.freezeState();
         report.snapshotMaxPauseNanos = context.getNanos() - startNanos;
         report.restingOrderCount = state.getRestingOrderCount();
         report.snapshotBytes = snapshot.getSizeBytes();
