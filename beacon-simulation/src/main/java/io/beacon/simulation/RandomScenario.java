@@ -128,6 +128,8 @@ final class RandomScenario {
                 new Action("feed disk bit flip", () -> storage.flipBits(pickMember(Role.FEED), "")),
                 new Action("power loss of the whole cluster", () -> stopMembers(cluster.catalog.members())),
                 new Action("all coordinators stopped", () -> stopMembers(cluster.catalog.getMembers(Role.COORDINATOR))),
+                new Action("all feeds stopped", () -> stopMembers(cluster.catalog.getMembers(Role.FEED))),
+                new Action("partition cut off from the gateways", this::cutPartitionFromGateways),
                 new Action("store unavailable", this::interruptStore),
                 new Action("store restored from an old copy", () -> cluster.ensemble.restoreRecords(oldRecords)),
                 new Action("leader session expired", cluster.ensemble::expireLeaderSession),
@@ -271,6 +273,14 @@ final class RandomScenario {
         for (Member member : sides.getOrDefault(true, List.of())) {
             injector.injectFault(member, fault, durationNanos, sides.getOrDefault(false, List.of()));
         }
+    }
+
+    private void cutPartitionFromGateways() {
+        injector.injectFault(
+                pickMember(Role.PARTITION),
+                choices.pickElement(List.of(NodeFault.CUT, NodeFault.CUT_OUTGOING, NodeFault.CUT_INCOMING)),
+                choices.drawNanos(SECOND, 4 * SECOND),
+                cluster.catalog.getMembers(Role.GATEWAY));
     }
 
     private void resetConnections() {

@@ -12,6 +12,7 @@ import io.beacon.feed.ReplayCheck;
 import io.beacon.feed.ReplayResult;
 import io.beacon.history.HistoryVerifier;
 import io.beacon.history.VerificationResult;
+import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.EntryType;
@@ -70,9 +71,7 @@ final class RecoveryCheck {
         verifyTrading();
         stopAutomaticMigrations();
         simulation.waitUntil("one owner per pair", this::findOwnershipProblem);
-        while (!tryMigration()) {
-            LOG.info("repeating the migration");
-        }
+        verifyMigrations();
         verifyTrading();
         verifyReplay();
         simulation.waitUntil("one owner per pair", this::findOwnershipProblem);
@@ -145,8 +144,44 @@ final class RecoveryCheck {
         });
     }
 
-    /** Only a migration that starts before the cluster has settled may be aborted, and never by a failed handoff. */
-    private boolean tryMigration() {
+    /**
+     * One migration starts at once, and may be aborted only by a takeover that the faults caused. Another starts when
+     * they can have no more effect, and must complete.
+     */
+    private void verifyMigrations() {
+        boolean settled = simulation.world.getMonotonicNanos() - readyNanos > SETTLING_NANOS;
+        MigrationRecord migration = runMigration();
+        if (!settled) {
+            simulation.world.runFor(Math.max(0, readyNanos + SETTLING_NANOS - simulation.world.getMonotonicNanos()));
+            if (!migration.isCompleted()) {
+                requireAbortByTakeover(migration);
+            }
+            migration = runMigration();
+        }
+        if (!migration.isCompleted()) {
+            throw createAbortViolation(migration);
+        }
+    }
+
+    /** A failed handoff also starts a new term, but it stalls orders, so it is never accepted. */
+    private void requireAbortByTakeover(MigrationRecord migration) {
+        String reason = migration.progress().abortReason();
+        simulation.coverage.countEvent("recovery: first migration aborted, " + reason);
+        simulation.waitUntilReady();
+        ClusterStatus status = Objects.requireNonNull(cluster.callAdmin(AdminService::getStatus));
+        long epoch = Objects.requireNonNull(status.findPair(migration.pairId())).epoch();
+        if (reason.equals(AbortReason.HANDOFF_UNCONFIRMED.name())
+                || Epochs.getTerm(epoch) == Epochs.getTerm(migration.sourceEpoch())) {
+            throw createAbortViolation(migration);
+        }
+    }
+
+    private static Violation createAbortViolation(MigrationRecord migration) {
+        return new Violation("a migration without faults was aborted: abortReason="
+                + migration.progress().abortReason() + ", " + migration);
+    }
+
+    private MigrationRecord runMigration() {
         int pairId = choices.pickElement(workload.getPairIds());
         AtomicReference<MigrationRecord> latest = new AtomicReference<>();
         simulation.waitUntil("the start of a further migration", () -> {
@@ -156,20 +191,13 @@ final class RecoveryCheck {
             return latest.get() == null ? "the request is refused: pairId=" + pairId : null;
         });
         long migrationId = Objects.requireNonNull(latest.get()).migrationId();
-        boolean settled = simulation.world.getMonotonicNanos() - readyNanos > SETTLING_NANOS;
         workload.sendBurst(List.of(pairId), 5);
         simulation.waitUntil("the end of a further migration", () -> {
             MigrationRecord migration = cluster.callAdmin(admin -> admin.getMigration(migrationId));
             latest.set(migration);
             return migration != null && migration.isFinished() ? null : String.valueOf(migration);
         });
-        MigrationRecord finished = Objects.requireNonNull(latest.get());
-        if (!finished.isCompleted()
-                && (settled || finished.progress().abortReason().equals(AbortReason.HANDOFF_UNCONFIRMED.name()))) {
-            throw new Violation("a migration without faults was aborted: abortReason="
-                    + finished.progress().abortReason() + ", " + finished);
-        }
-        return finished.isCompleted();
+        return Objects.requireNonNull(latest.get());
     }
 
     /** Rebuilds each pair from the first entry of its journal, and compares the outcomes with the feed's. */
