@@ -83,6 +83,17 @@
     <field name="promisedPartitionId" id="3" type="int32"/>
   </sbe:message>
 
+  <!-- Migration target to replica: whether it would accept an append after the committed entry at sequence. -->
+  <sbe:message name="JournalAppendProbe" id="208">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="sequence" id="2" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="JournalAppendProbeResult" id="209">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="accepting" id="2" type="BooleanType"/>
+  </sbe:message>
+
   <!-- Writer to replica, when no append can carry it, or from a peer that repairs a file.
        It applies only if the replica holds (sequence, epoch). -->
   <sbe:message name="JournalCommitNotice" id="206">

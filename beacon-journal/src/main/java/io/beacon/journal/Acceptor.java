@@ -2,7 +2,10 @@ package io.beacon.journal;
 
 import io.beacon.journal.DurableReplies.Outbox;
 import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.JournalAppendDecoder;
+import io.beacon.protocol.codec.JournalAppendProbeDecoder;
+import io.beacon.protocol.codec.JournalAppendProbeResultEncoder;
 import io.beacon.protocol.codec.JournalAppendRefusedEncoder;
 import io.beacon.protocol.codec.JournalFenceDecoder;
 import io.beacon.protocol.codec.JournalFenceGrantedEncoder;
@@ -79,6 +82,15 @@ final class Acceptor {
         long matchSequence =
                 log.getLastEpoch() == append.epoch() ? log.getLastSequence() : previousSequence + entryCount;
         replies.queueAck(outbox, ownerId, streamId, matchSequence);
+    }
+
+    void onAppendProbe(Connection connection, JournalAppendProbeDecoder probe) {
+        PairLog log = storage.getState().getLog(probe.pairId());
+        boolean accepting = canVote() && storage.hasCapacity() && log.getLastSequence() >= probe.sequence();
+        message.beginMessage(new JournalAppendProbeResultEncoder())
+                .pairId(probe.pairId())
+                .accepting(accepting ? BooleanType.TRUE : BooleanType.FALSE);
+        connection.send(message.getBuffer(), message.getLength());
     }
 
     private boolean canVote() {

@@ -39,6 +39,21 @@ public final class JournalClient {
         return writers.isQuorumReachable();
     }
 
+    /** Asks each replica whether it would accept an append after the committed entry at sequence. */
+    public void probeAppend(int pairId, long sequence) {
+        writers.probeAppend(pairId, sequence);
+    }
+
+    /** Forgets the answers to the pair's earlier append probes. */
+    public void clearAppendProbes(int pairId) {
+        writers.clearAppendProbes(pairId);
+    }
+
+    /** Returns whether two replicas accepted the pair's last append probe. A learner or a lagging replica does not. */
+    public boolean isQuorumAccepting(int pairId) {
+        return writers.isQuorumAccepting(pairId);
+    }
+
     /**
      * Fences in a term above minimumEpoch's and above any promise seen, adopts the best log and appends EPOCH_START. It
      * retries until that entry commits or the writer is closed. The listener then receives onStart and onCommit, and

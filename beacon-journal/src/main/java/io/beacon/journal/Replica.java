@@ -5,6 +5,7 @@ import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.JournalAppendDecoder;
+import io.beacon.protocol.codec.JournalAppendProbeDecoder;
 import io.beacon.protocol.codec.JournalCommitNoticeDecoder;
 import io.beacon.protocol.codec.JournalDeclareLostDecoder;
 import io.beacon.protocol.codec.JournalDeclareLostResultEncoder;
@@ -160,6 +161,9 @@ final class Replica {
                     onCommitNotice(Messages.wrapMessage(noticeDecoder, buffer, offset));
                 case JournalReadDecoder.TEMPLATE_ID ->
                     readServer.onRead(connection, Messages.wrapMessage(readDecoder, buffer, offset));
+                case JournalAppendProbeDecoder.TEMPLATE_ID ->
+                    acceptor.onAppendProbe(
+                            connection, Messages.wrapMessage(new JournalAppendProbeDecoder(), buffer, offset));
                 case JournalFenceDecoder.TEMPLATE_ID ->
                     acceptor.onFence(connection, Messages.wrapMessage(new JournalFenceDecoder(), buffer, offset));
                 case JournalRecoverDecoder.TEMPLATE_ID ->

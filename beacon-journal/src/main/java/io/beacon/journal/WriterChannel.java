@@ -6,8 +6,11 @@ import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.JournalAckDecoder;
 import io.beacon.protocol.codec.JournalAcksDecoder;
+import io.beacon.protocol.codec.JournalAppendProbeEncoder;
+import io.beacon.protocol.codec.JournalAppendProbeResultDecoder;
 import io.beacon.protocol.codec.JournalAppendRefusedDecoder;
 import io.beacon.protocol.codec.JournalFenceGrantedDecoder;
 import io.beacon.protocol.codec.JournalPromiseConflictDecoder;
@@ -17,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** What all writers of one client share: the links to the replicas, timers and memory. Routes replies by ownerId. */
@@ -50,12 +54,16 @@ final class WriterChannel implements ReplicaLinks.Listener {
     private final List<EpochWriter> blockedWriters = new ArrayList<>();
     private final List<EpochWriter> notifyingWriters = new ArrayList<>();
     private final boolean[] awaitingAnswer = new boolean[Catalog.JOURNAL_GROUP_SIZE];
+    /** For each replica, the pairs whose last append probe on the current connection it answered positively. */
+    private final List<IntHashSet> acceptedPairIds = new ArrayList<>();
+
     private final Runnable noticeTask = this::sendCommitNotices;
 
     WriterChannel(Environment environment, List<Member> replicas, JournalClientSettings settings) {
         this.environment = environment;
         this.settings = settings;
         pool = new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, settings.memoryChunkShift());
+        replicas.forEach(replica -> acceptedPairIds.add(new IntHashSet()));
         links = new ReplicaLinks(environment, replicas, this);
         environment.scheduleRepeating(TIMER_NANOS, () -> copyEndpoints().forEach(Endpoint::onTimer));
         environment.addPoller(() -> {
@@ -101,6 +109,23 @@ final class WriterChannel implements ReplicaLinks.Listener {
         return connectedCount > Catalog.JOURNAL_GROUP_SIZE / 2;
     }
 
+    void probeAppend(int pairId, long sequence) {
+        message.beginMessage(new JournalAppendProbeEncoder()).pairId(pairId).sequence(sequence);
+        links.broadcastMessage(message);
+    }
+
+    void clearAppendProbes(int pairId) {
+        acceptedPairIds.forEach(pairIds -> pairIds.remove(pairId));
+    }
+
+    boolean isQuorumAccepting(int pairId) {
+        int acceptingCount = 0;
+        for (int index = 0; index < Catalog.JOURNAL_GROUP_SIZE; index++) {
+            acceptingCount += acceptedPairIds.get(index).contains(pairId) ? 1 : 0;
+        }
+        return acceptingCount > Catalog.JOURNAL_GROUP_SIZE / 2;
+    }
+
     RecordQueue.ChunkPool getPool() {
         return pool;
     }
@@ -137,6 +162,7 @@ final class WriterChannel implements ReplicaLinks.Listener {
 
     @Override
     public void onLinkChange(int replicaIndex) {
+        acceptedPairIds.get(replicaIndex).clear();
         awaitingAnswer[replicaIndex] = false;
         copyEndpoints().forEach(endpoint -> endpoint.onLinkChange(replicaIndex));
     }
@@ -166,6 +192,14 @@ final class WriterChannel implements ReplicaLinks.Listener {
                 Endpoint endpoint = endpointsByOwnerId.get(conflict.ownerId());
                 if (endpoint != null) {
                     endpoint.onConflict(replicaIndex, conflict.promisedEpoch(), conflict.promisedPartitionId());
+                }
+            }
+            case JournalAppendProbeResultDecoder.TEMPLATE_ID -> {
+                var result = Messages.wrapMessage(new JournalAppendProbeResultDecoder(), buffer, offset);
+                if (result.accepting() == BooleanType.TRUE) {
+                    acceptedPairIds.get(replicaIndex).add(result.pairId());
+                } else {
+                    acceptedPairIds.get(replicaIndex).remove(result.pairId());
                 }
             }
             default -> {}

@@ -1,5 +1,6 @@
 package io.beacon.partition;
 
+import io.beacon.journal.JournalClient;
 import io.beacon.matching.PairState;
 import io.beacon.matching.SnapshotException;
 import io.beacon.protocol.Epochs;
@@ -61,6 +62,8 @@ final class TargetMigration implements ConnectionHandler {
     void start() {
         pair.attachMigration(this);
         context.getJournal(pair.definition).probeWriterLinks();
+        context.getJournal(pair.definition).clearAppendProbes(pair.getPairId());
+        probeJournal();
         context.memory.refill();
         acceptIfReady();
     }
@@ -121,6 +124,7 @@ final class TargetMigration implements ConnectionHandler {
     }
 
     private void onTimer() {
+        probeJournal();
         acceptIfReady();
         sendProgress();
     }
@@ -159,6 +163,7 @@ final class TargetMigration implements ConnectionHandler {
                 PairReplica replica = new PairReplica(context, pair.definition, state);
                 replica.checkpointSequence = checkpointSequence;
                 pair.followReplica(replica);
+                probeJournal();
                 sendProgress();
             }
         } catch (SnapshotException e) {
@@ -177,7 +182,14 @@ final class TargetMigration implements ConnectionHandler {
 
     /** One replica suffices to catch up, but after a cutover without two the pair would stall until the source's timeout. */
     private boolean canAppend() {
-        return context.getJournal(pair.definition).isQuorumReachable();
+        JournalClient journal = context.getJournal(pair.definition);
+        return journal.isQuorumReachable() && journal.isQuorumAccepting(pair.getPairId());
+    }
+
+    private void probeJournal() {
+        PairReplica replica = pair.getReplica();
+        long sequence = replica == null ? 0 : replica.state.getAppliedSequence();
+        context.getJournal(pair.definition).probeAppend(pair.getPairId(), sequence);
     }
 
     private void sendProgress() {

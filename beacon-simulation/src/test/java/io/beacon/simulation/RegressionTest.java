@@ -51,6 +51,26 @@ class RegressionTest {
         run.verifyRecovery();
     }
 
+    /** The second replica that the target reaches answers, but lacks the log and cannot copy it. */
+    @Test
+    void shouldNotCutOverToTargetWhoseSecondReplicaLags() {
+        ScriptedRun run = new ScriptedRun(1);
+        run.injectFault(run.target, NodeFault.CUT, 100 * SECOND, run.journals.subList(1, 2));
+        run.injectFault(
+                run.journals.get(2),
+                NodeFault.CUT,
+                100 * SECOND,
+                List.of(run.source, run.journals.get(0), run.journals.get(1)));
+        run.simulation.workload.startSending(200);
+        run.world.runFor(200 * MILLISECOND);
+
+        MigrationRecord migration = run.waitUntilFinished(run.startMigration());
+
+        assertThat(migration.progress().abortReason()).isEqualTo("NO_PROGRESS");
+        assertThat(migration.progress().cutoverEpochNanos()).isZero();
+        run.verifyRecovery();
+    }
+
     /** An idle link to a replica that lost power looks open until something is sent on it. */
     @Test
     void shouldReconnectHalfOpenJournalLinksOfTargetBeforeCutover() {
