@@ -93,12 +93,12 @@ public final class ClusterFile {
         return createTemporary(YamlFiles.parseTree(yaml, "cluster"), "cluster", directory);
     }
 
-    /** Returns the absolute path of the file. */
     /** Returns the URL of the first coordinator's console, which follows the leader. */
     public String formatConsoleUrl() {
         return getCatalog().getMembers(Role.COORDINATOR).get(0).formatHttpOrigin(getTls().isEnabled()) + "/";
     }
 
+    /** Returns the absolute path of the file. */
     public Path getPath() {
         return path;
     }

@@ -58,8 +58,12 @@ public final class NodeContext {
     public static NodeContext open(ClusterFile file, Member member, NodeHooks hooks) throws IOException {
         Path directory = file.getDataDirectory(member);
         FileDisk disk = FileDisk.open(directory);
-        PidFile.writeFile(directory);
-        DataLayout.verifyAndRecord(directory, disk, file.getCatalog(), member);
+        try {
+            PidFile.writeFile(directory);
+            DataLayout.verifyAndRecord(directory, disk, file.getCatalog(), member);
+        } catch (IOException e) {
+            throw new IOException("cannot use the data directory: directory=" + directory + ", cause=" + e, e);
+        }
         LOG.info(
                 "starting: member={}, address={}, pid={}, dataDirectory={}, javaVersion={}",
                 member.getName(),
