@@ -8,10 +8,18 @@ if either side dies at any instruction.
 ## Choices
 
 **One append, not a takeover.** A takeover costs a fence round with a sync, an append with a sync, and a read of the
-adopted tail. The handoff costs one hop and one append, which the tail's commands needed anyway. From `SEAL` to
-`EPOCH_START` took 0.5 ms, and until the source heard the confirmation 3 to 5 ms, in a first `slice` run on an
-overloaded machine. A cutover by plain takeover was not built as an option; it runs only when the target fails after
-the seal.
+adopted tail. The handoff costs one hop and one append, which the tail's commands needed anyway.
+
+Commit f1f5849 has the plain takeover. `scenarios/cutover.yaml` timed both, alternately, on a machine with a load
+average of 49 to 79: from the seal until the source heard that the new epoch had committed, over 20 migrations per run.
+
+| | Median per run, ms | Worst per run, ms |
+|---|---|---|
+| One append | 2.5, 2.6, 2.3 | 6.3, 8.6, 8.6 |
+| Plain takeover | 5.7, 4.4, 4.4 | 12.1, 8.3, 6.6 |
+
+An ordinary command took 2.0 to 2.9 ms at the median in those runs, so the handoff costs about one command's latency.
+The table flatters the takeover, whose resent commands need a further append after that point.
 
 **The target reads the journal, not the source.** Streaming entries from the source would make the handoff trivial, but
 needs a buffer that grows with the snapshot's duration, and a second mechanism for standbys and takeovers. With the

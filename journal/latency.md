@@ -64,3 +64,10 @@ thread, normally 70% busy, sometimes saturates for about a second, with rounds o
 without a collection. That fits a vCPU that shares a physical core with another busy one; the guest cannot confirm it.
 More threads made those episodes rarer but raised the median, since every gateway thread is one more socket for every
 partition. Fewer system calls per command (io_uring) were not tried.
+
+## Baseline
+
+The tag `baseline` is commit ede98f0, the first on which the whole test suite and the demo were run and passed. It has
+the changes above up to the batching. Four shortened `slice` runs at that stage had no violation, a cutover p99 of 9 to
+13 ms, a settled p99 of 9 to 16 ms and a worst second of 18 to 29 ms on the hot pair. `journal/measurements.md` has the
+full-length runs.

@@ -262,6 +262,7 @@
   <sbe:message name="AbortMigration" id="134">
     <field name="migrationId" id="1" type="int64"/>
     <field name="pairId" id="2" type="int32"/>
+    <field name="reason" id="3" type="AbortReason"/>
   </sbe:message>
 
   <!-- Coordinator to owner; the payload is one TRADING_STATUS or CANCEL_ACCOUNT entry. -->

@@ -4,6 +4,7 @@ import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.AbortMigrationEncoder;
+import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.FollowPairEncoder;
@@ -55,10 +56,10 @@ final class Instructions {
         sendMessage(source, NO_PAYLOAD);
     }
 
-    void sendAbort(PartitionView source, MigrationRecord migration) {
+    void sendAbort(PartitionView source, MigrationRecord migration, AbortReason reason) {
         message.beginMessage(new AbortMigrationEncoder())
                 .migrationId(migration.migrationId())
-                .pairId(migration.pairId());
+                .pairId(migration.pairId()).reason(reason);
         sendMessage(source, NO_PAYLOAD);
     }
 

@@ -345,6 +345,7 @@ class FailoverTest {
 
         assertThat(cluster.getStatus().activeMigrations()).isEmpty();
         assertThat(cluster.waitUntilFinished(migration).isCompleted()).isFalse();
+        assertThat(cluster.waitUntilFinished(migration).progress().abortReason()).isEqualTo("TARGET_UNREACHABLE");
         assertThat(cluster.getOwnerId(1)).isZero();
     }
 

@@ -117,11 +117,10 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
             case MigratePairDecoder.TEMPLATE_ID ->
                 startMigration(Messages.wrapMessage(new MigratePairDecoder(), buffer, offset));
             case AbortMigrationDecoder.TEMPLATE_ID -> {
-                long migrationId = Messages.wrapMessage(new AbortMigrationDecoder(), buffer, offset)
-                        .migrationId();
+                AbortMigrationDecoder request = Messages.wrapMessage(new AbortMigrationDecoder(), buffer, offset);
                 migrations.stream()
-                        .filter(known -> known.migrationId == migrationId && known.phase == MigrationPhase.SNAPSHOT)
-                        .forEach(known -> abortMigration(known, AbortReason.REQUESTED));
+                        .filter(known -> known.migrationId == request.migrationId() && known.phase == MigrationPhase.SNAPSHOT)
+                        .forEach(known -> abortMigration(known, request.reason()));
             }
             case SubmitEntryDecoder.TEMPLATE_ID -> applyEntry(buffer, offset);
             default -> throw new AssertionError("unexpected templateId=" + Messages.getTemplateId(buffer, offset));

@@ -111,7 +111,7 @@ final class CoordinatorRequests {
 
     private void abortMigration(AbortMigrationDecoder request) {
         if (context.pairs.findPair(request.pairId()) instanceof OwnedPair owned) {
-            owned.abortMigration(request.migrationId());
+            owned.abortMigration(request.migrationId(), request.reason());
         }
     }
 

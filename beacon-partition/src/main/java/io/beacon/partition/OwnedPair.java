@@ -173,9 +173,9 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         migration.start(targetAddress);
     }
 
-    void abortMigration(long migrationId) {
+    void abortMigration(long migrationId, AbortReason reason) {
         if (migration != null && migration.getMigrationId() == migrationId && !sealed) {
-            migration.abort(AbortReason.REQUESTED);
+            migration.abort(reason);
         }
     }
 
