@@ -40,3 +40,17 @@ A target that gains on the source needs no throttle, and waiting refuses nothing
 - A mass cancel of 2,100,000 orders delayed a snapshot by 1.5 s, close to the progress timeout of 2 s. In
   `LargeCommandTest` a longer one aborted the migration. Work on one large command now counts as progress, and the source
   freezes at the end of that command instead of waiting for a round to end between two commands.
+
+## Enforcing the limit: refuse on arrival, not by queueing
+
+The table above was measured while the source enforced the limit with a token bucket and small credit windows, so that
+the gateways' queues filled and their delay bound refused orders. The first full-scale `slow-catch-up` run showed what the
+simulation, with one session and no cancels, could not. The cutover p99 was 676 and 836 ms, and `colocated` and
+`shared_session` had a worst second of 7.4 and 7.7 s without one refusal, against 44 ms for `other`. The likely cause:
+credits go to sessions in turn, so the busiest sessions' cancels, which are never refused, queued for seconds, held up
+those sessions' other pairs, and were released all at once by the cutover.
+
+The source now measures its intake every 25 ms and tells the gateways which share of new orders to refuse on arrival.
+Nothing waits. In a run at 0.4 scale on a loaded machine, `colocated` and `other` had the same latency in every second.
+`journal/measurements.md` has the full-scale runs. If cancels alone exceed the target's replay rate, the migration
+makes no progress and is aborted.

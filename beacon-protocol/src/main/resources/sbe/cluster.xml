@@ -103,6 +103,8 @@
     <field name="previousCursor" id="5" type="int64"/>
     <field name="cursor" id="6" type="int64"/>
     <field name="creditLimit" id="7" type="int32"/>
+    <!-- How many of 1,000 new orders the gateway refuses on arrival. -->
+    <field name="refusalPermille" id="8" type="int32"/>
   </sbe:message>
 
   <!-- Partition to consumer: the subscription has ended. partitionId and epoch are the newest route known to the

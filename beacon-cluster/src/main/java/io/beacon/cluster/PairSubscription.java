@@ -77,6 +77,7 @@ public final class PairSubscription {
     private boolean commandStreamOpen;
     private long nextCommandNumber;
     private int creditLimit = Records.DEFAULT_CREDIT_LIMIT;
+    private int refusalPermille;
     private Environment.@Nullable Cancellable retryTimer;
     private long retryNanos = MIN_RETRY_NANOS;
 
@@ -119,6 +120,11 @@ public final class PairSubscription {
     /** Returns the number of unresolved commands that the owner of the current epoch allows. */
     public int getCreditLimit() {
         return creditLimit;
+    }
+
+    /** Returns how many of 1,000 new orders the owner of the current epoch asks to have refused. */
+    public int getRefusalPermille() {
+        return refusalPermille;
     }
 
     /** Sends entries as one CommandBatch. Requires {@link #canSendCommands}. */
@@ -212,6 +218,7 @@ public final class PairSubscription {
         state = State.ACTIVE;
         retryNanos = MIN_RETRY_NANOS;
         creditLimit = batch.creditLimit();
+        refusalPermille = batch.refusalPermille();
         deliverOutcomes(batch, buffer, offset, length);
         if (state == State.ACTIVE && !commandStreamOpen) {
             openCommandStream();
@@ -277,6 +284,7 @@ public final class PairSubscription {
         if (route.epoch() != epoch) {
             epoch = route.epoch();
             creditLimit = Records.DEFAULT_CREDIT_LIMIT;
+            refusalPermille = 0;
         }
         state = State.REQUESTED;
         connection = ownerConnection;

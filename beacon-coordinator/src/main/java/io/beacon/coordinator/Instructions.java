@@ -59,7 +59,8 @@ final class Instructions {
     void sendAbort(PartitionView source, MigrationRecord migration, AbortReason reason) {
         message.beginMessage(new AbortMigrationEncoder())
                 .migrationId(migration.migrationId())
-                .pairId(migration.pairId()).reason(reason);
+                .pairId(migration.pairId())
+                .reason(reason);
         sendMessage(source, NO_PAYLOAD);
     }
 

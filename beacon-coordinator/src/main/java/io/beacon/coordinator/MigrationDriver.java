@@ -8,8 +8,8 @@ import io.beacon.coordinator.policy.PairLoad;
 import io.beacon.coordinator.policy.PartitionLoad;
 import io.beacon.coordinator.store.CoordinatorStore;
 import io.beacon.protocol.Epochs;
-import io.beacon.protocol.codec.MigrationPhase;
 import io.beacon.protocol.codec.AbortReason;
+import io.beacon.protocol.codec.MigrationPhase;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -143,7 +143,8 @@ final class MigrationDriver {
         }
         boolean targetFailed = reliable && (target == null || !context.failures.isRunning(target));
         if (abortingIds.contains(migration.migrationId()) || targetFailed) {
-            context.instructions.sendAbort(source, migration, targetFailed ? AbortReason.TARGET_UNREACHABLE : AbortReason.REQUESTED);
+            context.instructions.sendAbort(
+                    source, migration, targetFailed ? AbortReason.TARGET_UNREACHABLE : AbortReason.REQUESTED);
             sentNanos.put(migration.migrationId(), context.clock.getNanos());
         } else if (migration.progress().phase() == MigrationPhase.NONE && !silent) {
             context.instructions.sendMigrate(source, migration);

@@ -345,7 +345,8 @@ class FailoverTest {
 
         assertThat(cluster.getStatus().activeMigrations()).isEmpty();
         assertThat(cluster.waitUntilFinished(migration).isCompleted()).isFalse();
-        assertThat(cluster.waitUntilFinished(migration).progress().abortReason()).isEqualTo("TARGET_UNREACHABLE");
+        assertThat(cluster.waitUntilFinished(migration).progress().abortReason())
+                .isEqualTo("TARGET_UNREACHABLE");
         assertThat(cluster.getOwnerId(1)).isZero();
     }
 

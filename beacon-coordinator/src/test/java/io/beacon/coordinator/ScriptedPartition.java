@@ -119,7 +119,8 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
             case AbortMigrationDecoder.TEMPLATE_ID -> {
                 AbortMigrationDecoder request = Messages.wrapMessage(new AbortMigrationDecoder(), buffer, offset);
                 migrations.stream()
-                        .filter(known -> known.migrationId == request.migrationId() && known.phase == MigrationPhase.SNAPSHOT)
+                        .filter(known ->
+                                known.migrationId == request.migrationId() && known.phase == MigrationPhase.SNAPSHOT)
                         .forEach(known -> abortMigration(known, request.reason()));
             }
             case SubmitEntryDecoder.TEMPLATE_ID -> applyEntry(buffer, offset);

@@ -48,7 +48,8 @@ abstract class RecoveryRead {
                 .epoch(epoch)
                 .previousCursor(cursor)
                 .cursor(newCursor)
-                .creditLimit(0);
+                .creditLimit(0)
+                .refusalPermille(0);
         connection.send(message.getBuffer(), message.getLength(), outcomes, offset, length);
         cursor = newCursor;
     }

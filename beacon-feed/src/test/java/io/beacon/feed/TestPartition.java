@@ -170,7 +170,8 @@ final class TestPartition implements LogWriter.Listener {
                 .epoch(batchEpoch)
                 .previousCursor(cursor)
                 .cursor(cursor + count)
-                .creditLimit(0);
+                .creditLimit(0)
+                .refusalPermille(0);
         feed.send(message.getBuffer(), message.getLength(), payload, 0, count * OUTCOME_LENGTH);
         cursor += count;
     }

@@ -37,6 +37,7 @@ final class PairChannel implements PairSubscription.Listener {
     private final SlotQueue window = new SlotQueue();
     private final ArrayDeque<SessionPair> waitingSessions = new ArrayDeque<>();
     private int usedReservedCreditCount;
+    private int owedRefusalPermille;
     private @Nullable Slot firstUnsent;
     private @Nullable GapRecovery gapRecovery;
 
@@ -71,6 +72,16 @@ final class PairChannel implements PairSubscription.Listener {
 
     boolean hasWaitingSessions() {
         return !waitingSessions.isEmpty();
+    }
+
+    /** Returns false for the share of new orders that the owner's throttle refuses, spread evenly over them. */
+    boolean tryAdmitOrder() {
+        owedRefusalPermille += subscription.getRefusalPermille();
+        if (owedRefusalPermille < 1000) {
+            return true;
+        }
+        owedRefusalPermille -= 1000;
+        return false;
     }
 
     /** Takes a slot that holds an entry. It is sent at the end of this round if a credit is free. */

@@ -153,6 +153,8 @@ public final class Session {
             refuseCommand(command, RefusalReason.ACCOUNT_DISABLED);
         } else if (refusable && !rateLimiter.tryAcquirePermit(resources.clock().getNanos())) {
             refuseCommand(command, RefusalReason.RATE_LIMIT);
+        } else if (refusable && !sessionPair.channel.tryAdmitOrder()) {
+            refuseCommand(command, RefusalReason.OVERLOADED);
         } else {
             sessionPair.channel.submitEntry(sessionPair, command, refusable);
         }

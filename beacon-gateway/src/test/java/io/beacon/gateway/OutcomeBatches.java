@@ -35,7 +35,8 @@ final class OutcomeBatches {
                 .epoch(pair.epoch)
                 .previousCursor(previousCursor)
                 .cursor(cursor)
-                .creditLimit(pair.creditLimit);
+                .creditLimit(pair.creditLimit)
+                .refusalPermille(pair.refusalPermille);
         connection.send(message.getBuffer(), message.getLength(), payload, 0, length);
     }
 }

@@ -28,6 +28,7 @@ final class ScriptedPair {
     boolean committing = true;
     boolean publishing = true;
     int creditLimit = Records.DEFAULT_CREDIT_LIMIT;
+    int refusalPermille;
     long firstRetainedSequence = 1;
     int maxUncommittedCount;
 

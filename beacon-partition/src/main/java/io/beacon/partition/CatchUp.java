@@ -145,7 +145,7 @@ final class CatchUp {
             }
             report.throttlePerSecond = limitPerSecond;
             report.throttled |= limitPerSecond > 0;
-            pair.sequencer.setThrottlePerSecond(limitPerSecond);
+            pair.admission.setLimitPerSecond(limitPerSecond);
         }
     }
 

@@ -117,7 +117,7 @@ final class CatchUpThrottle {
             throttledDeadlineNanos = nowNanos + catchUpNanos;
         }
         double intake = computeConvergingIntake(lag, throttledDeadlineNanos - nowNanos);
-        // Cancels are about 40% of the demand and are never refused, so a lower limit would queue them.
+        // Cancels are about 40% of the demand and are never refused, so a lower limit could not be met.
         double minIntake = Math.min(
                 Math.max(replayPerSecond, demandPerSecond) * MIN_INTAKE_SHARE,
                 replayPerSecond * CONVERGING_INTAKE_SHARE);

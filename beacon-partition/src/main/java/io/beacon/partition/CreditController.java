@@ -14,11 +14,6 @@ final class CreditController {
     /** Lets ordinary commands pass at a useful rate next to an expensive one. */
     private static final int MIN_CREDIT_LIMIT = 256;
 
-    /** While throttled, gateways may have this much time of commands outstanding. */
-    private static final long THROTTLED_MILLIS = 10;
-
-    private static final int MIN_THROTTLED_CREDIT_LIMIT = 8;
-
     /** Ordinary commands cost 1 to 3 work units on average. */
     private static final double EXPENSIVE_UNITS_PER_ENTRY = 8;
 
@@ -53,21 +48,12 @@ final class CreditController {
         }
     }
 
-    /** throttlePerSecond is 0 without a throttle. */
-    int computeCreditLimit(long nowNanos, long throttlePerSecond) {
-        long limit = Records.DEFAULT_CREDIT_LIMIT;
-        if (unitsPerEntry > EXPENSIVE_UNITS_PER_ENTRY || nowNanos - lastIdleNanos > SATURATION_NANOS) {
-            long totalCredits = (long) (MAX_OUTSTANDING_WORK_UNITS / Math.max(1, unitsPerEntry));
-            limit = Math.min(limit, computeShare(totalCredits, MIN_CREDIT_LIMIT));
+    int computeCreditLimit(long nowNanos) {
+        if (unitsPerEntry <= EXPENSIVE_UNITS_PER_ENTRY && nowNanos - lastIdleNanos <= SATURATION_NANOS) {
+            return Records.DEFAULT_CREDIT_LIMIT;
         }
-        if (throttlePerSecond > 0) {
-            long totalCredits = throttlePerSecond * THROTTLED_MILLIS / 1000 + 1;
-            limit = Math.min(limit, computeShare(totalCredits, MIN_THROTTLED_CREDIT_LIMIT));
-        }
-        return (int) limit;
-    }
-
-    private long computeShare(long totalCredits, int minShare) {
-        return Math.max(minShare, totalCredits / Math.max(1, countSenders.getAsInt()));
+        long totalCredits = (long) (MAX_OUTSTANDING_WORK_UNITS / Math.max(1, unitsPerEntry));
+        long share = totalCredits / Math.max(1, countSenders.getAsInt());
+        return (int) Math.min(Math.max(MIN_CREDIT_LIMIT, share), Records.DEFAULT_CREDIT_LIMIT);
     }
 }

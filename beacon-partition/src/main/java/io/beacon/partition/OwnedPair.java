@@ -32,6 +32,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     final PairReplica replica;
     final Sequencer sequencer;
     final Publisher publisher;
+    final AdmissionController admission;
     final CheckpointSchedule checkpoints;
     final OutcomeRegeneration regeneration;
     private final PartitionContext context;
@@ -68,6 +69,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         intake = new IntakeMeter(startNanos);
         sequencer = new Sequencer(context, replica, writer);
         publisher = new Publisher(context, replica, epoch);
+        admission = new AdmissionController(startNanos);
         credits = new CreditController(
                 publisher::countSenders, startNanos, replica.getWorkUnitCount(), replica.state.getAppliedSequence());
         checkpoints = new CheckpointSchedule(context, replica, this::freezeState);
@@ -150,6 +152,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         if (!active || sealed) {
             return;
         }
+        admission.recordIntake(context.getNanos(), sequencer.getCommandCount());
         intake.addSample(context.getNanos(), sequencer.getCommandCount());
         publisher.publishOutcomes(++tickCount % IDLE_CURSOR_TICK_COUNT == 0);
         regeneration.onTick();
@@ -181,7 +184,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
 
     void onMigrationEnded() {
         migration = null;
-        sequencer.setThrottlePerSecond(0);
+        admission.setLimitPerSecond(0);
     }
 
     /** Appends the last entry of this epoch. Nothing is sequenced or published in it afterwards. */
@@ -289,7 +292,8 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
                 replica.getWorkUnitCount(),
                 replica.state.getAppliedSequence(),
                 replica.hasUnappliedEntries());
-        publisher.setCreditLimit(credits.computeCreditLimit(nowNanos, sequencer.getThrottlePerSecond()));
+        publisher.setCreditLimit(credits.computeCreditLimit(nowNanos));
+        publisher.setRefusalPermille(admission.getRefusalPermille());
     }
 
     private void activate() {

@@ -51,6 +51,7 @@ final class Publisher {
     private final List<Subscription> subscriptions = new ArrayList<>();
     private final OutcomeBatchEncoder batchEncoder = new OutcomeBatchEncoder();
     private int creditLimit = Records.DEFAULT_CREDIT_LIMIT;
+    private int refusalPermille;
     /** Every gateway subscription has been answered and has scanned this far, or -1. */
     private long publishedSequence = -1;
 
@@ -117,6 +118,17 @@ final class Publisher {
     /** Each gateway shard learns the limit with its next batch. */
     void setCreditLimit(int limit) {
         creditLimit = limit;
+    }
+
+    /** A gateway that refuses most orders gets few batches, so a change is sent even without an outcome. */
+    void setRefusalPermille(int permille) {
+        if (permille != refusalPermille) {
+            refusalPermille = permille;
+            publishedSequence = -1;
+            for (int index = 0; index < subscriptions.size(); index++) {
+                subscriptions.get(index).answered = false;
+            }
+        }
     }
 
     /** Returns the first outcome that some subscriber has not been sent. */
@@ -240,7 +252,8 @@ final class Publisher {
                 .epoch(epoch)
                 .previousCursor(subscription.sentCursor)
                 .cursor(subscription.scannedCursor)
-                .creditLimit(creditLimit);
+                .creditLimit(creditLimit)
+                .refusalPermille(refusalPermille);
         context.sendMessage(subscription.connection, payload, offset, length);
         subscription.sentCursor = subscription.scannedCursor;
         subscription.answered = true;

@@ -8,19 +8,14 @@ import org.agrona.DirectBuffer;
 
 /**
  * Moves an owner's entries to the journal. Arriving entries wait at the end of the replica's entry queue, and are
- * sequenced when they are handed to the log writer: one append per round, within the throttle.
+ * sequenced when they are handed to the log writer: one append per round.
  */
 final class Sequencer {
-    /** The throttle allows a burst of this long at its rate. */
-    private static final long BURST_NANOS = 5_000_000;
-
     private final PartitionContext context;
     private final PairReplica replica;
     private final RecordQueue entries;
     private final LogWriter writer;
     private long commandCount;
-    private long throttlePerSecond;
-    private long throttleClockNanos;
     private long commitWaitStartNanos;
 
     Sequencer(PartitionContext context, PairReplica replica, LogWriter writer) {
@@ -58,21 +53,14 @@ final class Sequencer {
     void sequenceEntries() {
         long count = getSequenceableCount();
         if (count > 0) {
-            if (throttlePerSecond > 0) {
-                throttleClockNanos = getThrottleClockNanos() + count * 1_000_000_000 / throttlePerSecond;
-            }
             appendThrough(getLastSequence() + count);
         }
     }
 
-    /** Returns how many waiting entries the throttle and the matcher's backlog admit now. */
+    /** Returns how many waiting entries the matcher's backlog admits now. */
     long getSequenceableCount() {
         long lastAllowedSequence = replica.state.getAppliedSequence() + context.settings.maxUnappliedEntryCount();
-        long count = Math.min(entries.getNextSequence() - 1, lastAllowedSequence) - getLastSequence();
-        if (count > 0 && throttlePerSecond > 0) {
-            return Math.min(count, (context.getNanos() - getThrottleClockNanos()) * throttlePerSecond / 1_000_000_000);
-        }
-        return count;
+        return Math.min(entries.getNextSequence() - 1, lastAllowedSequence) - getLastSequence();
     }
 
     /** Drops the waiting entries, which their gateways resend to the next owner, and appends seal. */
@@ -94,23 +82,8 @@ final class Sequencer {
         return commandCount;
     }
 
-    long getThrottlePerSecond() {
-        return throttlePerSecond;
-    }
-
-    /** 0 removes the throttle. */
-    void setThrottlePerSecond(long entriesPerSecond) {
-        throttlePerSecond = entriesPerSecond;
-    }
-
     long getCommitStallNanos() {
         return replica.getCommittedSequence() < getLastSequence() ? context.getNanos() - commitWaitStartNanos : 0;
-    }
-
-    /** Returns the time up to which the throttle's allowance has been used. */
-    private long getThrottleClockNanos() {
-        long burstNanos = Math.max(BURST_NANOS, 2_000_000_000 / throttlePerSecond);
-        return Math.max(throttleClockNanos, context.getNanos() - burstNanos);
     }
 
     private void appendThrough(long lastSequence) {

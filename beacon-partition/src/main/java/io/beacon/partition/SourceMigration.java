@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * term, because it may never append in the sealed epoch again.
  */
 final class SourceMigration implements ConnectionHandler {
-    /** Wakes the thread for timeouts and for the throttle. */
+    /** Wakes the thread for timeouts. */
     private static final long TIMER_INTERVAL_NANOS = 2_000_000;
 
     private final PartitionContext context;

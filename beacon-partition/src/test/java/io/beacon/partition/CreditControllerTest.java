@@ -17,30 +17,25 @@ class CreditControllerTest {
     void shouldKeepTheDefaultThroughAShortBacklog() {
         runRounds(20, 1024, 2048, true);
 
-        assertThat(credits.computeCreditLimit(nowNanos, 0)).isEqualTo(DEFAULT_CREDIT_LIMIT);
+        assertThat(credits.computeCreditLimit(nowNanos)).isEqualTo(DEFAULT_CREDIT_LIMIT);
     }
 
     @Test
     void shouldBoundTheTotalOfAllShardsWhileThePairIsSaturated() {
         runRounds(30, 1024, 2048, true);
-        assertThat(credits.computeCreditLimit(nowNanos, 0)).isEqualTo(16_384 / SENDER_COUNT);
+        assertThat(credits.computeCreditLimit(nowNanos)).isEqualTo(16_384 / SENDER_COUNT);
 
         runRounds(1, 1024, 2048, false);
-        assertThat(credits.computeCreditLimit(nowNanos, 0)).isEqualTo(DEFAULT_CREDIT_LIMIT);
+        assertThat(credits.computeCreditLimit(nowNanos)).isEqualTo(DEFAULT_CREDIT_LIMIT);
     }
 
     @Test
     void shouldReduceCreditsForExpensiveCommandsUntilCheapOnesFollow() {
         runRounds(10, 1, 50_000, false);
-        assertThat(credits.computeCreditLimit(nowNanos, 0)).isEqualTo(256);
+        assertThat(credits.computeCreditLimit(nowNanos)).isEqualTo(256);
 
         runRounds(80, 64, 64, false);
-        assertThat(credits.computeCreditLimit(nowNanos, 0)).isEqualTo(DEFAULT_CREDIT_LIMIT);
-    }
-
-    @Test
-    void shouldAllowTenMillisecondsOfAThrottledRate() {
-        assertThat(credits.computeCreditLimit(nowNanos, 160_000)).isEqualTo(1600 / SENDER_COUNT);
+        assertThat(credits.computeCreditLimit(nowNanos)).isEqualTo(DEFAULT_CREDIT_LIMIT);
     }
 
     /** Each round takes 1 ms. */
