@@ -94,7 +94,7 @@ final class MigrationDriver {
                 trigger.isAutomatic(),
                 trigger,
                 explanation,
-                trigger == Trigger.SURGE ? owner.pair.surge.getThresholdEpochNanos() : 0,
+                trigger == Trigger.SURGE ? findUnansweredSurgeNanos(owner.pair) : 0,
                 context.clock.getEpochNanos(),
                 Progress.NOT_STARTED);
         log.putRecord(migration);
@@ -125,6 +125,14 @@ final class MigrationDriver {
     int chooseTarget(PairCopy owner) {
         return policy.chooseTarget(
                 context.clock.getNanos(), createPartitionLoads(), createPairLoads(), createPairLoad(owner, -1));
+    }
+
+    /** Returns when the pair's surge began, or 0 if an earlier migration was the reaction to it. */
+    private long findUnansweredSurgeNanos(PairView pair) {
+        long surgeNanos = pair.surge.getThresholdEpochNanos();
+        boolean answered = log.getRecords().stream()
+                .anyMatch(earlier -> earlier.pairId() == pair.getId() && earlier.thresholdEpochNanos() == surgeNanos);
+        return answered ? 0 : surgeNanos;
     }
 
     private void superviseMigration(MigrationRecord migration) {

@@ -42,6 +42,19 @@ class AutomaticMigrationTest {
     }
 
     @Test
+    void shouldReportADetectionTimeOnlyForTheFirstMigrationOfASurge() {
+        cluster.snapshotMillis = 1_000;
+        cluster.getLog(1).commandsPerSecond = 200_000;
+        cluster.runMillis(500);
+        cluster.getProcess("partition-3").kill();
+        cluster.waitUntil("the second move", () -> cluster.getOwnerId(1) == 4);
+
+        assertThat(cluster.getMigrations())
+                .extracting(migration -> migration.thresholdEpochNanos() != 0)
+                .containsExactly(true, false);
+    }
+
+    @Test
     void shouldKeepTheSparesFreeDuringALoginStorm() {
         cluster.getLog(0).commandsPerSecond = 30_000;
         cluster.runMillis(2_000);

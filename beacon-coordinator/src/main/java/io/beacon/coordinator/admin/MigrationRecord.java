@@ -9,7 +9,7 @@ import java.util.List;
  * @param sourceEpoch the epoch in which the source owned the pair
  * @param automatic whether the policy ordered it, and not an operator or a drain
  * @param explanation the decision and the figures behind it
- * @param thresholdEpochNanos when the load first passed the policy's threshold, or 0 for other triggers
+ * @param thresholdEpochNanos when the load first passed the policy's threshold, or 0 for other triggers and for later moves in the same surge
  * @param requestEpochNanos when the coordinator ordered it
  */
 public record MigrationRecord(
