@@ -68,9 +68,14 @@ final class BookSide {
         return cache[index] == key ? cache[index + 1] : NO_LEVEL;
     }
 
-    /** See {@link PriceTree#findLeaves}. */
-    int findLeaves(long[] keys, int keyCount, long[] leaves) {
-        return tree.findLeaves(keys, keyCount, leaves);
+    /** Returns the key that an emptied level with key would evict, or NO_KEY. The side must have had an order. */
+    long findEvictedKey(long key) {
+        long retainedKey = getLong(getRetentionAddress(key)) - 1;
+        return retainedKey == key ? NO_KEY : retainedKey;
+    }
+
+    PriceTree getTree() {
+        return tree;
     }
 
     /** Must follow each removal of the first or last order of a level. */

@@ -20,8 +20,8 @@ final class EntryPrefetcher {
     private final SessionTable sessions;
     private final OrderBook book;
     private final HashIndex orderIndex;
-    /** The largest pass adds 4 neighbors and an account's last order per entry, and 2 lines per level. */
-    private final LineLoader loader = new LineLoader(5 * GROUP_SIZE + 2 * LevelPrefetcher.MAX_KEY_COUNT);
+    /** The largest pass adds 4 neighbors per entry and 2 lines per level. */
+    private final LineLoader loader = new LineLoader(4 * GROUP_SIZE + 2 * LevelPrefetcher.MAX_KEY_COUNT);
     /** Bids, then asks. */
     private final LevelPrefetcher[] levelPrefetchers;
 
@@ -113,15 +113,21 @@ final class EntryPrefetcher {
         for (int index = 0; index < changeCount; index++) {
             loader.addAddress(book.getAddress(orderCandidates[changePositions[index]]));
         }
-        loader.loadLines();
-        for (int index = 0; index < changeCount; index++) {
-            int position = changePositions[index];
-            addChangedLines(getEntry(firstEntry, position), book.getAddress(orderCandidates[position]));
-        }
         for (int index = 0; index < entryCount - changeCount; index++) {
             int position = additionPositions[index];
             addAppendedLines(getEntry(firstEntry, position), sessionIndexes[position]);
         }
+        loadLinesAndLevels();
+        for (int index = 0; index < changeCount; index++) {
+            int position = changePositions[index];
+            addChangedLines(getEntry(firstEntry, position), book.getAddress(orderCandidates[position]));
+        }
+        loadLinesAndLevels();
+        loader.loadLines();
+    }
+
+    /** Leaves the last orders of the levels in the loader, for the next pass. */
+    private void loadLinesAndLevels() {
         for (LevelPrefetcher levelPrefetcher : levelPrefetchers) {
             levelPrefetcher.locateLevels();
         }
@@ -129,7 +135,6 @@ final class EntryPrefetcher {
         for (LevelPrefetcher levelPrefetcher : levelPrefetchers) {
             levelPrefetcher.addLastOrders();
         }
-        loader.loadLines();
     }
 
     /** Fills changePositions and additionPositions without a branch, and returns the length of the first. */
@@ -152,6 +157,9 @@ final class EntryPrefetcher {
         loader.addAddress(book.getAddress(getInt(order + OrderRecord.PREVIOUS_IN_ACCOUNT)));
         loader.addAddress(book.getAddress(getInt(order + OrderRecord.NEXT_IN_ACCOUNT)));
         int side = OrderRecord.getSide(order);
+        if ((previous | next) == RecordPool.NO_RECORD) {
+            levelPrefetchers[side - BUY].addEvictedKey(OrderBook.getKey(side, OrderRecord.getPrice(order)));
+        }
         // Only the removal of a level's first or last order reads the level.
         addLevel(side, OrderRecord.getPrice(order), 1 - (countPositive(previous) & countPositive(next)));
         addLevel(side, EntryRecord.getPrice(entry), countPositive(EntryRecord.getPrice(entry)));

@@ -31,6 +31,7 @@ final class HashIndex {
     private static final int BUCKET_OVERFLOW_COUNT = 12;
     private static final int BUCKET_RECORDS = 16;
     private static final int MAX_PAGE_KEY_COUNT = BUCKET_COUNT * SLOT_COUNT * 3 / 4;
+    private static final int SPLIT_BATCH_SIZE = 128;
     private static final int POSITION_BITS = 31;
     private static final long LOW_BITS = 0x0101010101010101L;
     private static final long LOW_SEVEN_BITS = 0x7F7F7F7F7F7F7F7FL;
@@ -49,6 +50,7 @@ final class HashIndex {
     private int[] keyCounts = new int[1];
     private int[] splitRecords = new int[0];
     private long[] splitHashes = new long[0];
+    private final LineLoader splitLoader = new LineLoader(SPLIT_BATCH_SIZE);
 
     HashIndex(PageStore store, RecordPool records, int intKeyOffset, int longKeyOffset, long seed) {
         this.store = store;
@@ -238,12 +240,21 @@ final class HashIndex {
                 splitRecords[keyCount++] = getRecordIndex(bucket, getFirstSlot(slots));
             }
         }
-        // A separate loop has no unpredictable branch, so its cache misses overlap.
-        for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+        for (int startIndex = 0; startIndex < keyCount; startIndex += SPLIT_BATCH_SIZE) {
+            hashSplitRecords(startIndex, Math.min(keyCount, startIndex + SPLIT_BATCH_SIZE));
+        }
+        return keyCount;
+    }
+
+    private void hashSplitRecords(int startIndex, int endIndex) {
+        for (int keyIndex = startIndex; keyIndex < endIndex; keyIndex++) {
+            splitLoader.addAddress(records.getAddress(splitRecords[keyIndex]));
+        }
+        splitLoader.loadLines();
+        for (int keyIndex = startIndex; keyIndex < endIndex; keyIndex++) {
             long record = records.getAddress(splitRecords[keyIndex]);
             splitHashes[keyIndex] = hashKey(getInt(record + intKeyOffset), getLongKey(record));
         }
-        return keyCount;
     }
 
     private void initializePage(int pageNumber, int depth, int prefix) {

@@ -12,9 +12,13 @@ final class LevelPrefetcher {
     private final BookSide bookSide;
     private final LineLoader loader;
     private final long[] keys = new long[MAX_KEY_COUNT];
-    private final long[] leaves = new long[MAX_KEY_COUNT];
+    /** The keys that need a search of the tree: those without a cached level, and one evicted key per entry. */
+    private final long[] searchKeys = new long[MAX_KEY_COUNT + EntryPrefetcher.GROUP_SIZE];
+
+    private final long[] pathNodes = new long[searchKeys.length];
     private final long[] levels = new long[MAX_KEY_COUNT];
     private int keyCount;
+    private int searchKeyCount;
     private int levelCount;
 
     LevelPrefetcher(OrderBook book, BookSide bookSide, LineLoader loader) {
@@ -29,14 +33,20 @@ final class LevelPrefetcher {
         keyCount += increment;
     }
 
-    /** Adds the cached levels of the keys to the loader, and loads the leaves of the other keys. */
+    /** Adds the level that leaves the tree when the level with key becomes empty. */
+    void addEvictedKey(long key) {
+        long evictedKey = bookSide.findEvictedKey(key);
+        if (evictedKey != PriceTree.NO_KEY) {
+            searchKeys[searchKeyCount++] = evictedKey;
+        }
+    }
+
+    /** Adds the cached levels of the keys to the loader, and loads the tree paths of the other keys. */
     void locateLevels() {
-        int uncachedCount = 0;
-        levelCount = 0;
         for (int index = 0; index < keyCount; index++) {
             long level = bookSide.findCachedLevel(keys[index]);
             if (level == NO_LEVEL) {
-                keys[uncachedCount++] = keys[index];
+                searchKeys[searchKeyCount++] = keys[index];
             } else {
                 levels[levelCount++] = level;
                 loader.addAddress(level);
@@ -44,14 +54,18 @@ final class LevelPrefetcher {
             }
         }
         keyCount = 0;
-        loader.loadNodes(leaves, bookSide.findLeaves(keys, uncachedCount, leaves));
+        if (searchKeyCount > 0) {
+            bookSide.getTree().loadPaths(searchKeys, searchKeyCount, pathNodes, loader);
+            searchKeyCount = 0;
+        }
     }
 
-    /** Adds the last order of each cached level to the loader. */
+    /** Adds the last order of each level that locateLevels found to the loader. */
     void addLastOrders() {
         for (int index = 0; index < levelCount; index++) {
             // At a stale address these bytes are 0 or a past order index, so they are still safe to follow.
             loader.addAddress(book.getAddress(getInt(levels[index] + PriceTree.LEVEL_LAST_ORDER)));
         }
+        levelCount = 0;
     }
 }

@@ -36,6 +36,8 @@ final class PriceTree {
     private static final long UNUSED_KEY = Long.MAX_VALUE;
     /** Each level multiplies the insertions needed to create it by at least 7. */
     private static final int MAX_HEIGHT = 24;
+    /** Higher nodes are so few that they stay in the processor's cache. */
+    private static final int MAX_UNCACHED_HEIGHT = 1;
 
     private final PageStore store;
     private final RecordPool nodes;
@@ -93,20 +95,22 @@ final class PriceTree {
     }
 
     /**
-     * Writes the address of each key's leaf to leaves without reading a leaf, and returns their number, which is 0 if the
-     * tree has no inner node. All keys descend one height at a time, so that their cache misses overlap.
+     * Loads the nodes on the paths to the first keyCount keys. All keys descend one height at a time, so that their cache
+     * misses overlap. pathNodes is scratch space.
      */
-    int findLeaves(long[] keys, int keyCount, long[] leaves) {
+    void loadPaths(long[] keys, int keyCount, long[] pathNodes, LineLoader loader) {
         if (height == 0) {
-            return 0;
+            return;
         }
-        Arrays.fill(leaves, 0, keyCount, nodes.getAddress(root));
-        for (int nodeHeight = height; nodeHeight > 0; nodeHeight--) {
+        Arrays.fill(pathNodes, 0, keyCount, nodes.getAddress(root));
+        for (int childHeight = height - 1; childHeight >= 0; childHeight--) {
             for (int index = 0; index < keyCount; index++) {
-                leaves[index] = getChild(searchNode(leaves[index], keys[index]));
+                pathNodes[index] = getChild(searchNode(pathNodes[index], keys[index]));
+            }
+            if (childHeight <= MAX_UNCACHED_HEIGHT) {
+                loader.loadNodes(pathNodes, keyCount);
             }
         }
-        return keyCount;
     }
 
     /** Returns the address of the level with key. A new level has no orders. */
