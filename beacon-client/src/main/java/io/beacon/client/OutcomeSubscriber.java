@@ -76,6 +76,14 @@ public final class OutcomeSubscriber {
         requiredSequence = Math.max(requiredSequence, sequence);
     }
 
+    /**
+     * Stops or resumes reading from the current connection; a later connection starts unpaused. Outcomes that were
+     * already read are still delivered. Timeouts do not run while reading is paused.
+     */
+    public void setReadPaused(boolean paused) {
+        link.setReadPaused(paused);
+    }
+
     /** Ends the subscription. The listener receives no further event. */
     public void close() {
         link.close();

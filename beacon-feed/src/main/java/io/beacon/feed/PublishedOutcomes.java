@@ -13,23 +13,21 @@ import io.beacon.runtime.Environment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Buffers a pair's published outcomes from sequence 1. It unsubscribes while its queue is full. */
+/** Buffers a pair's published outcomes from sequence 1. It stops reading while its queue is full. */
 final class PublishedOutcomes implements OutcomeSubscriber.Listener {
-    private static final int MAX_OUTCOME_COUNT = 512 << 10;
+    /** Small enough that an outcome is still in the processor's cache when it is compared. */
+    private static final int MAX_OUTCOME_COUNT = 2 << 10;
 
-    private final ClientContext context;
-    private final List<Address> feeds;
-    private final int pairId;
-    private final String apiKey;
+    private final OutcomeSubscriber subscriber;
     private final RecordQueue queue;
-    private @Nullable OutcomeSubscriber subscriber;
     private @Nullable String failure;
+    private boolean paused;
 
     PublishedOutcomes(Environment environment, Catalog catalog, int pairId, String apiKey, RecordQueue.ChunkPool pool) {
-        this.pairId = pairId;
-        this.apiKey = apiKey;
-        context = new ClientContext(environment, ClientSettings.createDefault());
-        feeds = catalog.getFeeds(pairId).stream().map(Member::getClientAddress).toList();
+        ClientContext context = new ClientContext(environment, ClientSettings.createDefault());
+        List<Address> feeds =
+                catalog.getFeeds(pairId).stream().map(Member::getClientAddress).toList();
+        subscriber = new OutcomeSubscriber(context, feeds, apiKey, pairId, 1, this);
         queue = new RecordQueue(pool, 1);
     }
 
@@ -44,30 +42,35 @@ final class PublishedOutcomes implements OutcomeSubscriber.Listener {
         return failure;
     }
 
-    /** Subscribes if the queue has space. A feed that stalls before requiredSequence is left for the next one. */
+    void start() {
+        subscriber.start();
+    }
+
+    /** Resumes reading if the queue has space. A feed that stalls before requiredSequence is left for the next one. */
     void updateSubscription(long requiredSequence) {
-        if (subscriber == null && queue.getRecordCount() < MAX_OUTCOME_COUNT / 2) {
-            subscriber = new OutcomeSubscriber(context, feeds, apiKey, pairId, queue.getNextSequence(), this);
-            subscriber.start();
+        if (paused && queue.getRecordCount() < MAX_OUTCOME_COUNT / 2) {
+            paused = false;
+            subscriber.setReadPaused(false);
         }
-        if (subscriber != null) {
-            subscriber.requireSequence(requiredSequence);
-        }
+        subscriber.requireSequence(requiredSequence);
     }
 
     void close() {
-        if (subscriber != null) {
-            subscriber.close();
-            subscriber = null;
-        }
+        subscriber.close();
     }
 
     @Override
     public void onOutcome(int outcomePairId, int partitionId, long epoch, OutcomeDecoder outcome) {
         queue.appendRecords(outcome.buffer(), outcome.offset(), 1);
-        if (queue.getRecordCount() >= MAX_OUTCOME_COUNT) {
-            close();
+        if (!paused && queue.getRecordCount() >= MAX_OUTCOME_COUNT) {
+            paused = true;
+            subscriber.setReadPaused(true);
         }
+    }
+
+    @Override
+    public void onConnectionLost(String cause) {
+        paused = false;
     }
 
     @Override

@@ -31,11 +31,16 @@ public final class ReplayCheck {
     private static final int MAX_UNCOMPARED_COUNT = 64 << 10;
     /** One replica's commit position can lag behind acks, so the end is read this long after its first answer. */
     private static final long END_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    /** A state of this size grows by RESERVED_BYTES at a time, because only large allocations get huge pages. */
+    private static final long LARGE_STATE_BYTES = 1 << 20;
+
+    private static final long RESERVED_BYTES = 32 << 20;
 
     private final Environment environment;
     private final PairDefinition pair;
     private final Consumer<ReplayResult> onResult;
     private final int timeoutSeconds;
+    private final PageAllocator allocator;
     private final JournalReplayer replayer;
     private final RecordQueue replayed;
     private final PublishedOutcomes published;
@@ -68,11 +73,11 @@ public final class ReplayCheck {
         startNanos = environment.getMonotonicNanos();
         JournalReplayer.Pools pools = new JournalReplayer.Pools();
         replayed = new RecordQueue(pools.outcomes, 1);
+        allocator = new PageAllocator(environment.getRandom().nextLong());
         replayer = new JournalReplayer(
                 new JournalClient(environment, catalog, pair.journalGroup()),
                 pair.pairId(),
-                new PairState(
-                        pair.pairId(), new PageAllocator(environment.getRandom().nextLong())),
+                new PairState(pair.pairId(), allocator),
                 pools,
                 (partitionId, epoch, firstSequence, buffer, offset, count) ->
                         replayed.appendRecords(buffer, offset, count));
@@ -80,6 +85,7 @@ public final class ReplayCheck {
     }
 
     public void start() {
+        published.start();
         callbacks.add(environment.addPoller(this::poll));
         callbacks.add(environment.scheduleRepeating(TimeUnit.SECONDS.toNanos(1), this::checkProgress));
     }
@@ -88,6 +94,9 @@ public final class ReplayCheck {
         if (!endScheduled && replayer.getKnownCommittedSequence() >= 0) {
             endScheduled = true;
             environment.schedule(END_DELAY_NANOS, () -> lastEntrySequence = replayer.getKnownCommittedSequence());
+        }
+        if (allocator.getUsedBytes() >= LARGE_STATE_BYTES && allocator.getFreeBytes() < LARGE_STATE_BYTES) {
+            allocator.reserveBytes(RESERVED_BYTES);
         }
         boolean progressed =
                 replayed.getRecordCount() < MAX_UNCOMPARED_COUNT && replayer.replaySlice(lastEntrySequence);

@@ -6,6 +6,7 @@ import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class ReplayCheckTest {
@@ -25,6 +26,21 @@ class ReplayCheckTest {
         assertThat(result.epochCount()).isEqualTo(2);
         assertThat(result.outcomeCount()).isEqualTo(fixture.partition.outcomes.size());
         assertThat(result.tradeCount()).isPositive().isEqualTo(fillCount / 2);
+    }
+
+    @Test
+    void shouldResumeReadingFeedAfterJournalDelay() {
+        fixture.startFeed();
+        fixture.addEntries(10_000);
+        fixture.journals.forEach(SimulatedProcess::pause);
+        List<ReplayResult> results = startCheck(FeedFixture.PRIVILEGED_KEY);
+        fixture.world.runFor(TimeUnit.SECONDS.toNanos(1));
+
+        fixture.journals.forEach(SimulatedProcess::resume);
+        fixture.waitUntil(() -> !results.isEmpty());
+
+        assertThat(results.get(0).failure()).isNull();
+        assertThat(results.get(0).outcomeCount()).isEqualTo(fixture.partition.outcomes.size());
     }
 
     @Test
@@ -69,11 +85,17 @@ class ReplayCheckTest {
     }
 
     private ReplayResult runCheck(String apiKey) {
+        List<ReplayResult> results = startCheck(apiKey);
+        fixture.waitUntil(() -> !results.isEmpty());
+        return results.get(0);
+    }
+
+    /** Returns the list that will receive the result. */
+    private List<ReplayResult> startCheck(String apiKey) {
         List<ReplayResult> results = new ArrayList<>();
         fixture.world.startProcess("replay", environment -> new ReplayCheck(
                         environment, FeedFixture.CATALOG, FeedFixture.PAIR, apiKey, 3, results::add)
                 .start());
-        fixture.waitUntil(() -> !results.isEmpty());
-        return results.get(0);
+        return results;
     }
 }
