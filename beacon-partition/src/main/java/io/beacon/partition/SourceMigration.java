@@ -20,6 +20,7 @@ import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.TransportTimeouts;
 import io.beacon.snapshot.SnapshotSender;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class SourceMigration implements ConnectionHandler {
     /** Wakes the thread for timeouts. */
     private static final long TIMER_INTERVAL_NANOS = 2_000_000;
+
+    /** Catch-up needs the target's journal links. After a cut, one reconnects only when its pending attempt has failed. */
+    private static final long MIN_CATCH_UP_NANOS = TransportTimeouts.CONNECT_TIMEOUT_NANOS * 3 / 2;
 
     private final PartitionContext context;
     private final OwnedPair pair;
@@ -221,6 +225,10 @@ final class SourceMigration implements ConnectionHandler {
         int timeoutMillis = report.getPhase() == MigrationPhase.CUTOVER
                 ? context.settings.handoffTimeoutMillis()
                 : context.settings.progressTimeoutMillis();
+        if (report.getPhase() == MigrationPhase.CATCH_UP
+                && context.getNanos() - report.getPhaseStartNanos() < MIN_CATCH_UP_NANOS) {
+            return;
+        }
         if (context.getNanos() - progressNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMillis)) {
             fail(AbortReason.NO_PROGRESS);
         }

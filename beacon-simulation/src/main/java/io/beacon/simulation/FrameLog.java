@@ -13,6 +13,7 @@ import io.beacon.protocol.codec.HandoffConfirmedDecoder;
 import io.beacon.protocol.codec.HandoffDecoder;
 import io.beacon.protocol.codec.JournalAcksDecoder;
 import io.beacon.protocol.codec.JournalAppendDecoder;
+import io.beacon.protocol.codec.JournalAppendProbeResultDecoder;
 import io.beacon.protocol.codec.JournalAppendRefusedDecoder;
 import io.beacon.protocol.codec.JournalCommitNoticeDecoder;
 import io.beacon.protocol.codec.JournalFenceDecoder;
@@ -104,6 +105,7 @@ final class FrameLog implements FrameObserver {
                 new JournalAppendRefusedDecoder(),
                 new JournalPromiseConflictDecoder(),
                 new JournalCommitNoticeDecoder(),
+                new JournalAppendProbeResultDecoder(),
                 new JournalReadDecoder(),
                 new JournalReadResultDecoder(),
                 new JournalRecoverDecoder(),

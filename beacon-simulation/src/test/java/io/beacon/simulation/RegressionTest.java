@@ -71,6 +71,34 @@ class RegressionTest {
         run.verifyRecovery();
     }
 
+    /** The cut has ended, but the target's connection attempts from that time outlast a short progress timeout. */
+    @Test
+    void shouldWaitForTargetThatReconnectsToJournal() {
+        ClusterPlan plan = ClusterPlan.createFixed();
+        ScriptedRun run = new ScriptedRun(
+                1,
+                new ClusterPlan(
+                        plan.catalog(),
+                        new PartitionSettings(
+                                16, 64, 32_768, 1 << 20, 250, 1 << 20, 4, 0, 0, 100, 1000, 0, 1000, 3000, 500, 400, 0),
+                        plan.journal(),
+                        plan.journalClient(),
+                        plan.checkpoint(),
+                        plan.gateway(),
+                        plan.feed(),
+                        plan.coordinator()));
+        run.injectFault(run.target, NodeFault.RESET, MILLISECOND, run.journals.subList(1, 3));
+        run.world.runFor(3 * MILLISECOND);
+        run.injectFault(run.target, NodeFault.CUT, 50 * MILLISECOND, run.journals.subList(1, 3));
+        run.world.runFor(60 * MILLISECOND);
+
+        MigrationRecord migration = run.waitUntilFinished(run.startMigration());
+
+        assertThat(migration.isCompleted()).isTrue();
+        assertThat(migration.getDurationNanos()).isGreaterThan(500 * MILLISECOND);
+        run.verifyRecovery();
+    }
+
     /** An idle link to a replica that lost power looks open until something is sent on it. */
     @Test
     void shouldReconnectHalfOpenJournalLinksOfTargetBeforeCutover() {
