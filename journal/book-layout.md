@@ -45,5 +45,5 @@ session, maintains account lists and a state hash, and writes a 116-byte outcome
 and converting indexes to addresses takes 9%.
 
 A cancel in a deep book reads seven uncached lines in three dependent steps: two buckets, the order and its session, and
-the neighbors. The prefetch passes overlap these within a batch. They do not descend the tree, so a book with millions of
-levels still takes its tree misses one at a time.
+the neighbors. The prefetch passes overlap these within a batch. [Matcher and replay speed](matcher-speed.md) has the
+later changes, which also prefetch the tree, and the comparison with exchange-core.
