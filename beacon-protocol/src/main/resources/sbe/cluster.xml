@@ -121,7 +121,7 @@
 
   <!-- Gateway to feed. The answer is one OutcomeBatch with subscriptionId = requestId, sent once the feed can
        advance the cursor. The gateway repeats the request until its cursor suffices.
-       While it reaches no feed, it sends the request to the owner with requestId 0. The owner then sends batches
+       While no feed answers, it sends the request to the owner with requestId 0. The owner then sends batches
        until the gateway subscribes again. -->
   <sbe:message name="ReadGatewayOutcomes" id="110">
     <field name="pairId" id="1" type="int32"/>

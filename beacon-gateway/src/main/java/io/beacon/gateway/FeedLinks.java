@@ -29,8 +29,8 @@ final class FeedLinks {
         /** Receives the batches of every attempt, so they may repeat outcomes or start after the reader's cursor. */
         void onBatch(OutcomeBatchDecoder batch, DirectBuffer buffer, int offset, int length);
 
-        /** Called in place of a request while no feed of the pair is connected. It may close the read. */
-        default void onFeedsUnreachable() {}
+        /** Called at each attempt while no feed is connected, or after several timeouts. It may close the read. */
+        default void onFeedsUnavailable() {}
     }
 
     private static final int MAX_TIMEOUT_DOUBLING_COUNT = 4;
@@ -105,8 +105,8 @@ final class FeedLinks {
                 connection.send(message.getBuffer(), message.getLength());
             }
             restartTimer();
-            if (connection == null) {
-                reader.onFeedsUnreachable();
+            if (connection == null || timeoutCount == MAX_TIMEOUT_DOUBLING_COUNT) {
+                reader.onFeedsUnavailable();
             }
         }
 

@@ -8,7 +8,7 @@ import org.agrona.DirectBuffer;
 
 /**
  * Reads this gateway's outcomes from a feed until the subscription's cursor reaches what the owner retains. Trading
- * must not depend on a feed, so the owner regenerates them while none is reachable.
+ * must not depend on a feed, so the owner regenerates them while none answers.
  */
 final class GapRecovery implements FeedLinks.Reader {
     private final PairSubscription subscription;
@@ -36,7 +36,7 @@ final class GapRecovery implements FeedLinks.Reader {
     }
 
     @Override
-    public void onFeedsUnreachable() {
+    public void onFeedsUnavailable() {
         if (subscription.isRecovering()) {
             subscription.requestRegeneration();
         } else {

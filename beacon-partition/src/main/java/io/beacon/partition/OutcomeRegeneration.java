@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Recomputes outcomes that the owner no longer retains, for gateways that reach no feed. It replays the journal into a
+ * Recomputes outcomes that the owner no longer retains, for gateways that no feed answers. It replays the journal into a
  * second copy of the book, from a checkpoint before the oldest cursor. See journal/review.md.
  */
 final class OutcomeRegeneration implements LogReader.Listener {
@@ -114,7 +114,7 @@ final class OutcomeRegeneration implements LogReader.Listener {
         loadingCursor =
                 requests.values().stream().mapToLong(Request::cursor).min().orElseThrow();
         LOG.warn(
-                "regenerating outcomes for a gateway that reaches no feed: pairId={}, cursor={}",
+                "regenerating outcomes for a gateway that no feed answers: pairId={}, cursor={}",
                 owner.definition.pairId(),
                 loadingCursor);
         checkpointLoad = context.checkpoints.loadCheckpoint(owner.definition, loadingCursor, this::startReplay);

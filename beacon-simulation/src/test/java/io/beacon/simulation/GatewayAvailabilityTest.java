@@ -84,9 +84,14 @@ class GatewayAvailabilityTest {
     }
 
     /** The gateway lacks the acks of committed commands, and the successor starts from a later checkpoint. */
-    @Test
-    void shouldRegenerateMissedAcksOnOwnerWhileNoFeedRuns() {
-        run.injectFault(feed, NodeFault.KILL, PERMANENT_NANOS);
+    @ParameterizedTest
+    @EnumSource(names = {"KILL", "PAUSE", "CUT"})
+    void shouldRegenerateMissedAcksOnOwnerWhileNoFeedAnswers(NodeFault feedFault) {
+        // After the cut, the feed stays connected to the gateways but can obtain no outcome.
+        List<Member> feedPeers = run.cluster.catalog.members().stream()
+                .filter(member -> member.role() != Role.GATEWAY)
+                .toList();
+        run.injectFault(feed, feedFault, PERMANENT_NANOS, feedPeers);
         run.world.runFor(3 * SECOND);
         long ackCount = run.trader.getAckCount();
         run.injectFault(run.source, NodeFault.CUT_OUTGOING, PERMANENT_NANOS, gateways);
