@@ -29,7 +29,9 @@ each fix. Each test in `RegressionTest` was also run with its fix removed, and f
 | 504, 1472 | One slice of a feed's regeneration overflowed its write queue. The dropped blocks were regenerated again: 184 replays for one subscriber. | A slice fits in half the queue. | `shouldRegenerateStreamOnceWithSmallWriteQueue` |
 | 7348, 2787 | A regeneration that waited for the disk counted as idle, so two subscribers took the slot from each other after each block: 201 replays. | Only a gateway's request displaces it. | `shouldKeepRegenerationThatWaitsForDisk` |
 | 24297 | Gaps further apart than the read-ahead were each replayed from the same checkpoint. | A replay continues as far as it has already come. | `shouldFillManySmallGapsWithFewRegenerations` |
-| 9998 | A takeover never finished: two replicas held an entry without knowing that it had committed, and the third knew it but had a damaged archive file. | The journal's own simulation found a cycle of this kind at the same time, and a failed read now reports the committed range. It has not recurred; this exact case has no scripted test. | |
+| 9998 | A takeover never finished: two replicas held an entry without knowing that it had committed, and the third knew it but had a damaged archive file. | A failed read reports the committed range, and a repair announces the commit; see [review.md](review.md). | `StorageTest.shouldTakeOverWhenOnlyReplicaThatKnowsCommitHasDamagedArchive` |
+| 9096 | A target counted a lagging replica toward its quorum, so the handoff timed out. | It asks each replica whether it would accept the append. | `shouldNotCutOverToTargetWhoseSecondReplicaLags` |
+| 2977, 10947 | Right after a cut, the target's journal links needed 1.2 s to reconnect, which exceeded a progress timeout of 500 ms. | Catch-up is not aborted in its first 1.5 s. | `shouldWaitForTargetThatReconnectsToJournal` |
 
 The feed defects need settings far below the defaults, or many readers. A session chain that is read backward while the
 feed can store nothing still costs one replay per cache length.
@@ -42,6 +44,21 @@ feed can store nothing still costs one replay per cache length.
   on one replica, which fences the owner up to 100 ms later by design. A migration that starts within 1.3 s of readiness may
   now be aborted and repeated, unless its handoff fails, which stalls orders.
 - A power loss that was armed for a later disk operation could fire after the faults had stopped. It is now cancelled.
+
+### Independent check of these replacements
+
+A model that wrote none of the code or the checks judged each one.
+
+| Replacement | Verdict | Reason |
+|---|---|---|
+| Probes every 100 ms | As strict | The condition and the 9 s deadline are unchanged; the deadline is tested up to 100 ms late, still below the client's 10 s. Three probes every 20 ms are 150 commands/s against a limit of 100, so the old refusals were correct. |
+| Armed disk faults are cancelled | As strict | A fault that fires later breaks the precondition of the recovery check, and one that fires in time is checked as before. The printed counts of sync errors and torn writes include the cancelled ones. |
+| An early migration may abort and retry | Too weak; replaced | The steps before it usually take about 0.2 s, so in most seeds every abort reason but one was tolerated, and a defect that aborts every second migration would have passed. |
+
+Now the early migration may abort only if its pair has entered a new term, which shows a takeover, and never by a failed
+handoff. Every seed also runs a migration 1.3 s after readiness, which must complete at the first attempt. The stricter
+check found two defects that the replacement tolerated: a needless takeover by the first version of `PartitionProbe`
+(2 of 3,000 seeds), and the abort of seeds 2977 and 10947 (4 of 20,000).
 
 ## Introduced defects
 
