@@ -107,8 +107,7 @@ final class LoadDriver {
                     + ", acceptedCount=" + restingCount + ", rejectedCount=" + counters.rejectedCount
                     + ", refusalCount="
                     + counters.refusalCount
-                    + "; check the pairs' limits against the flow's prices and quantities. With --attach, orders of an"
-                    + " earlier run also make client order identifiers duplicates");
+                    + "; check that the pairs are open, and their limits against the flow's prices and quantities");
         }
         reportProgress("Preloaded in %.1f s, at %,.0f orders/s", seconds, restingCount / seconds);
     }
