@@ -11,7 +11,7 @@ cluster:
   journals: 15
   feeds: 10
 
-duration_seconds: 24
+duration_seconds: 28
 warmup_seconds: 12
 
 sessions:

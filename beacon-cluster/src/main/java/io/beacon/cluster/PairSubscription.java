@@ -138,6 +138,9 @@ public final class PairSubscription {
                 .epoch(epoch)
                 .firstCommandNumber(nextCommandNumber);
         links.sendCommandBatch(connection, entries, offset, entryCount * ENTRY_LENGTH);
+        if (nextCommandNumber == 0) {
+            connection.flush(); // Resent commands are late already, so they bypass write pacing.
+        }
         nextCommandNumber += entryCount;
     }
 

@@ -22,11 +22,18 @@ final class CreditController {
 
     private static final long SATURATION_NANOS = 25_000_000;
 
+    /** The limits suit commits that take up to this long. A slower network needs more in flight for the same rate. */
+    private static final double BASE_COMMIT_LATENCY_NANOS = 2_000_000;
+
+    private static final int MAX_LATENCY_FACTOR = 4;
+    private static final double AVERAGED_COMMIT_COUNT = 16;
+
     private final IntSupplier countSenders;
     private long lastWorkUnitCount;
     private long lastAppliedSequence;
     private long lastIdleNanos;
     private double unitsPerEntry;
+    private double latencyFactor = 1;
 
     /** countSenders returns the number of shards that have sent a command. */
     CreditController(IntSupplier countSenders, long nowNanos, long workUnitCount, long appliedSequence) {
@@ -48,12 +55,20 @@ final class CreditController {
         }
     }
 
+    /** Records the time from an append to its commit. A single stall changes the limits little. */
+    void recordCommitLatency(long latencyNanos) {
+        double factor = Math.max(1, Math.min(latencyNanos / BASE_COMMIT_LATENCY_NANOS, MAX_LATENCY_FACTOR));
+        latencyFactor += (factor - latencyFactor) / AVERAGED_COMMIT_COUNT;
+    }
+
     int computeCreditLimit(long nowNanos) {
-        if (unitsPerEntry <= EXPENSIVE_UNITS_PER_ENTRY && nowNanos - lastIdleNanos <= SATURATION_NANOS) {
-            return Records.DEFAULT_CREDIT_LIMIT;
+        int factor = (int) Math.round(latencyFactor);
+        int maxLimit = factor * Records.DEFAULT_CREDIT_LIMIT;
+        if (unitsPerEntry <= EXPENSIVE_UNITS_PER_ENTRY && nowNanos - lastIdleNanos <= factor * SATURATION_NANOS) {
+            return maxLimit;
         }
-        long totalCredits = (long) (MAX_OUTSTANDING_WORK_UNITS / Math.max(1, unitsPerEntry));
+        long totalCredits = (long) (factor * MAX_OUTSTANDING_WORK_UNITS / Math.max(1, unitsPerEntry));
         long share = totalCredits / Math.max(1, countSenders.getAsInt());
-        return (int) Math.min(Math.max(MIN_CREDIT_LIMIT, share), Records.DEFAULT_CREDIT_LIMIT);
+        return (int) Math.min(Math.max(MIN_CREDIT_LIMIT, share), maxLimit);
     }
 }

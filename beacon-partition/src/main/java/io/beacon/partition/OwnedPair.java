@@ -114,7 +114,10 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     @Override
     public void onCommit(long committedSequence) {
         replica.advanceCommittedSequence(committedSequence);
-        sequencer.onCommit();
+        long commitLatencyNanos = sequencer.onCommit();
+        if (commitLatencyNanos > 0) {
+            credits.recordCommitLatency(commitLatencyNanos);
+        }
         if (sampledSequence == NO_SAMPLE) {
             sampledSequence = committedSequence;
             sampledCommitNanos = context.getNanos();

@@ -38,6 +38,7 @@ final class RouteAnnouncer {
         routes.put(pairId, new KnownRoute(partitionId, epoch));
         for (int index = 0; index < consumers.size(); index++) {
             sendRoute(consumers.get(index), pairId);
+            consumers.get(index).flush(); // Commands wait for this message, so it bypasses write pacing.
         }
     }
 

@@ -17,6 +17,10 @@ final class Sequencer {
     private final LogWriter writer;
     private long commandCount;
     private long commitWaitStartNanos;
+    /** The last entry of the one append whose commit is being timed, or 0. */
+    private long timedSequence;
+
+    private long timedAppendNanos;
 
     Sequencer(PartitionContext context, PairReplica replica, LogWriter writer) {
         this.context = context;
@@ -70,8 +74,14 @@ final class Sequencer {
         appendThrough(entries.getNextSequence() - 1);
     }
 
-    void onCommit() {
+    /** Returns the time from append to commit if this commit includes the timed append, and otherwise 0. */
+    long onCommit() {
         commitWaitStartNanos = context.getNanos();
+        if (timedSequence == 0 || replica.getCommittedSequence() < timedSequence) {
+            return 0;
+        }
+        timedSequence = 0;
+        return commitWaitStartNanos - timedAppendNanos;
     }
 
     long getLastSequence() {
@@ -87,6 +97,10 @@ final class Sequencer {
     }
 
     private void appendThrough(long lastSequence) {
+        if (timedSequence == 0) {
+            timedSequence = lastSequence;
+            timedAppendNanos = context.getNanos();
+        }
         if (replica.getCommittedSequence() >= getLastSequence()) {
             commitWaitStartNanos = context.getNanos();
         }

@@ -3,6 +3,7 @@ package io.beacon.partition;
 import static io.beacon.protocol.Records.DEFAULT_CREDIT_LIMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CreditControllerTest {
@@ -12,6 +13,18 @@ class CreditControllerTest {
     private long nowNanos;
     private long workUnitCount;
     private long appliedSequence;
+
+    @Test
+    void raisesTheLimitOnlyWhileCommitsAreConsistentlySlow() {
+        credits.recordCommitLatency(500_000_000);
+        assertThat(credits.computeCreditLimit(nowNanos)).isEqualTo(DEFAULT_CREDIT_LIMIT);
+
+        IntStream.range(0, 100).forEach(index -> credits.recordCommitLatency(20_000_000));
+        assertThat(credits.computeCreditLimit(nowNanos)).isEqualTo(4 * DEFAULT_CREDIT_LIMIT);
+
+        IntStream.range(0, 100).forEach(index -> credits.recordCommitLatency(500_000));
+        assertThat(credits.computeCreditLimit(nowNanos)).isEqualTo(DEFAULT_CREDIT_LIMIT);
+    }
 
     @Test
     void shouldKeepTheDefaultThroughAShortBacklog() {

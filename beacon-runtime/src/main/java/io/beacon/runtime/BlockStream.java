@@ -30,6 +30,11 @@ final class BlockStream {
     private static final int MIN_COMPRESSED_CONTENT_LENGTH = 256;
     private static final int INITIAL_CAPACITY = 1 << 10;
 
+    /** A snapshot is compact already. After a block that shrinks less than this, the next ones are not compressed. */
+    private static final double MAX_USEFUL_RATIO = 0.85;
+
+    private static final int INCOMPRESSIBLE_SKIP_COUNT = 15;
+
     /** The buffers that the streams of one thread share. Input and output are separate, because a handler may send. */
     static final class Codec {
         private final LZ4Compressor compressor = LZ4Factory.fastestInstance().fastCompressor();
@@ -49,6 +54,7 @@ final class BlockStream {
     private byte[] contentBytes = new byte[INITIAL_CAPACITY];
     private final UnsafeBuffer content = new UnsafeBuffer(contentBytes);
     private int contentLength;
+    private int skippedBlockCount;
     private int peerClockOffsetMicros;
     private boolean echoPending;
 
@@ -84,10 +90,13 @@ final class BlockStream {
     /** Passes the pending bytes to the writer as one block. An empty block serves as a keepalive. */
     void writeBlock() {
         int storedLength = contentLength;
-        if (contentLength >= MIN_COMPRESSED_CONTENT_LENGTH && pacer.isCompressionUseful()) {
+        if (skippedBlockCount > 0) {
+            skippedBlockCount--;
+        } else if (contentLength >= MIN_COMPRESSED_CONTENT_LENGTH && pacer.isCompressionUseful()) {
             storedLength = Math.min(
                     contentLength,
                     codec.compressor.compress(contentBytes, 0, contentLength, codec.outputBytes, HEADER_LENGTH));
+            skippedBlockCount = storedLength > contentLength * MAX_USEFUL_RATIO ? INCOMPRESSIBLE_SKIP_COUNT : 0;
         }
         int nowMicros = getClockMicros();
         codec.output.putInt(0, contentLength, LITTLE_ENDIAN);

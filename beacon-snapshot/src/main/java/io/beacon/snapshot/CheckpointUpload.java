@@ -28,6 +28,10 @@ final class CheckpointUpload implements Environment.Cancellable {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointUpload.class);
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long MAX_BYTES_PER_SECOND = 48 << 20;
+    private static final long MIN_BYTES_PER_SECOND = 4 << 20;
+
+    /** On a slow network the copies compete with a hot pair's orders, so a large state is spread over this time. */
+    private static final long SLOW_PATH_SECONDS = 30;
 
     private final Environment environment;
     private final CheckpointId id;
@@ -109,6 +113,8 @@ final class CheckpointUpload implements Environment.Cancellable {
                     .sizeBytes(sizeBytes);
             opened.send(message.getBuffer(), message.getLength());
             sender = new ChunkSender(environment, opened, chunks, MAX_BYTES_PER_SECOND);
+            sender.setSlowPathLimit(
+                    Math.max(MIN_BYTES_PER_SECOND, Math.min(sizeBytes / SLOW_PATH_SECONDS, MAX_BYTES_PER_SECOND)));
         }
 
         @Override

@@ -21,6 +21,7 @@ final class ChunkSender {
     private final MessageBuffer message = new MessageBuffer();
     private final ChunkFragmentEncoder fragmentEncoder = new ChunkFragmentEncoder();
     private final ChunkAckDecoder ackDecoder = new ChunkAckDecoder();
+    private RateLimiter slowPathRateLimiter;
     private int chunkIndex;
     private int fragmentOffset;
     private long lastPollBusyNanos;
@@ -32,8 +33,14 @@ final class ChunkSender {
         this.connection = connection;
         this.chunks = chunks;
         rateLimiter = new RateLimiter(environment, maxBytesPerSecond);
+        slowPathRateLimiter = rateLimiter;
         window = new CongestionWindow(environment.getMonotonicNanos());
         lastPollBusyNanos = environment.getBusyNanos();
+    }
+
+    /** Replaces the rate limit on a slow network, for a transfer that is not urgent. */
+    void setSlowPathLimit(long maxBytesPerSecond) {
+        slowPathRateLimiter = new RateLimiter(environment, maxBytesPerSecond);
     }
 
     /** Returns the first chunk that has not been sent completely. */
@@ -84,7 +91,7 @@ final class ChunkSender {
         int remainingLength = chunkLength - fragmentOffset;
         // A short final fragment would cost a frame and a reassembly, so a fragment may exceed maxLength by half.
         int length = remainingLength <= maxLength + maxLength / 2 ? remainingLength : maxLength;
-        if (!rateLimiter.tryAcquireBytes(length)) {
+        if (!(window.isSlowPath() ? slowPathRateLimiter : rateLimiter).tryAcquireBytes(length)) {
             return 0;
         }
         message.beginMessage(fragmentEncoder).chunkLength(chunkLength).fragmentOffset(fragmentOffset);

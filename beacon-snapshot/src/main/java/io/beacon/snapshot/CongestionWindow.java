@@ -14,6 +14,7 @@ final class CongestionWindow {
 
     private static final long MIN_QUEUE_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
     private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long SLOW_PATH_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MIN_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** For each unacknowledged fragment: sentBytes after it, acknowledgedBytes at its send time, and that time. */
@@ -35,6 +36,11 @@ final class CongestionWindow {
     /** Returns the largest fragment to send now, or 0. The last one may exceed the window by its length. */
     int getMaxFragmentLength() {
         return getUnacknowledgedBytes() < windowBytes ? (int) (windowBytes / 8) : 0;
+    }
+
+    /** Returns whether every round trip so far was too long for loopback or a fast local network. */
+    boolean isSlowPath() {
+        return minRoundTripNanos != Long.MAX_VALUE && minRoundTripNanos >= SLOW_PATH_ROUND_TRIP_NANOS;
     }
 
     long getUnacknowledgedBytes() {
