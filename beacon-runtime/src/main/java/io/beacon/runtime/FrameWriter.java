@@ -4,6 +4,7 @@ import io.beacon.runtime.BufferPool.PooledBuffer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.unix.UnixChannel;
 import java.nio.ByteOrder;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -13,18 +14,22 @@ import org.jspecify.annotations.Nullable;
 final class FrameWriter {
     private final Channel channel;
     private final List<BufferPool> pools;
-    private final Runnable onUnblocked;
+    private final Runnable requestFlush;
     private @Nullable PooledBuffer current;
     private int position;
     private int nextPoolIndex;
     /** Whether the socket did not accept the last flush. Frames then accumulate densely until it has. */
     private boolean blocked;
+    /** Not null while another thread may be writing the channel's outbound buffer. */
+    private @Nullable WriteOffload activeOffload;
+
+    private boolean incompleteOffload;
 
     /** pools are ordered by buffer size; the output of one round uses successively larger buffers. */
-    FrameWriter(Channel channel, List<BufferPool> pools, Runnable onUnblocked) {
+    FrameWriter(Channel channel, List<BufferPool> pools, Runnable requestFlush) {
         this.channel = channel;
         this.pools = pools;
-        this.onUnblocked = onUnblocked;
+        this.requestFlush = requestFlush;
     }
 
     void writePrefix(int prefix) {
@@ -52,10 +57,14 @@ final class FrameWriter {
     }
 
     void flush() {
+        if (activeOffload != null) {
+            activeOffload.finishWrites();
+        }
         if (blocked || getQueuedBytes() == 0) {
             return;
         }
         passBufferToChannel();
+        incompleteOffload = false;
         channel.flush();
         if (getChannelBytes() == 0) {
             nextPoolIndex = 0;
@@ -63,9 +72,40 @@ final class FrameWriter {
             blocked = true;
             channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(result -> {
                 blocked = false;
-                onUnblocked.run();
+                requestFlush.run();
             });
         }
+    }
+
+    /** Like {@link #flush}, but offload makes the system call. */
+    void offloadFlush(WriteOffload offload) {
+        ChannelOutboundBuffer outbound = channel.unsafe().outboundBuffer();
+        if (blocked || activeOffload != null || outbound == null || getQueuedBytes() == 0) {
+            return;
+        }
+        passBufferToChannel();
+        offload.submitWrite(this, channel, outbound);
+        activeOffload = offload;
+    }
+
+    void onOffloadedWrite(long writtenBytes) {
+        activeOffload = null;
+        ChannelOutboundBuffer outbound = channel.unsafe().outboundBuffer();
+        if (outbound == null) {
+            return;
+        }
+        outbound.removeBytes(writtenBytes);
+        incompleteOffload = !outbound.isEmpty();
+        if (incompleteOffload) {
+            requestFlush.run();
+        } else if (current == null) {
+            nextPoolIndex = 0;
+        }
+    }
+
+    /** Returns false if Netty has to make the next write, and so detect a full socket or an error. */
+    boolean canOffloadFlush() {
+        return !blocked && !incompleteOffload && channel instanceof UnixChannel;
     }
 
     void discardBuffer() {

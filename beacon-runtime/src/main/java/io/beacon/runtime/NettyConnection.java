@@ -91,9 +91,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void flush() {
         if (open) {
-            if (getPendingBlockLength() > 0 && !writer.isBlocked()) {
-                getBlocks().writeBlock();
-            }
+            writePendingBlock();
             writer.flush();
         }
     }
@@ -240,6 +238,25 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         return observed;
     }
 
+    /** Replaces {@link #flushAfterRound} if it returns true; the caller then calls {@link #offloadFlush} later. */
+    boolean tryDeferFlush() {
+        // An offloaded write would bypass any other handler, such as the one for TLS.
+        boolean deferred = open
+                && kind == ConnectionKind.INTERNAL
+                && setup == null
+                && writer.canOffloadFlush()
+                && channel.pipeline().first() == this;
+        dirty &= !deferred;
+        return deferred;
+    }
+
+    void offloadFlush(WriteOffload offload) {
+        if (open && channel.isActive()) {
+            writePendingBlock();
+            writer.offloadFlush(offload);
+        }
+    }
+
     void onKeepaliveInterval() {
         if (!open) {
             return;
@@ -311,6 +328,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             blocks = new BlockStream(network.getBlockCodec(), pacer, writer, new FrameReader(kind, this));
         }
         return blocks;
+    }
+
+    private void writePendingBlock() {
+        if (getPendingBlockLength() > 0 && !writer.isBlocked()) {
+            getBlocks().writeBlock();
+        }
     }
 
     private int getPendingBlockLength() {

@@ -31,6 +31,7 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     private final @Nullable Path dataDirectory;
     private @Nullable FileDisk ownedDisk;
     private @Nullable Disk disk;
+    private @Nullable WriteOffload writeOffload;
 
     private NettyEnvironment(String threadName, @Nullable Path dataDirectory, @Nullable Disk disk) {
         this.threadName = threadName;
@@ -85,6 +86,23 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
      */
     public void setBatchNanos(long batchNanos) {
         loop.setBatchNanos(batchNanos);
+    }
+
+    /**
+     * While a poller has work left over, a second thread then writes each round's output to the internal connections
+     * during the next round. Without such a backlog, nothing changes. See journal/capacity.md.
+     */
+    public void enableWriteOffload() {
+        execute(() -> {
+            if (writeOffload == null) {
+                writeOffload = new WriteOffload(threadName + "-writes");
+            }
+        });
+    }
+
+    /** Call on this environment's thread. */
+    long getOffloadedBytes() {
+        return writeOffload == null ? 0 : writeOffload.getTotalWrittenBytes();
     }
 
     /**
@@ -205,14 +223,26 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     }
 
     private boolean runRound() {
-        boolean hasMoreWork = pollers.runPollers();
-        boolean hasDrained = network.flushConnections();
-        return hasMoreWork || hasDrained;
+        WriteOffload offload = writeOffload;
+        boolean hasOffloaded = offload != null && network.offloadDeferredWrites(offload);
+        boolean hasMoreWork;
+        try {
+            hasMoreWork = pollers.runPollers();
+        } finally {
+            if (offload != null) {
+                offload.finishWrites();
+            }
+        }
+        boolean hasDrained = network.flushConnections(offload != null && hasMoreWork && loop.isRunning());
+        return hasMoreWork || hasDrained || hasOffloaded;
     }
 
     private void releaseResources() {
         SharedListener.removeShares(network);
         workers.forEach(ThreadWorker::close);
+        if (writeOffload != null) {
+            writeOffload.close();
+        }
         synchronized (this) {
             if (ownedDisk != null) {
                 ownedDisk.close();

@@ -51,6 +51,7 @@ final class NettyNetwork {
     final BufferPool plaintextPool = new BufferPool(32 << 10, 0);
 
     private final ArrayDeque<NettyConnection> dirtyConnections = new ArrayDeque<>();
+    private final ArrayDeque<NettyConnection> deferredConnections = new ArrayDeque<>();
     private final RecvByteBufAllocator internalReadAllocator = new ReadAllocator(256 << 10, 16);
     private final RecvByteBufAllocator clientReadAllocator = new ReadAllocator(32 << 10, 1);
     private final Supplier<Worker> resolverFactory;
@@ -145,13 +146,31 @@ final class NettyNetwork {
         dirtyConnections.add(connection);
     }
 
-    /** Returns true if a poller may be waiting for queued bytes that have now drained. */
-    boolean flushConnections() {
+    /** Submits the writes that the last {@link #flushConnections} deferred. Returns false if there were none. */
+    boolean offloadDeferredWrites(WriteOffload offload) {
+        boolean hasDeferred = !deferredConnections.isEmpty();
+        for (NettyConnection next = deferredConnections.poll(); next != null; next = deferredConnections.poll()) {
+            next.offloadFlush(offload);
+        }
+        offload.wakeThread();
+        return hasDeferred;
+    }
+
+    /**
+     * Returns true if a poller may be waiting for queued bytes that have now drained.
+     *
+     * @param mayDefer whether {@link #offloadDeferredWrites} will be called before the thread next waits
+     */
+    boolean flushConnections(boolean mayDefer) {
         outgoingPacer.runDueWrites();
         acceptedPacer.runDueWrites();
         boolean hasDrained = false;
         for (NettyConnection next = dirtyConnections.poll(); next != null; next = dirtyConnections.poll()) {
-            hasDrained |= next.flushAfterRound();
+            if (mayDefer && deferredConnections.size() < WriteOffload.MAX_WRITE_COUNT && next.tryDeferFlush()) {
+                deferredConnections.add(next);
+            } else {
+                hasDrained |= next.flushAfterRound();
+            }
         }
         return hasDrained;
     }

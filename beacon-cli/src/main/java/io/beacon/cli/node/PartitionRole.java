@@ -27,12 +27,15 @@ final class PartitionRole implements NodeRole {
                     Duration.ofMillis(settings.warmUpMillis()));
             System.gc(); // Frees the warm-up's direct memory now, instead of in a pause under load.
         }
-        context.startEnvironment("partition", environment -> new PartitionNode(
-                        environment,
-                        context.getCatalog(),
-                        context.getMember(),
-                        settings,
-                        context.getMigrationObserver())
-                .start());
+        context.startEnvironment("partition", environment -> {
+            environment.enableWriteOffload();
+            new PartitionNode(
+                            environment,
+                            context.getCatalog(),
+                            context.getMember(),
+                            settings,
+                            context.getMigrationObserver())
+                    .start();
+        });
     }
 }
