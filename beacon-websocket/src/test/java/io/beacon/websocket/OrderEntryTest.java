@@ -138,6 +138,7 @@ class OrderEntryTest {
         JsonClient silent = venue.connectClient(Role.GATEWAY, 0);
         JsonClient idle = venue.logIn(1);
         JsonClient fast = venue.logIn(2);
+        venue.world.runFor(1_000_000); // Restores the permit that the login message used.
         for (int count = 0; count < 1100; count++) {
             fast.sendText("{'type':'heartbeat'}");
         }
