@@ -43,6 +43,13 @@ public final class PartitionWarmUp {
     private static final int GATEWAY_COUNT = 3;
     private static final long REMOTE_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /** While many processes start on one machine, a period is too short to compile the code. A spare then repeats it. */
+    private static final int MIN_SPARE_MIGRATION_COUNT = 40;
+
+    private static final int MAX_PERIOD_COUNT = 4;
+    /** A smaller machine would only start later. */
+    private static final int MIN_EXTENSION_CORE_COUNT = 8;
+
     private final List<NettyEnvironment> environments = new ArrayList<>();
     private final List<FileDisk> disks = new ArrayList<>();
 
@@ -55,7 +62,7 @@ public final class PartitionWarmUp {
         this.security = security;
     }
 
-    /** Blocks for duration. directory is deleted before and after. A failure is logged: it costs only latency. */
+    /** Blocks for duration, or a multiple. directory is deleted before and after. A failure is logged: it costs only latency. */
     public static void runWarmUp(
             Member member, NetworkSecurity security, Path directory, PartitionSettings settings, Duration duration)
             throws IOException {
@@ -65,16 +72,18 @@ public final class PartitionWarmUp {
                 security.withServerName(member.host()), !FreePorts.isLoopback(member.getInternalAddress()));
         try {
             WarmUpCoordinator coordinator = warmUp.startCluster(createCatalog(member), directory, settings);
-            CompletableFuture.anyOf(warmUp.environments.stream()
-                            .map(NettyEnvironment::getTermination)
-                            .toArray(CompletableFuture[]::new))
-                    .completeOnTimeout("elapsed", duration.toMillis(), TimeUnit.MILLISECONDS)
-                    .get();
-            long migrationCount = warmUp.environments
-                    .get(0)
-                    .call(coordinator::getMigrationCount)
-                    .get(1, TimeUnit.MINUTES);
-            LOG.info("warmed up: durationMillis={}, migrationCount={}", duration.toMillis(), migrationCount);
+            boolean extensible =
+                    member.spare() && Runtime.getRuntime().availableProcessors() >= MIN_EXTENSION_CORE_COUNT;
+            int periodCount = 0;
+            long migrationCount;
+            do {
+                migrationCount = warmUp.runPeriod(coordinator, duration);
+                periodCount++;
+            } while (extensible && migrationCount < MIN_SPARE_MIGRATION_COUNT && periodCount < MAX_PERIOD_COUNT);
+            LOG.info(
+                    "warmed up: durationMillis={}, migrationCount={}",
+                    periodCount * duration.toMillis(),
+                    migrationCount);
         } catch (ExecutionException | TimeoutException e) {
             LOG.warn("warm-up failed, so the first surge will be slower", e);
         } catch (InterruptedException e) {
@@ -84,6 +93,17 @@ public final class PartitionWarmUp {
             warmUp.disks.forEach(FileDisk::close);
             deleteDirectory(directory);
         }
+    }
+
+    /** Returns the migrations since the start. */
+    private long runPeriod(WarmUpCoordinator coordinator, Duration duration)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        CompletableFuture.anyOf(environments.stream()
+                        .map(NettyEnvironment::getTermination)
+                        .toArray(CompletableFuture[]::new))
+                .completeOnTimeout("elapsed", duration.toMillis(), TimeUnit.MILLISECONDS)
+                .get();
+        return environments.get(0).call(coordinator::getMigrationCount).get(1, TimeUnit.MINUTES);
     }
 
     private static Catalog createCatalog(Member self) throws IOException {
