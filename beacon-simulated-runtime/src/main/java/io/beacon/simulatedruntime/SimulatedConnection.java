@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedConnection implements Connection {
     private static final int PREFIX_LENGTH = Integer.BYTES;
+    private static final long MIN_RETRANSMISSION_NANOS = 200_000_000;
     private static final byte POISON = (byte) 0xDB;
     private static final byte[] END_OF_STREAM = new byte[0];
 
@@ -44,6 +45,7 @@ final class SimulatedConnection implements Connection {
     private boolean keepaliveTimeoutRunning;
     private boolean open = true;
     private boolean dirty;
+    private boolean retransmitting;
     private boolean readPaused;
     /** Whether this end disappeared in a power loss and has not told its peer. */
     private boolean silentlyClosed;
@@ -253,11 +255,28 @@ final class SimulatedConnection implements Connection {
                 peer.receivedFrames.add(frame);
             } else if (peer.silentlyClosed && getPeerProcess().getHost().isPowered()) {
                 peer.sendEndOfStream();
+            } else if (peer.silentlyClosed && !retransmitting) {
+                retransmitting = true;
+                scheduleRetransmission(MIN_RETRANSMISSION_NANOS);
             }
         }
         if (!peer.receivedFrames.isEmpty() && !peer.readPaused) {
             peer.environment.dispatch(peer.readCallback);
         }
+    }
+
+    /** TCP repeats data that a host without power did not acknowledge, and the restarted host answers with a reset. */
+    private void scheduleRetransmission(long delayNanos) {
+        network.events.schedule(delayNanos, () -> {
+            if (!open || !peer.silentlyClosed) {
+                return;
+            }
+            if (getPeerProcess().getHost().isPowered() && !isOutputCut()) {
+                peer.sendEndOfStream();
+            } else {
+                scheduleRetransmission(2 * delayNanos);
+            }
+        });
     }
 
     private void readFrames() {
