@@ -186,10 +186,12 @@ final class TargetMigration implements ConnectionHandler {
         return journal.isQuorumReachable() && journal.isQuorumAccepting(pair.getPairId());
     }
 
+    /** Waits for the state, because even a lagging replica would accept an append at the start of the log. */
     private void probeJournal() {
         PairReplica replica = pair.getReplica();
-        long sequence = replica == null ? 0 : replica.state.getAppliedSequence();
-        context.getJournal(pair.definition).probeAppend(pair.getPairId(), sequence);
+        if (replica != null) {
+            context.getJournal(pair.definition).probeAppend(pair.getPairId(), replica.state.getAppliedSequence());
+        }
     }
 
     private void sendProgress() {
