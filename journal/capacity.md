@@ -1,0 +1,69 @@
+# Capacity of one pair with a deep book
+
+## Problem
+
+On an idle 32-core VM, `capacity` (one pair, 2.1M resting orders) held 1.0M commands/s. The goal is 2.0M/s, which leaves
+each thread 500 ns per command.
+
+The runs below used `capacity` at a constant rate above the limit, for 9 s, on that VM at a load average of 40 to 55. The
+figure to compare is the CPU time of the partition's thread per result, over the last 7 s. Equal runs differ by up to 10%.
+The shares come from `perf`, with `-XX:+PreserveFramePointer`.
+
+## Roofline
+
+CPU time per thread at a goodput of 1.23M/s and 2.0M/s offered, with the write offload. The last column is a linear
+extrapolation, not a measurement.
+
+| Thread | Busy | ns per command | Limit, commands/s |
+|---|---|---|---|
+| Partition | 90% | 720 | 1.4M |
+| Partition's writes | 30% | 240 | 4M |
+| Gateway shard, one of 8; refusals included | 45% | 1,800 per offered command | 4.4M offered |
+| Feed encoder | 26% | 210 | 4.7M |
+| Journal's busiest worker | 23% | 190 | 5M |
+| Journal's event loop | 14% | 110 | 9M |
+
+The partition's thread is the only saturated one: it was running or runnable 90% to 98% of the time, so the credit window
+and the journal's limits did not bind.
+
+| Work of the partition's thread | Before | With the write offload |
+|---|---|---|
+| Matching, prefetching included | about 50% | about 60% |
+| `writev` to 3 journals, 2 feeds and 8 gateway shards | 30% | 5 to 7% |
+| Copying about 560 bytes per command to output buffers | 4% | 8% |
+| Scanning the outcomes once per gateway shard | 3% | 3% |
+
+On loopback, `writev` includes the receiver's TCP processing and its wake-up. The copies became slower, probably because
+another core now reads the buffers.
+
+## Attempts
+
+| Change | Offered | ns per command | Goodput | Adopted |
+|---|---|---|---|---|
+| None | 1.4M | 940 | 0.73M | |
+| `round_work_units` 8,192 instead of 2,048 | 1.4M | 986 | 0.80M | no; `writev` fell only to 24% |
+| Write offload | 1.4M | 659 | 1.16M | yes |
+| Write offload | 2.0M | 724, 659, 669 | 1.23M, 1.38M, 1.33M | |
+| With it, prefetching page headers while a snapshot is open | 2.0M | 614, 665, 674 | 1.44M, 1.37M, 1.22M | no; no gain in the two alternated pairs of runs |
+| With it, no checkpoints | 2.0M | 558, 547 | 1.56M, 1.65M | no; they bound the recovery time |
+| No checkpoints, parallel collector, huge pages for the heap, default trap limits | 2.0M | 525 | 1.53M | no; within the noise |
+
+**Write offload** (`WriteOffload`). If a round ends with work left over, its output on internal connections is not
+flushed. At the start of the next round a second thread makes the `writev` calls while the pairs match. At the end of that
+round the event loop makes any call that has not begun, and waits for the one in progress. Netty therefore never runs, and
+never closes a file descriptor, during such a call. A partial or failed write stays in the channel's outbound buffer for
+an ordinary flush. A round without a backlog flushes as before, so an unsaturated partition has no additional hop.
+
+The calls do not block, but the event loop does wait if the kernel preempts the second thread inside one. Connections with
+TLS, and the NIO transport, are not offloaded.
+
+## What remains
+
+- **Checkpoints** cost about 120 ns per command on average, and cause a dip in goodput every 2 to 3 s. At these rates one
+  is due every 4.2M entries. The undo log, the two uploads (3 to 6% of the thread) and the encoder's use of the cache were
+  not measured separately. A longer interval would trade this cost for replay time after a failure.
+- **Matching** takes about 330 ns without a checkpoint, of which 135 ns is in the prefetcher. Huge pages back 88% of the
+  page slabs and none of the outcome queue.
+- **Copies.** Sending journal and feed frames directly from the record queues would save at most 8%.
+
+2.0M/s needs a further 25% of the thread's time at the measured 670 ns. It was not reached.
