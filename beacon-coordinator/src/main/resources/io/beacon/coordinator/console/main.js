@@ -47,6 +47,7 @@ const ACTIONS = {
 };
 
 async function pollOverview() {
+  const hadToken = api.hasToken();
   try {
     const model = createModel(await api.fetchOverview());
     const chartPairId = chooseChartPair(model);
@@ -55,7 +56,8 @@ async function pollOverview() {
     showConnectionError(null);
   } catch (error) {
     if (error.status === 401) {
-      api.signOut();
+      // A request from before a sign-in says nothing about the new token.
+      if (hadToken) api.signOut();
       showConnectionError("Sign in to see this cluster.");
     } else {
       const age = state.model ? ` This page shows the state at ${formatTime(state.model.nowMillis)} UTC.` : "";
