@@ -7,6 +7,7 @@ import io.beacon.protocol.Epochs;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
+import io.beacon.protocol.codec.MigrationOfferDecoder;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.runtime.Environment;
 import org.agrona.DirectBuffer;
@@ -68,6 +69,11 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
             closeMigration();
             loadCheckpoint();
         }
+    }
+
+    /** A delayed offer of an earlier migration must not displace the running one. */
+    boolean canAcceptOffer(MigrationOfferDecoder offer) {
+        return takeoverMinimumEpoch == NO_TAKEOVER && (migration == null || !migration.isNewerThan(offer));
     }
 
     /** Makes this pair a migration's target. A copy that has not caught up is dropped in favor of a snapshot. */

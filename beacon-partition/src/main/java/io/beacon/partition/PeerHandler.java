@@ -111,7 +111,7 @@ final class PeerHandler implements ConnectionHandler {
         } else if (pair == null && definition != null) {
             pair = new FollowedPair(context, definition);
         }
-        if (pair instanceof FollowedPair follower && follower.getRole() != PairRole.TAKING_OVER) {
+        if (pair instanceof FollowedPair follower && follower.canAcceptOffer(offer)) {
             migration = new TargetMigration(context, follower, connection, offer);
             migration.start();
         } else {

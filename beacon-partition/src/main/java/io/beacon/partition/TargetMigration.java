@@ -72,6 +72,10 @@ final class TargetMigration implements ConnectionHandler {
         return migrationId;
     }
 
+    boolean isNewerThan(MigrationOfferDecoder offer) {
+        return sourceEpoch > offer.epoch() || (sourceEpoch == offer.epoch() && migrationId > offer.migrationId());
+    }
+
     long getReserveBytes() {
         return accepted || pair.getReplica() != null ? 0 : sizeBytes;
     }

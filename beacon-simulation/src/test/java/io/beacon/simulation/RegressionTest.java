@@ -13,11 +13,13 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.feed.FeedSettings;
 import io.beacon.partition.PartitionSettings;
+import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.ConsumerHelloDecoder;
 import io.beacon.protocol.codec.ListCheckpointsDecoder;
+import io.beacon.protocol.codec.MigrationOfferEncoder;
 import io.beacon.protocol.codec.MigrationPhase;
 import io.beacon.protocol.codec.RouteEncoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
@@ -26,6 +28,8 @@ import io.beacon.protocol.codec.SubscriptionRejection;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
+import io.beacon.runtime.Environment;
+import io.beacon.runtime.Link;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.io.IOException;
@@ -96,6 +100,31 @@ class RegressionTest {
 
         assertThat(migration.isCompleted()).isTrue();
         assertThat(migration.getDurationNanos()).isGreaterThan(500 * MILLISECOND);
+        run.verifyRecovery();
+    }
+
+    /** The offer of an aborted migration was delivered late, on a connection that had been reset. */
+    @Test
+    void shouldIgnoreDelayedOfferOfEarlierMigration() {
+        ScriptedRun run = new ScriptedRun(1);
+        Environment environment =
+                run.world.startProcess("earlier-source", started -> {}).getEnvironment();
+        Link link = new Link(environment, run.target.getInternalAddress(), new IgnoringHandler());
+        run.world.runFor(10 * MILLISECOND);
+        MessageBuffer offer = new MessageBuffer();
+        offer.beginMessage(new MigrationOfferEncoder())
+                .migrationId(1)
+                .pairId(ScriptedRun.PAIR_ID)
+                .epoch(Epochs.createEpoch(1, 0))
+                .sizeBytes(0)
+                .checkpointSequence(0);
+        run.runAtPhase(
+                MigrationPhase.SNAPSHOT,
+                () -> environment.schedule(0, () -> link.send(offer.getBuffer(), offer.getLength())));
+
+        MigrationRecord migration = run.waitUntilFinished(run.startMigration());
+
+        assertThat(migration.isCompleted()).isTrue();
         run.verifyRecovery();
     }
 
@@ -240,6 +269,14 @@ class RegressionTest {
                 "the stream",
                 () -> run.simulation.workload.findLaggingSubscriber(run.simulation.monitor::getLastOutcomeSequence));
         return requestCount.get() / Catalog.JOURNAL_GROUP_SIZE;
+    }
+
+    private static final class IgnoringHandler implements ConnectionHandler {
+        @Override
+        public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {}
+
+        @Override
+        public void onClose(Connection connection) {}
     }
 
     /** Announces a route, rejects the first subscription, and records the cursor of each. */
