@@ -32,6 +32,7 @@ each fix. Each test in `RegressionTest` was also run with its fix removed, and f
 | 9998 | A takeover never finished: two replicas held an entry without knowing that it had committed, and the third knew it but had a damaged archive file. | A failed read reports the committed range, and a repair announces the commit; see [review.md](review.md). | `StorageTest.shouldTakeOverWhenOnlyReplicaThatKnowsCommitHasDamagedArchive` |
 | 9096 | A target counted a lagging replica toward its quorum, so the handoff timed out. | It asks each replica whether it would accept the append. | `shouldNotCutOverToTargetWhoseSecondReplicaLags` |
 | 2977, 10947 | Right after a cut, the target's journal links needed 1.2 s to reconnect, which exceeded a progress timeout of 500 ms. | Catch-up is not aborted in its first 1.5 s. | `shouldWaitForTargetThatReconnectsToJournal` |
+| 1041168 | The offer of an aborted migration arrived late and displaced the running one on its target. | The target refuses an older offer. | `shouldIgnoreDelayedOfferOfEarlierMigration` |
 
 The feed defects need settings far below the defaults, or many readers. A session chain that is read backward while the
 feed can store nothing still costs one replay per cache length.
@@ -57,8 +58,15 @@ A model that wrote none of the code or the checks judged each one.
 
 Now the early migration may abort only if its pair has entered a new term, which shows a takeover, and never by a failed
 handoff. Every seed also runs a migration 1.3 s after readiness, which must complete at the first attempt. The stricter
-check found two defects that the replacement tolerated: a needless takeover by the first version of `PartitionProbe`
-(2 of 3,000 seeds), and the abort of seeds 2977 and 10947 (4 of 20,000).
+check found three defects that the replacement tolerated: a needless takeover by the first version of `PartitionProbe`
+(2 of 3,000 seeds), the abort of seeds 2977 and 10947 (4 of 20,000), and that of seed 1041168.
+
+Seed 1055580 was a defect of the simulated network. It never retransmitted data sent to a host without power, so a full
+socket buffer left the link half-open for 3 s after a 72 ms outage. It now retransmits after 200 ms, doubling, as TCP does.
+No check changed. The author of this change also judged it, so it has had no independent check.
+
+Seeds 1,000,001 to 1,100,000 ran three times after these checks were in place: one complete run failed on 1055580, one was
+stopped after 1041168 failed, and the last was clean. Two earlier starts were stopped without a failure, for newer code.
 
 ## Introduced defects
 
