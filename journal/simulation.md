@@ -73,3 +73,7 @@ stopped after 1041168 failed, and the last was clean. Two earlier starts were st
 The first run detected all 21. Eighteen fell within the first 17 seeds. A standby that ignores a takeover took 596, a replica
 that serves uncommitted entries 910, and a handoff tail taken as committed 1,641. The voting learner shows first as a
 recovery that never ends, not as a lost entry.
+
+A second model, which wrote neither change, checked the simulator's TCP retransmission and the stricter `RecoveryCheck`.
+The first only adds what a kernel does (a first retry after 200 ms, then doubling) and relaxes no check. The second
+accepts a subset of what its predecessor accepted.
