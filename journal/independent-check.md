@@ -70,7 +70,7 @@ after runs 3 and 4, and on the hot pair after run 5. The four `bench` runs (4.3 
 3. A migration whose target lost power was recorded as `aborted (requested)`, although no operator aborted it (run 5).
    This affects only the explanation. It was not fixed at 04161a0.
 
-## Mistakes and gaps
+## Mistakes and gaps of runs 1 to 5
 
 - The loop that requested migrations in runs 2 to 4 used the wrong admin port for two coordinators, so it worked only
   while the first one led. Few power losses in those runs hit a migration. Run 5 aimed them, with
@@ -79,3 +79,77 @@ after runs 3 and 4, and on the hot pair after run 5. The four `bench` runs (4.3 
   failed, because prepared segments still had room. A group with two replicas that cannot write was not reached.
 - The first reread after run 1 used an empty key and received nothing. The reread after run 3 replaced it.
 - Not covered: TLS, FIX, WebSocket, damaged or old disks, fsync errors, halts, and account and book limits.
+
+## Second check: runs 6 and 7
+
+The transport, the throttle, journal recovery and failure detection changed after run 5. A second author, who did not read
+the Java sources either, repeated the check with the same recorder and checker, and aimed at the gaps above.
+
+15 virtual machines: as before, with a third shared partition and 12 pairs. Each run started from empty disks. Twelve
+sessions sent 250 commands/s each, and `beacon bench --attach` added 9,000 commands/s for 60 s, with 50,000 preloaded orders.
+All 12 pairs migrated back to back, with uncapped snapshots. Two settings differed from the defaults: `warm_up_millis` was
+1,000 for faster restarts, and `segment_bytes` was 2 MiB so that a full disk reaches the write-ahead log. For part of each run
+two journal disks were capped at 80 or 100 IOPS, which lengthens cutover from about 7 ms to about 90 ms.
+
+| | Run 6 | Run 7 |
+|---|---|---|
+| Commit | 77c1a54 | d463b38 |
+| Seeds: recorder, `bench`, faults | 2031922903, 671279745, 771403 | 345763854, 740832944, 5520917 |
+| Power losses of one or two partitions | 26 | 20 |
+| Power losses of the whole cluster | 2 | 3, the last while two journal disks were full |
+| Two replicas unable to write | 44 s, with a power loss of the third | 14 s, until that power loss |
+| Other faults | Power loss of a replica and of a gateway; 3 one-way network partitions; 30 ms delay on two replicas | The same, with 2 one-way network partitions |
+| Recorded commands | 861,842 | 812,081 |
+| Outcomes, all reproduced by the Python matcher | 2,086,313 | 2,005,277 |
+| Trades; handoffs; takeovers | 129,037; 22,885; 204 | 122,994; 19,872; 144 |
+| Violations; unresolved commands | 0; 0 | 0; 0 |
+
+After each run `beacon replay` passed on all 12 pairs and the session registry. Both feeds then regenerated from empty disks,
+and every outcome was identical. Both `bench` runs passed their own verifier. No node exited by itself.
+
+With two full disks, both replicas logged a failed write-ahead log write. The sessions' last report arrived within about
+10 ms of the second failure, and none arrived until space was freed.
+
+### Migrations that a power loss interrupted
+
+The phase is the last one in the migration's record. A process on each partition's machine wrote the time every millisecond,
+which dates the power loss. Clocks differed by up to about 45 ms, so the counts are approximate. One power loss interrupts
+several migrations. Each cell is run 6 + run 7.
+
+| Phase and result | Source lost power | Target | Both |
+|---|---|---|---|
+| Snapshot, aborted | 2 + 0 | 3 + 1 | 10 + 1 |
+| Catch-up, aborted | 24 + 41 | 28 + 40 | 55 + 31 |
+| Cutover, aborted | 0 + 0 | 3 + 11 | 17 + 10 |
+| Cutover, completed | 4 + 8 | 0 + 4 | 1 + 0 |
+
+In four cases the stream has a `SEAL` followed directly by a takeover, so the granted epoch never started.
+
+### Stalls
+
+| Fault | Longest wait for a result, restart included |
+|---|---|
+| Power loss of one or two of the four partitions | 3.3 s |
+| Power loss of the whole cluster | 9.6 to 10.4 s; 20.9 s with two journal disks at 80 IOPS |
+| Power loss of one replica or one gateway | Under 1 s |
+| A partition receives nothing, or sends nothing | 1.3 s |
+| A partition and the gateways are cut in one direction | Under 1 s in run 6; 3.6 s in run 7 (finding 5) |
+
+### Findings
+
+Neither affects a promise's safety, and neither was fixed at d463b38.
+
+4. **A delay on two journal replicas throttles and aborts migrations of quiet pairs.** With 30 ms added to what two replicas
+   send, and no other fault, 38 of 47 migrations were throttled and 16 of those aborted with `NO_PROGRESS` (run 7). Most took
+   2 to 5 s instead of about 0.1 s, and ended with a lag of under 15 entries. Eleven of the pairs had about 125 commands/s.
+5. **One takeover took 3.6 s** (run 7). The hot pair had just migrated to a partition whose output to the gateways was cut. The
+   leader ordered the takeover 1.7 s after the cut, as documented, on the previous owner. It completed 0.3 s after the
+   network healed, with 926,851 entries in the journal. The cause is unknown. Other slow takeovers of that pair took 0.8 s at
+   378,000 entries and 2.0 s at 866,000, which suggests a replay from the first entry: back-to-back migrations may prevent
+   checkpoints. But one replica held a checkpoint at entry 860,934, and a dependence on the cut is not excluded.
+
+### Not checked in runs 6 and 7
+
+- Commits after d463b38, and the default `segment_bytes` and `warm_up_millis`.
+- Promises 9, 10 and 13, pauses, a replaced machine, and loads above 12,000 commands/s or books above about 55,000 orders.
+- More than one journal group, torn blocks, and everything in the last item of the previous list of gaps.
