@@ -1,0 +1,69 @@
+# Measurement log
+
+Every run behind [the performance page](../docs/performance.md). None had a violation or an unresolved command. Times are
+in ms. Wait is the total time in seconds that the vCPUs waited for the host; above 60 a run is disturbed. Worst is the
+worst-window p99. The scenarios ran on several commits, and most were not repeated on the last one.
+
+## `slice`, alternating with the `baseline` tag (ede98f0)
+
+| Commit | Seed | Wait | Worst, any population | Settled p99, hot | Cutover p99 | Duration | Pause | Detection |
+|---|---|---|---|---|---|---|---|---|
+| ede98f0 | 957030623 | 93 | 23.8 | 13.2 | 23.8, 9.2 | 144, 234 | 0.21, 0.91 | 197 |
+| d463b38 | 758054730 | 101 | 19.2 | 12.7 | 10.4, 11.1 | 159, 202 | 0.49, 0.87 | 193 |
+| ede98f0 | 62236574 | 79 | 17.3 | 9.2 | 20.2, 10.2 | 172, 197 | 0.24, 1.66 | 198 |
+| d463b38 | 504365125 | 15 | 23.9 | 8.9 | 10.2, 8.2 | 134, 176 | 0.21, 0.32 | 206 |
+| ede98f0 | 828164263 | 14 | 27.0 | 9.3 | 46.1, 7.2 | 158, 171 | 0.45, 0.67 | 209 |
+| d463b38 | 477347379 | 11 | 12.5 | 8.2 | 8.8, 11.6 | 126, 221 | 0.22, 0.44 | 206 |
+
+Only the first cutover differs beyond the noise: 20 to 46 before, 9 to 10 after.
+
+## `choke` at de1d0e7
+
+These runs precede e16b039, which raises a saturated partition's goodput. Lists are `hot`, `colocated`, `shared_session`, `other`.
+
+| Migration | Seed | Wait | Worst | Settled p99 | Hot refused |
+|---|---|---|---|---|---|
+| yes | 702313840 | 7 | infinite, 35, 241, 35 | 938, 9.0, 78, 8.3 | 21% |
+| yes | 625662407 | 3 | infinite, 81, 272, 50 | 204, 7.8, 28, 11 | 18% |
+| yes | 881037638 | 2 | infinite, 77, 266, 62 | 196, 7.3, 36, 11 | 17% |
+| no | 252316310 | 3 | infinite, 61, 161, 43 | infinite, 31, 120, 36 | 52% |
+| no | 47324779 | 1 | infinite, 44, 153, 51 | infinite, 20, 92, 7.6 | 40% |
+| no | 59908679 | 3 | infinite, 67, 253, 76 | infinite, 34, 147, 38 | 53% |
+
+## Other runs
+
+| Scenario | Commit | Seed | Wait | Figures, where the performance page does not give them |
+|---|---|---|---|---|
+| `capacity` | 2547e93 | 795997216 | 18 | 1.0M/s, p99 16; goodput above it 0.85M to 1.21M/s |
+| `capacity` | 2547e93 | 965933665 | 1 | 1.0M/s, p99 46; 1.02M to 1.42M/s |
+| `capacity` | e26dc73 | 252971133 | 2 | 0.6M/s; refusals in the first second of the 1.0M/s step |
+| `capacity` | 437c83e | 236378130 | 511 | 0.6M/s |
+| `capacity` | d463b38 | 32318429 | 4 | 1.0M/s, p99 8.4; 1.14M to 1.80M/s |
+| `choke` | 2547e93 | 629252665 | 4 | Superseded: rates for a capacity of 2.2M/s. Colocated worst 4,227, send lag 4,178 |
+| `choke --no-migration` | 2547e93 | 343117484 | 28 | Superseded likewise. Colocated worst 1,032 |
+| `overload` | 2547e93 | 574457699 | 0 | Superseded: 3.3M/s offered. Goodput 1.1M to 1.4M/s; p99 819 six seconds after the surge |
+| `overload` | de1d0e7 | 333750665 | 3 | |
+| `slow-catch-up` | 2547e93 | 743572565 | 21 | Superseded by ab135b6. Cutover p99 676, 836; colocated worst 7,438 |
+| `slow-catch-up` | de1d0e7 | 493292975 | 99 | Cutover p99 38, 60; colocated worst 54 |
+| `slow-catch-up` | de1d0e7 | 166597105 | 10 | Cutover p99 31, 114; colocated worst 58 |
+| `correlated` | 2547e93 | 456114868 | 6 | |
+| `failover` | 2547e93 | 426242312 | 8 | Cutover p99 6, 8, 12, 36 |
+| `venue-local` | e26dc73 | 763327431 | 107 | Cutover p99 194, 504; hot worst 1,081. Before 8237638, which repeats a spare's warm-up |
+| `headroom` | e26dc73 | 141364874 | 14 | Durations 3,716 and 6,005; pauses 0.60 and 1.69 |
+| `rolling-restart` | e26dc73 | 820731923 | 100 | |
+| `crash` | 437c83e | not recorded | 11 | Hot worst 2,621; detection median 10,998, worst 21,424, not investigated |
+| `websocket` | 437c83e | 238864025 | 35 | |
+| `websocket-binary` | 437c83e | 981827788 | 1 | |
+| `mixed-protocol` | 437c83e | 803180733 | 11 | |
+| `fix` | 437c83e | 678802539 | 2 | |
+| `slice-tls` | d463b38 | 629074534 | 8 | Colocated worst 104 |
+
+## Peers
+
+Aeron Cluster ran once, directly before the `capacity` run of e26dc73 (wait 2). Its p99 was 1.5 at 200,000/s, 2.2 at
+1.0M/s, 7.3 at 2.0M/s and 1,029 at 3.0M/s.
+
+| `MatchingBenchmark`, ns per command | Seed | `SMALL`: Beacon | exchange-core | `DEEP`: Beacon | exchange-core |
+|---|---|---|---|---|---|
+| e26dc73, 3 forks | not recorded | 171, 166, 165 | 115, 135, 119 | 285, 280, 333 | ended by a timeout |
+| de1d0e7 | 28993 | 179 | 138 | 298 | 480 |
