@@ -67,3 +67,23 @@ Aeron Cluster ran once, directly before the `capacity` run of e26dc73 (wait 2). 
 |---|---|---|---|---|---|
 | e26dc73, 3 forks | not recorded | 171, 166, 165 | 115, 135, 119 | 285, 280, 333 | ended by a timeout |
 | de1d0e7 | 28993 | 179 | 138 | 298 | 480 |
+
+## Runs on a second machine
+
+An otherwise idle VM of the same type, commit d463b38. Wait is the steal time in seconds. No run had a violation or an
+unresolved command. The `choke` runs replace the earlier ones in `docs/performance.md`, which preceded the write offload.
+The three runs with migration came first; they did not alternate with the others.
+
+| Scenario | Seed | Wait | Result, ms |
+|---|---|---|---|
+| `choke` | 2027851 | 12 | Colocated worst 79, cutover p99 639, 7% of `hot` refused |
+| `choke` | 831784328 | 10 | 47, 606, 7% |
+| `choke` | 817039527 | 46 | 169, 1,425, 15% |
+| `choke --no-migration` | 12732635, 703519000, 620648200 | 25, 7, 33 | Colocated worst 205, 157, 334 |
+| `venue-local` | 738535920 | 157 | Baseline p99 31, settled 104, worst window 369, cutover p99 52 and 101, not throttled |
+| `slice-tls` | 571141511 | 38 | Settled p99 52, worst window 139, cutover p99 27 and 68 |
+| `websocket-capacity` | 811479790 | not recorded | Worst second per step of 50, 100, 200, 300 and 400 thousand/s: 5, 8, 29, 18, 110 |
+| `fix-capacity` | 868347823 | not recorded | Per step of 10, 20, 30, 45 and 60 thousand/s: 7, 12, 12, 24, 28 |
+
+`crash` had this recovery in one earlier run at a tenth of the rate, on a loaded machine (median / worst): partition
+killed 127 / 433, paused 458 / 757, cut off 407 / 975; two nodes at once 679 / 1,788; gateway 909 / 2,074.
