@@ -87,3 +87,12 @@ The three runs with migration came first; they did not alternate with the others
 
 `crash` had this recovery in one earlier run at a tenth of the rate, on a loaded machine (median / worst): partition
 killed 127 / 433, paused 458 / 757, cut off 407 / 975; two nodes at once 679 / 1,788; gateway 909 / 2,074.
+
+## Scenario files that changed after a miss
+
+`headroom` was lowered to 700,000/s after its run at 1M/s, and is back at 1M/s, the rate that the target names.
+
+`slow-catch-up` first gave the target 10% of a core for 40 s; commit 04161a0 changed that to a stated replay rate of
+160,000/s and 50 s. The first file, run once on the code of d463b38 (seed 873768850), had no violation and refused 36% of
+`hot`. Its first migration completed in 10.6 s with a cutover p99 of 43. Its second took 15.0 s and completed only as the
+load ended, so that run does not show convergence at the full rate for such a target.

@@ -1,5 +1,5 @@
 description: >-
-  A pair with over 10M resting orders ramps to 700,000 commands/s, two thirds of a partition's capacity. The
+  Five times the book and the rate of slice. A pair with over 10M resting orders ramps to 1,000,000 commands/s. The
   default policy moves it, and an operator then moves it again at the full rate.
 
 cluster:
@@ -30,7 +30,7 @@ preloads:
   - {pairs: 1, order_count: 10100000}
 
 surges:
-  - {pairs: 1, at_seconds: 2, ramp_seconds: 2, per_second: 700000}
+  - {pairs: 1, at_seconds: 2, ramp_seconds: 2, per_second: 1000000}
 
 events:
   - {at_seconds: 10, action: migrate, pairs: 1}
