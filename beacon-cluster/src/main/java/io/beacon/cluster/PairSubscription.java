@@ -56,7 +56,7 @@ public final class PairSubscription {
         CLOSED
     }
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(PairSubscription.class);
+    private static final Logger LOG = LoggerFactory.getLogger(PairSubscription.class);
     /** Identifies regenerated batches; no subscription has this identifier. */
     private static final int REGENERATION_REQUEST_ID = 0;
 
@@ -209,7 +209,7 @@ public final class PairSubscription {
             return;
         }
         if (cursor != NEWEST_CURSOR && batch.previousCursor() > cursor) {
-            LOGGER.warn(
+            LOG.warn(
                     "outcome gap: pairId={}, epoch={}, cursor={}, previousCursor={}",
                     pairId,
                     Epochs.formatEpoch(epoch),
@@ -256,7 +256,7 @@ public final class PairSubscription {
             requestOutcomes(false); // The consumer advanced the cursor while the request was in flight.
             return;
         }
-        LOGGER.info(
+        LOG.info(
                 "cursor not retained: pairId={}, epoch={}, cursor={}, firstRetainedSequence={}",
                 pairId,
                 Epochs.formatEpoch(epoch),

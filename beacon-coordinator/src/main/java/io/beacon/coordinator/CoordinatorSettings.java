@@ -73,24 +73,4 @@ public record CoordinatorSettings(
                 1_500,
                 PolicySettings.createDefault());
     }
-
-    public CoordinatorSettings withPolicy(PolicySettings newPolicy) {
-        return new CoordinatorSettings(
-                heartbeatTimeoutMillis,
-                maxHeartbeatTimeoutMillis,
-                reconnectGraceMillis,
-                placementTimeoutMillis,
-                handoffTimeoutMillis,
-                takeoverTimeoutMillis,
-                commitStallTimeoutMillis,
-                recoveryTargetMillis,
-                checkpointLoadBytesPerSecond,
-                replayEntriesPerSecond,
-                maxStandbyCountPerPartition,
-                migrationHistoryCount,
-                zookeeperConnectString,
-                zookeeperRootPath,
-                zookeeperSessionTimeoutMillis,
-                newPolicy);
-    }
 }

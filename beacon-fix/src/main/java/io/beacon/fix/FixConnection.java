@@ -28,7 +28,7 @@ import quickfix.field.Text;
 
 /** One client connection: framing, the checks of its first message, flow control of its input, and its timeout. */
 final class FixConnection implements ConnectionHandler {
-    private static final Logger LOGGER = LoggerFactory.getLogger(FixConnection.class);
+    private static final Logger LOG = LoggerFactory.getLogger(FixConnection.class);
     private static final int MAX_HEARTBEAT_SECONDS = 300;
 
     /** Whether the acceptor's queue of connections to poll contains this one. */
@@ -83,7 +83,7 @@ final class FixConnection implements ConnectionHandler {
         try {
             callback.run();
         } catch (RuntimeException e) {
-            LOGGER.warn("closing a FIX connection after an exception: sessionId={}", connectedSessionId, e);
+            LOG.warn("closing a FIX connection after an exception: sessionId={}", connectedSessionId, e);
             closeConnection();
         }
     }
@@ -135,7 +135,7 @@ final class FixConnection implements ConnectionHandler {
     /** Closes with a Logout that cannot be stored. Its MsgSeqNum is 0, so that it uses none of the session's numbers. */
     void abortConnection(String text) {
         if (session != null) {
-            LOGGER.info("disconnecting sessionId={}: {}", session.getSessionId(), text);
+            LOG.info("disconnecting sessionId={}: {}", session.getSessionId(), text);
         }
         if (!clientCompId.isEmpty()) {
             Message logout = QuickFixSessions.createMessage(MsgType.LOGOUT);
@@ -216,7 +216,7 @@ final class FixConnection implements ConnectionHandler {
             session = new FixSession(acceptor, this, sessionId, logon);
         } catch (LogonHandler.LogonException e) {
             if (sessionId != 0) { // Anyone can open a connection, so only authenticated clients can add to the log.
-                LOGGER.info("refusing a Logon: sessionId={}: {}", sessionId, e.getMessage());
+                LOG.info("refusing a Logon: sessionId={}: {}", sessionId, e.getMessage());
             }
             if (e.reported) {
                 abortConnection(String.valueOf(e.getMessage()));

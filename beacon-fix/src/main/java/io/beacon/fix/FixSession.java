@@ -27,7 +27,7 @@ import quickfix.field.SenderCompID;
  * SessionLog}. The client sees a message only after it is durable, so any gateway can continue the session.
  */
 final class FixSession implements SessionLog.Owner {
-    private static final Logger LOGGER = LoggerFactory.getLogger(FixSession.class);
+    private static final Logger LOG = LoggerFactory.getLogger(FixSession.class);
 
     /** Input waits while the journal or the client is this far behind. */
     private static final long MAX_BACKLOG_BYTES = 4 << 20;
@@ -95,7 +95,7 @@ final class FixSession implements SessionLog.Owner {
         if (!recovered) {
             connection.abortConnection(text);
         } else if (!closing) {
-            LOGGER.info("logging out sessionId={}: {}", sessionId, text);
+            LOG.info("logging out sessionId={}: {}", sessionId, text);
             protocol.logout(text);
             runProtocolTimers();
             closeAfterOutput();
@@ -160,7 +160,7 @@ final class FixSession implements SessionLog.Owner {
         try {
             protocol.close();
         } catch (IOException e) {
-            LOGGER.warn("cannot close the QuickFIX/J session: sessionId={}", sessionId, e);
+            LOG.warn("cannot close the QuickFIX/J session: sessionId={}", sessionId, e);
         }
     }
 
@@ -188,7 +188,7 @@ final class FixSession implements SessionLog.Owner {
 
     private void answerLogon(InboundMessage logon) {
         recovered = true;
-        LOGGER.info(
+        LOG.info(
                 "logon: sessionId={}, msgSeqNum={}, expectedMsgSeqNum={}, nextSenderMsgSeqNum={}",
                 sessionId,
                 logon.getSequenceNumber(),

@@ -40,7 +40,6 @@ import quickfix.SystemTimeSource;
 
 /** The production nodes of a small cluster in a simulated world, whose clock QuickFIX/J uses until close. */
 final class SimulatedVenue implements AutoCloseable {
-    static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     final SimulatedWorld world;
     final Catalog catalog;

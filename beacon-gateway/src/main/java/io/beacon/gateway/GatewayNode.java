@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * method is called on the environment's thread.
  */
 public final class GatewayNode {
-    private static final Logger LOGGER = LoggerFactory.getLogger(GatewayNode.class);
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayNode.class);
     private static final Metric CONNECTIONS = Metric.createGauge("gateway_sessions", "Open client sessions.");
     private static final Metric BUFFERED_RECORDS =
             Metric.createGauge("gateway_buffered_records", "Unresolved commands and held reports.");
@@ -87,7 +87,7 @@ public final class GatewayNode {
     public void start() {
         startWithoutBinaryPort();
         resources.environment().listen(self.getClientAddress(), ConnectionKind.CLIENT, binaryAdapter::createHandler);
-        LOGGER.info("{} accepts clients at {}: gatewayId={}", self.getName(), self.getClientAddress(), getGatewayId());
+        LOG.info("{} accepts clients at {}: gatewayId={}", self.getName(), self.getClientAddress(), getGatewayId());
     }
 
     /** Starts a shard whose sessions all come from {@link #openSession}. */

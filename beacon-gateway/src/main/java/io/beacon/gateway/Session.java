@@ -27,7 +27,7 @@ public final class Session {
         CLOSED
     }
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
+    private static final Logger LOG = LoggerFactory.getLogger(Session.class);
     /** Asking a transport for its queued bytes costs an extra round of pollers, so not every message does it. */
     private static final int BUFFER_CHECK_MESSAGE_COUNT = 16;
 
@@ -180,7 +180,7 @@ public final class Session {
             return;
         }
         // Anyone can open a connection, so only authenticated clients can add to the log.
-        LOGGER.atLevel(isAuthenticated() ? Level.INFO : Level.DEBUG)
+        LOG.atLevel(isAuthenticated() ? Level.INFO : Level.DEBUG)
                 .log("disconnecting sessionId={}, generation={}: {}: {}", sessionId, generation, reason, text);
         close();
         boolean retryable =

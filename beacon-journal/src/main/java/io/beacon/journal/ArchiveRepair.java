@@ -33,7 +33,7 @@ final class ArchiveRepair {
     /** The file segmentId must be rewritten with these ranges. */
     private record Plan(long segmentId, List<Range> ranges) {}
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveRepair.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ArchiveRepair.class);
 
     private final Environment environment;
     private final JournalFiles files;
@@ -104,8 +104,7 @@ final class ArchiveRepair {
                 storage.requestSegmentClose();
                 busy = false;
             } else {
-                LOGGER.error(
-                        "rewriting a damaged file from the peers: {}", JournalFiles.getArchivePath(plan.segmentId()));
+                LOG.error("rewriting a damaged file from the peers: {}", JournalFiles.getArchivePath(plan.segmentId()));
                 new Rewrite(plan).readNextRange();
             }
         });
@@ -117,7 +116,7 @@ final class ArchiveRepair {
             reader.verifyFile(suspectId);
             return null;
         } catch (DamageException e) {
-            LOGGER.debug("verification failed: {}", e.getMessage());
+            LOG.debug("verification failed: {}", e.getMessage());
         }
         // Only the readable indexes around a run of damaged files tell which entries the run held.
         long segmentId = suspectId;
@@ -204,7 +203,7 @@ final class ArchiveRepair {
             }
             ArchiveContent content = new ArchiveContent(segmentId, pairs, ByteBuffer.allocate(0));
             jobs.startJob(new ArchiveWriter(files, settings, content), () -> false, () -> {
-                LOGGER.info("rewrote {}", JournalFiles.getArchivePath(segmentId));
+                LOG.info("rewrote {}", JournalFiles.getArchivePath(segmentId));
                 onReplaced.accept(segmentId);
                 busy = false;
             });

@@ -23,7 +23,7 @@ final class BackgroundJobs {
     }
 
     static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundJobs.class);
+    private static final Logger LOG = LoggerFactory.getLogger(BackgroundJobs.class);
 
     /** With steps of one size, slow syncs would limit the throughput of the journal. */
     private static final int OVERDUE_STEP_FACTOR = 8;
@@ -58,7 +58,7 @@ final class BackgroundJobs {
             if (failure != null) {
                 JournalFiles.stopOnSyncFailure(failure);
                 if (failureMessage == null) {
-                    LOGGER.error("{} failed and is retried: {}", name, failure.toString());
+                    LOG.error("{} failed and is retried: {}", name, failure.toString());
                 }
                 failureMessage = failure.toString();
                 environment.schedule(RETRY_NANOS, nextStep);

@@ -25,10 +25,6 @@ final class EpochHistory {
                 : previousEpoch;
     }
 
-    int getEpochCount() {
-        return epochs.size();
-    }
-
     long getStartSequenceAt(int index) {
         return startSequences.getLong(index);
     }

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 final class JournalStorage {
     private record ClosedSegment(ArchiveContent content, long writtenBytes) {}
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(JournalStorage.class);
+    private static final Logger LOG = LoggerFactory.getLogger(JournalStorage.class);
 
     private static final Metric SYNCS = Metric.createCounter("journal_syncs", "Batches written and synced.");
     private static final Metric SYNC_TIME =
@@ -205,7 +205,7 @@ final class JournalStorage {
         if (failure != null) {
             JournalFiles.stopOnSyncFailure(failure);
             if (writeFailureMessage == null) {
-                LOGGER.error("write-ahead log write failed and is retried: {}", failure.toString());
+                LOG.error("write-ahead log write failed and is retried: {}", failure.toString());
             }
             writeFailureMessage = failure.toString();
             environment.schedule(BackgroundJobs.RETRY_NANOS, () -> walWorker.submit(writeTask, writeCompletion));

@@ -30,7 +30,7 @@ final class ReadServer {
             int maxEntryCount,
             long arrivalNanos) {}
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(ReadServer.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ReadServer.class);
     private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_QUEUED_READ_COUNT = 4096;
     private static final long MAX_CONNECTION_QUEUE_BYTES = 16 << 20;
@@ -152,7 +152,7 @@ final class ReadServer {
                     if (failure instanceof DamageException damage) {
                         onDamagedArchive.accept(damage.getSegmentId());
                     } else if (failure != null) {
-                        LOGGER.error("archive read failed: pairId={}, cause={}", pairId, failure.toString());
+                        LOG.error("archive read failed: pairId={}, cause={}", pairId, failure.toString());
                     }
                     sendResult(
                             read,

@@ -48,7 +48,7 @@ final class Recovery {
         }
     }
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
+    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
     private final Member self;
     private final int replicaIndex;
@@ -115,7 +115,7 @@ final class Recovery {
             return "the disk of " + self.getName() + " was empty or damaged, so committed entries may exist only on "
                     + peer.member.getName();
         }
-        LOGGER.warn("{} recovers without {}, which was declared lost", self.getName(), peer.member.getName());
+        LOG.warn("{} recovers without {}, which was declared lost", self.getName(), peer.member.getName());
         peer.lost = true;
         peer.answer = null;
         advancePhase();
@@ -246,7 +246,7 @@ final class Recovery {
             replies.runWhenDurable(() -> {
                 phase = Phase.RECOVERED;
                 storage.markComplete();
-                LOGGER.info("{} votes from now on: incarnation={}", self.getName(), incarnation);
+                LOG.info("{} votes from now on: incarnation={}", self.getName(), incarnation);
             });
         }
     }

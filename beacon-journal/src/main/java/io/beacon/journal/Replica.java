@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /** A replica whose files are loaded. It routes messages to its parts, and drives group commit. */
 final class Replica {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final long TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final DurableReplies replies = new DurableReplies();
@@ -174,7 +174,7 @@ final class Replica {
                 case JournalDeclareLostDecoder.TEMPLATE_ID ->
                     onDeclareLost(connection, Messages.wrapMessage(new JournalDeclareLostDecoder(), buffer, offset));
                 default -> {
-                    LOGGER.warn("closing a connection after an unknown message: templateId={}", templateId);
+                    LOG.warn("closing a connection after an unknown message: templateId={}", templateId);
                     connection.close();
                 }
             }

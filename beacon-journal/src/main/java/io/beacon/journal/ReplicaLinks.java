@@ -74,8 +74,4 @@ final class ReplicaLinks {
             sendMessage(linkIndex, message);
         }
     }
-
-    void closeLinks() {
-        links.forEach(Link::close);
-    }
 }

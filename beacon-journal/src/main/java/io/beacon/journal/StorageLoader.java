@@ -20,7 +20,7 @@ final class StorageLoader {
      */
     record Result(ReplicaState state, long newestArchiveId, boolean incomplete, List<Long> reusableSegmentIds) {}
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(StorageLoader.class);
+    private static final Logger LOG = LoggerFactory.getLogger(StorageLoader.class);
 
     private final JournalFiles files;
     private final JournalSettings settings;
@@ -114,7 +114,7 @@ final class StorageLoader {
     }
 
     private void reportDamage(String description) throws IOException {
-        LOGGER.error("damaged journal file; later data is copied from the peers: {}", description);
+        LOG.error("damaged journal file; later data is copied from the peers: {}", description);
         markIncomplete();
     }
 
