@@ -30,11 +30,13 @@ final class BackgroundCompressor implements BlockSink {
     private final Output output;
     private volatile @Nullable Throwable failure;
 
+    @SuppressWarnings("ThreadPriorityCheck") // The priority affects only latency.
     BackgroundCompressor(String threadName, Output output) {
         this.output = output;
         executor = Executors.newSingleThreadExecutor(task -> {
             Thread thread = new Thread(task, threadName);
             thread.setDaemon(true);
+            thread.setPriority(Thread.MIN_PRIORITY); // The writer's own thread is the one whose delay is measured.
             return thread;
         });
     }

@@ -62,16 +62,26 @@ public final class JvmOptions {
         return options;
     }
 
+    /**
+     * Gives nice value 15 to the compiler threads and to threads of the lowest Java priority. That needs no privilege,
+     * although the JVM warns that it may. On a small machine those threads would starve. The beacon script has a copy.
+     */
+    public static List<String> createSchedulingOptions(Machine machine) {
+        return machine.coreCount() < MIN_LARGE_MACHINE_CORE_COUNT
+                ? List.of()
+                : List.of(
+                        "-XX:ThreadPriorityPolicy=1",
+                        "-XX:CompilerThreadPriority=15",
+                        "-XX:JavaPriority1_To_OSPriority=15");
+    }
+
     private static List<String> createLatencyOptions(ClusterFile file, Member member, Machine machine) {
         List<String> options = new ArrayList<>();
         boolean largeMachine = machine.coreCount() >= MIN_LARGE_MACHINE_CORE_COUNT;
         options.add("-XX:CICompilerCount=" + (largeMachine ? 3 : 2));
         // Compiles branches that have not run yet. A cutover otherwise discards the hot methods' compiled code.
         options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
-        if (largeMachine) {
-            // A nice value for the compiler threads. It needs no privilege, although the JVM warns that it may.
-            options.addAll(List.of("-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=15"));
-        }
+        options.addAll(createSchedulingOptions(machine));
         long hostHeapMebibytes = file.getCatalog().members().stream()
                 .filter(other -> other.host().equals(member.host()) && carriesOrders(other.role()))
                 .mapToLong(other -> getHeapMebibytes(file, other, machine))

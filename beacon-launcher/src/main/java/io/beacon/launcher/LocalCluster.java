@@ -36,6 +36,8 @@ public final class LocalCluster implements AutoCloseable {
     /** The processes that this instance started and has not killed or detached. */
     private final Map<Member, NodeProcess> children = new LinkedHashMap<>();
 
+    private boolean sessionShared;
+
     public LocalCluster(ClusterFile file) {
         this(file, MAIN_CLASS);
     }
@@ -44,6 +46,15 @@ public final class LocalCluster implements AutoCloseable {
     public LocalCluster(ClusterFile file, String mainClass) {
         this.file = file;
         this.mainClass = mainClass;
+    }
+
+    /**
+     * Starts later nodes in this process's session, where they receive its terminal's signals; do not detach them. Linux
+     * gives each session an equal share of the CPU (autogroup). With a session per node, the threads of a load generator
+     * together would weigh as much as one node's compiler thread, whatever its nice value. See journal/scheduling.md.
+     */
+    public synchronized void shareSession() {
+        sessionShared = true;
     }
 
     public ClusterFile getFile() {
@@ -199,7 +210,7 @@ public final class LocalCluster implements AutoCloseable {
                 System.getenv().getOrDefault("GLIBC_TUNABLES", JvmOptions.GLIBC_TUNABLES));
         try {
             Files.createDirectories(getLogDirectory());
-            children.put(member, new NodeProcess(command, variables, getLogFile(member)));
+            children.put(member, new NodeProcess(command, variables, getLogFile(member), !sessionShared));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot start " + member.getName() + ": " + e, e);
         }

@@ -28,10 +28,11 @@ final class NodeProcess {
     private final Path logFile;
     private final long logStartPosition;
 
-    NodeProcess(List<String> command, Map<String, String> variables, Path logFile) throws IOException {
+    NodeProcess(List<String> command, Map<String, String> variables, Path logFile, boolean ownSession)
+            throws IOException {
         this.logFile = logFile;
         logStartPosition = Files.exists(logFile) ? Files.size(logFile) : 0;
-        List<String> wrapped = new ArrayList<>(List.of("sh", "-c", START_SESSION, "sh"));
+        List<String> wrapped = new ArrayList<>(ownSession ? List.of("sh", "-c", START_SESSION, "sh") : List.of());
         wrapped.addAll(List.of("sh", "-c", START_WATCHDOG, "beacon-watchdog"));
         wrapped.addAll(command);
         ProcessBuilder builder = new ProcessBuilder(wrapped)

@@ -32,6 +32,7 @@ public final class SampleFile implements AutoCloseable {
     private ByteBuffer current = allocateBuffer();
     private volatile @Nullable IOException failure;
 
+    @SuppressWarnings("ThreadPriorityCheck") // The priority affects only latency.
     public SampleFile(Path directory, int shardIndex) throws IOException {
         channel = FileChannel.open(
                 Files.createDirectories(directory).resolve("shard-" + shardIndex + SUFFIX),
@@ -43,6 +44,7 @@ public final class SampleFile implements AutoCloseable {
         executor = Executors.newSingleThreadExecutor(task -> {
             Thread thread = new Thread(task, "samples-" + shardIndex);
             thread.setDaemon(true);
+            thread.setPriority(Thread.MIN_PRIORITY);
             return thread;
         });
     }

@@ -72,6 +72,9 @@ final class BenchCluster implements AutoCloseable {
         }
         faultControl = hooksRequired ? FaultControlFile.createFile(file) : null;
         processes = hooksRequired ? new LocalCluster(file, FAULT_HOOK_MAIN_CLASS) : new LocalCluster(file);
+        if (attachedFile == null) {
+            processes.shareSession();
+        }
     }
 
     ClusterFile getFile() {

@@ -2,6 +2,8 @@ package io.beacon.bench.run;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.beacon.bench.scenario.LoadPlan;
+import io.beacon.launcher.JvmOptions;
+import io.beacon.launcher.Machine;
 import io.beacon.runtime.Address;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -24,6 +26,8 @@ final class GeneratorLauncher implements AutoCloseable {
             "-XX:-UseAdaptiveSizePolicy",
             "-XX:+AlwaysPreTouch",
             "-XX:MetaspaceSize=128m",
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0",
             "-XX:+PerfDisableSharedMem",
             "--enable-native-access=ALL-UNNAMED");
 
@@ -52,6 +56,7 @@ final class GeneratorLauncher implements AutoCloseable {
             List<String> command = new ArrayList<>();
             command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
             command.addAll(JVM_OPTIONS);
+            command.addAll(JvmOptions.createSchedulingOptions(Machine.detectMachine()));
             command.addAll(List.of("io.beacon.cli.Main", "generate", scenarioFile.toString()));
             command.addAll(List.of("--cluster", clusterFile.toString(), "--barrier", barrier.toString()));
             command.addAll(List.of("--index", Integer.toString(index), "--output", outputDirectory.toString()));
