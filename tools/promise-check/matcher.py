@@ -13,6 +13,7 @@ from protocol import Outcome
  OPERATOR) = range(1, 25)
 OPEN, CANCEL_ONLY, HALTED = range(3)
 RESTING_TYPES = (p.GOOD_TILL_CANCELLED, p.POST_ONLY)
+FIELD_INDEXES = {name: index for index, name in enumerate(Outcome._fields)}
 
 
 @dataclass
@@ -82,9 +83,12 @@ class Matcher:
         if is_chained:
             session = self.sessions[fields.get("session_id", template.session_id)]
             fields["previous_session_sequence"], session.chain_end = session.chain_end, self.sequence
-        self.outcomes.append(template._replace(
-            sequence=self.sequence, entry_sequence=self.entry_sequence, entry_type=self.entry.entry_type,
-            timestamp_nanos=self.entry.timestamp_nanos, **fields))
+        fields.update(sequence=self.sequence, entry_sequence=self.entry_sequence, entry_type=self.entry.entry_type,
+                      timestamp_nanos=self.entry.timestamp_nanos)
+        values = list(template)  # Faster than _replace.
+        for name, value in fields.items():
+            values[FIELD_INDEXES[name]] = value
+        self.outcomes.append(Outcome._make(values))
 
     def emit_ack(self, **fields):
         self.emit_outcome(self.entry, True, outcome_type=p.ACCEPTED, **fields)

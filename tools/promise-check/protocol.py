@@ -1,8 +1,9 @@
-"""The binary protocol of docs/binary-protocol.md, and the format of a recording."""
+"""The codecs of docs/binary-protocol.md. The other protocols are translated to and from its types."""
 import struct
 from collections import namedtuple
+from decimal import Decimal
 
-LOGIN, LOGIN_ACCEPTED, DISCONNECT, HEARTBEAT = 1, 2, 3, 4
+LOGIN, LOGIN_ACCEPTED, DISCONNECT, HEARTBEAT, LIST_PAIRS, PAIR_LIST = range(1, 7)
 EXECUTION_REPORT, REFUSAL, FEED_LOGIN, SUBSCRIBE_OUTCOMES, STREAM_OUTCOMES = 20, 21, 30, 31, 32
 (NEW_ORDER, CANCEL, REPLACE, MASS_CANCEL, LIST_ORDERS, SESSION_LOGIN, SESSION_FENCE, SESSION_END, GATEWAY_LOST,
  EPOCH_START, SEAL, PAIR_CONFIGURATION, TRADING_STATUS, CANCEL_ACCOUNT) = range(1, 15)
@@ -12,6 +13,12 @@ GOOD_TILL_CANCELLED, IMMEDIATE_OR_CANCEL, FILL_OR_KILL, POST_ONLY, MARKET = rang
 CANCEL_TAKER, CANCEL_MAKER, CANCEL_BOTH = range(3)
 DISCONNECT_SUPERSEDED = 4
 GENERATION_SHIFT = 36
+ACK_TYPES = (ACCEPTED, REJECTED)
+REASON_NAMES = (
+    "NONE INVALID_ENTRY_TYPE PAIR_NOT_CONFIGURED PAIR_HALTED PAIR_CANCEL_ONLY INVALID_SIDE INVALID_ORDER_TYPE "
+    "INVALID_SELF_TRADE_PREVENTION INVALID_CLIENT_ORDER_ID INVALID_PRICE INVALID_QUANTITY NOTIONAL_OVERFLOW "
+    "DUPLICATE_CLIENT_ORDER_ID UNKNOWN_ORDER QUANTITY_NOT_ABOVE_FILLED ACCOUNT_ORDER_LIMIT BOOK_FULL "
+    "POST_ONLY_WOULD_TRADE ACCOUNT_MISMATCH REQUESTED UNFILLED SELF_TRADE MASS_CANCEL DISCONNECTED OPERATOR").split()
 
 OUTCOME = struct.Struct("<8B3i12q")
 Outcome = namedtuple("Outcome", (
@@ -28,11 +35,25 @@ COMMANDS = {
     13: (MASS_CANCEL, "<qiB", ["side"]),
     14: (LIST_ORDERS, "<qiq", ["client_order_id"]),
 }
-Command = namedtuple("Command", "request_sequence pair_id entry_type fields")
+COMMAND_TEMPLATE_IDS = {entry_type: template_id for template_id, (entry_type, _, _) in COMMANDS.items()}
+# `fields` maps names of Outcome fields to the values that the command's ack repeats.
+Command = namedtuple("Command", "pair_id entry_type fields")
 
-# A recording is a series of records: this header (direction, Unix time, length), then a frame without its length.
-RECORD_HEADER = struct.Struct("<BdI")
-SENT, RECEIVED, EVENT = range(3)
+
+class Pair(namedtuple("Pair", "pair_id symbol tick_size lot_size")):
+    """Converts between ticks or lots and decimal text. The sizes are decimal text too."""
+
+    def format_price(self, ticks):
+        return f"{ticks * Decimal(self.tick_size):f}"
+
+    def format_quantity(self, lots):
+        return f"{lots * Decimal(self.lot_size):f}"
+
+    def parse_price(self, text):
+        return Decimal(text) / Decimal(self.tick_size)
+
+    def parse_quantity(self, text):
+        return Decimal(text) / Decimal(self.lot_size)
 
 
 def encode_frame(template_id, block=b"", rest=b""):
@@ -58,25 +79,33 @@ def decode_group(data):
     return [data[4 + index * element_length:4 + (index + 1) * element_length] for index in range(count)]
 
 
-def encode_command(template_id, request_sequence, pair_id, *values):
-    return encode_frame(template_id, struct.pack(COMMANDS[template_id][1], request_sequence, pair_id, *values))
+def encode_command(request_sequence, command):
+    template_id = COMMAND_TEMPLATE_IDS[command.entry_type]
+    _, layout, names = COMMANDS[template_id]
+    return encode_frame(template_id, struct.pack(layout, request_sequence, command.pair_id, *map(command.fields.get, names)))
 
 
 def decode_command(template_id, block):
+    """Returns requestSequence and the Command."""
     entry_type, layout, names = COMMANDS[template_id]
     request_sequence, pair_id, *values = struct.unpack_from(layout, block)
-    return Command(request_sequence, pair_id, entry_type, dict(zip(names, values)))
+    return request_sequence, Command(pair_id, entry_type, dict(zip(names, values)))
+
+
+def decode_cursors(data):
+    return dict(struct.unpack_from("<iq", cursor) for cursor in decode_group(data))
 
 
 def decode_outcome(data, offset=0):
     return Outcome._make(OUTCOME.unpack_from(data, offset))
 
 
-def read_records(path):
-    """Yields (direction, time, payload), and ignores an incomplete last record."""
-    with open(path, "rb") as file:
-        while len(header := file.read(RECORD_HEADER.size)) == RECORD_HEADER.size:
-            direction, unix_time, length = RECORD_HEADER.unpack(header)
-            payload = file.read(length)
-            if len(payload) == length:
-                yield direction, unix_time, payload
+def decode_pairs(data):
+    element_length, count = struct.unpack_from("<HH", data)
+    pairs, offset = [], 4
+    for _ in range(count):
+        pair_id, tick, tick_scale, lot, lot_scale = struct.unpack_from("<iibib", data, offset)
+        symbol_offset = offset + element_length + 4
+        offset = symbol_offset + struct.unpack_from("<I", data, symbol_offset - 4)[0]
+        pairs.append(Pair(pair_id, data[symbol_offset:offset].decode(), f"{tick}E{-tick_scale}", f"{lot}E{-lot_scale}"))
+    return pairs

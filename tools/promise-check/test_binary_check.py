@@ -1,104 +1,54 @@
-"""Each test changes one fact of a correct history, and asserts that the checker reports that kind of violation."""
+"""The checks of the outcome stream and of binary sessions."""
 import struct
-import unittest
 
 import protocol as p
-from check import Checker
-from protocol import Outcome
+from binary_check import BinarySessionCheck
+from example_history import FIRST_REQUEST, STREAM, HistoryTestCase, create_epoch_outcome, create_record
+from recording import CLOSED, RECEIVED, SENT
 
-FIRST_REQUEST = (1 << p.GENERATION_SHIFT) + 1
-SESSION_FIELDS = {1: dict(session_id=1, account_id=11), 2: dict(session_id=2, account_id=12)}
-
-
-def create_order_ack(session_id, request_index, side, quantity, **fields):
-    return Outcome(entry_type=p.NEW_ORDER, outcome_type=p.ACCEPTED, side=side, order_type=p.GOOD_TILL_CANCELLED,
-                   request_sequence=FIRST_REQUEST + request_index, client_order_id=request_index + 1, price=100,
-                   quantity=quantity, remaining_quantity=quantity, order_id=fields["entry_sequence"],
-                   **SESSION_FIELDS[session_id], **fields)
-
-
-def create_fill(session_id, side, **fields):
-    return Outcome(entry_type=p.NEW_ORDER, outcome_type=p.FILL, side=side, order_type=p.GOOD_TILL_CANCELLED,
-                   client_order_id=1, price=100, quantity=4, filled_quantity=4, entry_sequence=5,
-                   **SESSION_FIELDS[session_id], **fields)
-
-
-def create_epoch_outcome(entry_type, sequence, epoch, partition_id):
-    return Outcome(entry_type=entry_type, outcome_type=p.CONTROL, request_sequence=epoch, price=partition_id,
-                   sequence=sequence, entry_sequence=sequence)
-
-
-# Session 1 rests two sell orders at one price. Session 2 buys 4 lots of the older one.
-STREAM = (
-    create_epoch_outcome(p.EPOCH_START, 1, 1 << 32, 0),
-    Outcome(entry_type=p.PAIR_CONFIGURATION, outcome_type=p.CONTROL, request_sequence=1000, client_order_id=1,
-            price=1000, quantity=10 << 32 | 10, sequence=2, entry_sequence=2),
-    create_order_ack(1, 0, p.SELL, 10, placement=1, sequence=3, entry_sequence=3),
-    create_order_ack(1, 1, p.SELL, 10, placement=1, sequence=4, entry_sequence=4, previous_session_sequence=3),
-    create_order_ack(2, 0, p.BUY, 4, sequence=5, entry_sequence=5),
-    create_fill(1, p.SELL, placement=1, order_id=3, related_id=5, remaining_quantity=6, sequence=6,
-                previous_session_sequence=4),
-    create_fill(2, p.BUY, order_id=5, related_id=3, sequence=7, previous_session_sequence=5),
-)
-
-
-def create_record(direction, template_id, block, rest=b""):
-    return direction, 0.0, p.encode_frame(template_id, block, rest)
+SUPERSEDED = create_record(RECEIVED, p.DISCONNECT, bytes([p.DISCONNECT_SUPERSEDED, 0]), p.encode_string(""))
+ABANDONED_LOGIN = [create_record(SENT, p.LOGIN, b""), (CLOSED, 0.0, b"")]
 
 
 def create_report(outcome, partition_id=0):
-    return create_record(p.RECEIVED, p.EXECUTION_REPORT, p.EMITTER.pack(1, partition_id, 1 << 32) + p.OUTCOME.pack(*outcome))
+    return create_record(RECEIVED, p.EXECUTION_REPORT, p.EMITTER.pack(1, partition_id, 1 << 32) + p.OUTCOME.pack(*outcome))
 
 
 def create_command(ack):
-    return p.SENT, 0.0, p.encode_command(10, ack.request_sequence, 1, ack.side, ack.order_type, 0, ack.client_order_id,
-                                         ack.price, ack.quantity)
+    return SENT, 0.0, p.encode_command(ack.request_sequence, p.Command(1, ack.entry_type, ack._asdict()))
 
 
 def create_refusal(request_sequence, retryable=1):
-    return create_record(p.RECEIVED, p.REFUSAL, struct.pack("<qBB", request_sequence, 3, retryable))
+    return create_record(RECEIVED, p.REFUSAL, struct.pack("<qBB", request_sequence, 3, retryable))
 
 
-def create_stream_records(outcomes):
-    group = p.encode_group(p.OUTCOME.size, [p.OUTCOME.pack(*outcome) for outcome in outcomes])
-    return [create_record(p.RECEIVED, p.STREAM_OUTCOMES, p.EMITTER.pack(1, 0, 1 << 32), group)]
+def create_login_accepted(*cursors):
+    return create_record(RECEIVED, p.LOGIN_ACCEPTED, b"", p.encode_group(12, [struct.pack("<iq", *cursor) for cursor in cursors]))
 
 
 def create_session_records(session_id):
     """Returns LoginAccepted, then the session's commands, then its reports."""
     chain = [outcome for outcome in STREAM if outcome.session_id == session_id]
-    login = struct.pack("<iiiqi", session_id, session_id + 10, 1, FIRST_REQUEST, 100)
-    return [create_record(p.RECEIVED, p.LOGIN_ACCEPTED, login, p.encode_group(12, [])),
-            *(create_command(outcome) for outcome in chain if outcome.outcome_type == p.ACCEPTED),
+    return [create_login_accepted(), *(create_command(outcome) for outcome in chain if outcome.outcome_type == p.ACCEPTED),
             *map(create_report, chain)]
 
 
-class CheckerTest(unittest.TestCase):
+class BinaryCheckTest(HistoryTestCase):
     def setUp(self):
-        self.stream, self.final_stream = list(STREAM), None
+        super().setUp()
         self.maker, self.taker = create_session_records(1), create_session_records(2)
 
-    def find_violations(self):
-        checker = Checker()
-        checker.add_subscriber("first", create_stream_records(self.stream))
-        if self.final_stream is not None:
-            lengths = checker.get_stream_lengths()
-            checker.check_complete("final", checker.add_subscriber("final", create_stream_records(self.final_stream)), lengths)
-        checker.add_session("maker", self.maker, 100)
-        checker.add_session("taker", self.taker, 100)
-        checker.check_streams()
-        return set(checker.violation_counts)
-
-    def assert_violation(self, kind):
-        self.assertIn(kind, self.find_violations())
+    def check_clients(self, streams, findings):
+        self.check_session(BinarySessionCheck, 1, self.maker, streams)
+        self.check_session(BinarySessionCheck, 2, self.taker, streams)
 
     def test_correct_history(self):
         self.final_stream = STREAM
-        self.assertEqual(set(), self.find_violations())
+        self.assert_no_violation()
 
     def test_refusal_of_unsequenced_command_is_correct(self):
         self.taker += [create_command(STREAM[4]._replace(request_sequence=FIRST_REQUEST + 1)), create_refusal(FIRST_REQUEST + 1)]
-        self.assertEqual(set(), self.find_violations())
+        self.assert_no_violation()
 
     def test_acknowledged_order_missing_from_stream(self):
         del self.stream[4:]
@@ -189,13 +139,21 @@ class CheckerTest(unittest.TestCase):
         self.assert_violation("not_sent")
 
     def test_superseded_without_abandoned_login(self):
-        self.taker.append(create_record(p.RECEIVED, p.DISCONNECT, bytes([p.DISCONNECT_SUPERSEDED, 0]), p.encode_string("")))
+        self.taker.append(SUPERSEDED)
         self.assert_violation("fatal_disconnect")
 
     def test_session_without_commands(self):
         del self.taker[1:]
         self.assert_violation("empty_recording")
 
+    def test_superseded_by_abandoned_login_is_correct(self):
+        self.taker += [*ABANDONED_LOGIN, SUPERSEDED]
+        self.assert_no_violation()
 
-if __name__ == "__main__":
-    unittest.main()
+    def test_superseded_twice_by_one_abandoned_login(self):
+        self.taker += [*ABANDONED_LOGIN, SUPERSEDED, SUPERSEDED]
+        self.assert_violation("fatal_disconnect")
+
+    def test_resume_skips_report(self):
+        self.maker[-1] = create_login_accepted((1, 6))
+        self.assert_violation("broken_chain")

@@ -1,0 +1,83 @@
+"""The clients of docs/binary-protocol.md."""
+import math
+import os
+import struct
+
+import protocol as p
+from client import Client, Trader
+from connection import BinaryConnection
+
+
+def encode_login(cancel_on_disconnect, generation, unresolved, cursors):
+    block = struct.pack("<Biqi", cancel_on_disconnect, generation, next(iter(unresolved), 0), len(unresolved))
+    return p.encode_frame(p.LOGIN, block, p.encode_group(12, [struct.pack("<iq", *cursor) for cursor in cursors.items()]))
+
+
+def fetch_pairs(address, tls_context, api_key):
+    with open(os.devnull, "wb") as recording:
+        connection = BinaryConnection(address[0], address[1] + BinaryConnection.PORT_OFFSET, tls_context, recording)
+        with connection.socket:
+            connection.send_frame(encode_login(False, 0, (), {}), api_key)
+            connection.send_frame(p.encode_frame(p.LIST_PAIRS))
+            while True:
+                for template_id, _, rest in map(p.split_frame, connection.receive_messages(0.1)):
+                    if template_id == p.PAIR_LIST:
+                        return p.decode_pairs(rest)
+
+
+class BinaryTrader(Trader):
+    connection_class = BinaryConnection
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.generation = self.next_request_sequence = 0
+        self.cursors = {}
+
+    def start_connection(self):
+        login = encode_login(self.cancel_on_disconnect, self.generation, self.unresolved, self.cursors)
+        self.connection.send_frame(login, self.api_key)
+
+    def send_command(self):
+        command, _ = self.workload.create_command()
+        request_sequence = self.next_request_sequence
+        self.next_request_sequence += 1
+        self.cursors.setdefault(command.pair_id, 0)
+        self.add_unresolved(request_sequence)
+        self.connection.send_frame(p.encode_command(request_sequence, command))
+
+    def handle_message(self, message):
+        template_id, block, rest = p.split_frame(message)
+        if template_id == p.EXECUTION_REPORT:
+            outcome = p.decode_outcome(block, p.EMITTER.size)
+            self.cursors[p.EMITTER.unpack_from(block)[0]] = outcome.sequence
+            if outcome.outcome_type in p.ACK_TYPES:
+                self.resolve_command(outcome.request_sequence)
+        elif template_id == p.REFUSAL:
+            self.resolve_command(struct.unpack_from("<q", block)[0])
+        elif template_id == p.LOGIN_ACCEPTED:
+            self.generation, self.next_request_sequence = struct.unpack_from("<iq", block, 8)
+            self.cursors.update(p.decode_cursors(rest))
+            self.unresolved.clear()  # The checker reports any command that had no result by now.
+            self.start_trading()
+
+
+class StreamSubscriber(Client):
+    """Reads each pair's outcomes from sequence 1, and continues at its cursor after a failure."""
+    connection_class = BinaryConnection
+
+    def __init__(self, environment, api_key):
+        super().__init__(environment)
+        self.api_key, self.cursors = api_key, dict.fromkeys(self.pairs, 0)
+
+    def draw_connection_seconds(self):
+        return math.inf  # Without a fault, each feed keeps its own subscriber.
+
+    def start_connection(self):
+        self.connection.send_frame(p.encode_frame(p.FEED_LOGIN), self.api_key)
+        for pair_id, sequence in self.cursors.items():
+            self.connection.send_frame(p.encode_frame(p.SUBSCRIBE_OUTCOMES, struct.pack("<iq", pair_id, sequence + 1)))
+
+    def handle_message(self, message):
+        template_id, block, rest = p.split_frame(message)
+        if template_id == p.STREAM_OUTCOMES and (outcomes := p.decode_group(rest)):
+            self.cursors[p.EMITTER.unpack_from(block)[0]] = p.decode_outcome(outcomes[-1]).sequence

@@ -1,0 +1,121 @@
+"""What all clients share: the reconnect loop, and a trader's pacing and deliberate disconnects."""
+import time
+from collections import namedtuple
+
+from recording import CLOSED, RETURNED, write_record
+from workload import Workload
+
+MAX_UNRESOLVED_COUNT = 2000
+MAX_CLOSE_BURST_COUNT = 100
+MEAN_CONNECTION_SECONDS = 20
+RESULT_TIMEOUT_SECONDS = 10
+RECONNECT_DELAY_SECONDS = 0.1
+MAX_ABSENCE_SECONDS = 8
+
+# `addresses` are the members' (host, port); each protocol adds its offset. `end` is the event that stops the client.
+Environment = namedtuple("Environment", "addresses tls_context pairs random load_end end")
+
+
+class Client:
+    """A subclass defines connection_class, start_connection and handle_message."""
+    poll_seconds = 0.05
+
+    def __init__(self, environment):
+        self.environment, self.random = environment, environment.random
+        self.pairs = {pair.pair_id: pair for pair in environment.pairs}
+        self.connection = None
+
+    def record_history(self, path, address_index):
+        addresses = self.environment.addresses
+        with open(path, "xb") as recording:
+            while not self.environment.end.is_set():
+                host, port = addresses[address_index % len(addresses)]
+                address_index += 1
+                try:
+                    self.connection = self.connection_class(
+                        host, port + self.connection_class.PORT_OFFSET, self.environment.tls_context, recording)
+                    with self.connection.socket:
+                        self.use_connection()
+                    write_record(recording, CLOSED, b"closed by the client")
+                except OSError as error:
+                    write_record(recording, CLOSED, str(error).encode())
+                if absence_seconds := self.draw_absence_seconds():
+                    self.environment.load_end.wait(absence_seconds)
+                    write_record(recording, RETURNED)
+                time.sleep(RECONNECT_DELAY_SECONDS)
+
+    def use_connection(self):
+        """Returns at a random time during the load, so that resume is also exercised without a fault."""
+        close_time = time.monotonic() + self.draw_connection_seconds()
+        self.start_connection()
+        while not self.environment.end.is_set():
+            for message in self.connection.receive_messages(self.poll_seconds):
+                self.handle_message(message)
+            self.send_due_messages()
+            if time.monotonic() > close_time and not self.environment.load_end.is_set():
+                self.prepare_close()
+                return
+
+    def send_due_messages(self):
+        if self.connection.is_heartbeat_due():
+            self.send_heartbeat()
+
+    def send_heartbeat(self):
+        self.connection.send_heartbeat()
+
+    def prepare_close(self):
+        pass
+
+    def draw_connection_seconds(self):
+        return self.random.expovariate(1 / MEAN_CONNECTION_SECONDS)
+
+    def draw_absence_seconds(self):
+        return 0
+
+
+class Trader(Client):
+    """A subclass also defines send_command, and calls start_trading, add_unresolved and resolve_command."""
+    poll_seconds = 0.002
+
+    def __init__(self, environment, api_key, cancel_on_disconnect, commands_per_second):
+        super().__init__(environment)
+        self.api_key, self.cancel_on_disconnect, self.commands_per_second = api_key, cancel_on_disconnect, commands_per_second
+        self.workload = Workload(list(self.pairs), self.random)
+        self.unresolved = {}  # Keys in submission order.
+        self.next_send_time = self.progress_time = None
+
+    def use_connection(self):
+        self.next_send_time, self.progress_time = None, time.monotonic()
+        super().use_connection()
+
+    def start_trading(self):
+        self.next_send_time = self.progress_time = time.monotonic()
+
+    def add_unresolved(self, key):
+        if not self.unresolved:
+            self.progress_time = time.monotonic()
+        self.unresolved[key] = True
+
+    def resolve_command(self, key):
+        if self.unresolved.pop(key, False):
+            self.progress_time = time.monotonic()
+
+    def send_due_messages(self):
+        now = time.monotonic()
+        if (self.unresolved or not self.next_send_time) and now - self.progress_time > RESULT_TIMEOUT_SECONDS:
+            raise TimeoutError(f"no result for {RESULT_TIMEOUT_SECONDS} s")
+        while self.next_send_time and self.next_send_time < now and not self.environment.load_end.is_set():
+            self.next_send_time += self.random.expovariate(self.commands_per_second)
+            if len(self.unresolved) < MAX_UNRESOLVED_COUNT:
+                self.send_command()
+        super().send_due_messages()
+
+    def prepare_close(self):
+        """Leaves commands in flight, for the resume to resolve."""
+        for _ in range(self.random.randrange(MAX_CLOSE_BURST_COUNT) if self.next_send_time else 0):
+            self.send_command()
+
+    def draw_absence_seconds(self):
+        """A resume cancels the orders too, so only an absence shows that the end of the login does."""
+        was_trading, self.next_send_time = self.next_send_time, None
+        return self.random.uniform(0, MAX_ABSENCE_SECONDS) if self.cancel_on_disconnect and was_trading else 0

@@ -1,0 +1,178 @@
+"""Checks the standard fields of a FIX session's messages against its chains. It does not use IncludeOutcomes."""
+import re
+from collections import Counter, defaultdict, deque
+from decimal import Decimal
+
+import fix_protocol as fix
+import protocol as p
+from fix_sequence_check import FixSequenceCheck
+from session_check import SessionCheck
+
+FAILURE_TEXT = re.compile(r"(\w+) retryable=(true|false)")
+# The workload causes these, and the gateway may answer them without a command.
+REQUEST_ERRORS = ("UNKNOWN_ORDER", "INVALID_QUANTITY")
+ACK_EXEC_TYPES = {p.NEW_ORDER: "0", p.CANCEL: "4", p.REPLACE: "5"}
+REPORT_EXEC_TYPES = {p.FILL: "F", p.CANCELLED: "4", p.REPLACED: "5"}
+STATUS_TAGS = (fix.ORD_STATUS, fix.LEAVES_QTY, fix.CUM_QTY, fix.AVG_PX)
+
+
+class FixSessionCheck(SessionCheck):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.sequence_check = FixSequenceCheck(self.report_violation)
+        self.requests = {}  # The unanswered requests, by key.
+        self.order_ids, self.last_reports, self.notionals = {}, {}, Counter()  # By ClOrdID, OrderID and OrderID.
+        self.alias_order_ids = {}  # The ClOrdID of a failed replace may still identify its order.
+        # RESTED has no FIX message.
+        self.chains = {pair_id: [outcome for outcome in chain if outcome.outcome_type != p.RESTED]
+                       for pair_id, chain in self.chains.items()}
+        self.undelivered = defaultdict(deque, {pair_id: deque(chain) for pair_id, chain in self.chains.items()})
+
+    def check_records(self, records):
+        super().check_records(records)
+        self.sequence_check.check_complete()
+
+    def add_sent_message(self, data):
+        message = fix.decode_message(data)
+        if message[fix.MSG_TYPE] == fix.LOGON:
+            self.start_login()
+        elif message[fix.MSG_TYPE] in fix.SESSION_TYPES:
+            return
+        elif fix.POSS_DUP_FLAG in message:
+            self.count_event("resent_requests")
+        else:
+            self.requests[fix.get_request_key(message)] = message
+            self.submit_command(fix.get_request_key(message), self.pairs[message[fix.SYMBOL]].pair_id)
+
+    def add_received_message(self, data):
+        message = fix.decode_message(data)
+        if message[fix.MSG_TYPE] == fix.LOGON:
+            self.accept_login()
+        elif message[fix.MSG_TYPE] == fix.LOGOUT:
+            code, is_retryable = parse_failure(message)
+            self.check_disconnect(code, is_retryable, code == "SUPERSEDED", message.get(fix.TEXT))
+        elif fix.POSS_DUP_FLAG in message:
+            self.count_event("resent_messages")
+        for ordered_message in self.sequence_check.add_message(message):
+            self.add_application_message(ordered_message)
+
+    def add_application_message(self, message):
+        self.count_event("reports")
+        if message[fix.MSG_TYPE] not in (fix.EXECUTION_REPORT, fix.CANCEL_REJECT, fix.MASS_CANCEL_REPORT):
+            self.report_violation("permanent_refusal", str(message))
+            return
+        key = fix.get_request_key(message)
+        request = self.requests.pop(key, None)
+        if request or message.get(fix.EXEC_TYPE) not in REPORT_EXEC_TYPES.values():
+            self.resolve_command(key)
+            if not request:
+                return
+        pair = self.pairs[(request or message)[fix.SYMBOL]]
+        if message.get(fix.EXEC_TYPE) == "I":
+            self.check_status(message)
+        elif message.get(fix.EXEC_TYPE, "8") == "8" and message.get(fix.MASS_CANCEL_RESPONSE, "0") == "0":
+            self.check_failure(request, message, pair)
+        elif message[fix.MSG_TYPE] == fix.MASS_CANCEL_REPORT:
+            if ack := self.take_outcome(pair.pair_id, None, message):
+                self.check_origin(request, ack, pair)
+        elif outcome := self.take_outcome(*map(int, message[fix.EXEC_ID].split("-")), message):
+            self.check_execution_report(request, message, outcome, pair)
+
+    def take_outcome(self, pair_id, sequence, message):
+        """Returns the chain's outcome with `sequence`, which must be the next one. None stands for the next one."""
+        undelivered = self.undelivered[pair_id]
+        if not undelivered or sequence not in (None, undelivered[0].sequence):
+            is_published = sequence and self.streams.find_outcome(pair_id, sequence)
+            self.report_violation("broken_chain" if is_published else "lost_outcome",
+                                  f"{message} expected {undelivered[0] if undelivered else None}")
+            while sequence and undelivered and undelivered[0].sequence < sequence:
+                undelivered.popleft()
+            if not undelivered or undelivered[0].sequence != sequence:
+                return None
+        self.chain_ends[pair_id] = undelivered[0].sequence
+        return undelivered.popleft()
+
+    def check_failure(self, request, message, pair):
+        """A refusal consumes no outcome, so the ack of a refused command breaks the chain or is never delivered."""
+        code, is_retryable = parse_failure(message)
+        self.alias_order_ids[request[fix.CL_ORD_ID]] = self.find_target_order_id(request)
+        undelivered = self.undelivered[pair.pair_id]
+        ack = undelivered[0] if undelivered else p.Outcome()
+        if (ack.outcome_type == p.REJECTED and p.REASON_NAMES[ack.reason] == code
+                and fix.REQUEST_TYPES[ack.entry_type] == request[fix.MSG_TYPE]):
+            self.take_outcome(pair.pair_id, None, message)
+        elif is_retryable:
+            self.count_event(f"refusal.{code}")
+        elif code not in REQUEST_ERRORS:
+            self.report_violation("permanent_refusal", f"{request=} {message}")
+        elif code == "UNKNOWN_ORDER":
+            self.check_unknown_order(request, message, pair)
+
+    def find_target_order_id(self, request):
+        client_id = request.get(fix.ORIG_CL_ORD_ID)
+        return self.order_ids.get(client_id) or self.alias_order_ids.get(client_id)
+
+    def check_unknown_order(self, request, message, pair):
+        """Without a rejection by the matcher, the order must be closed, or unknown under this ClOrdID."""
+        report = self.last_reports.get(self.order_ids.get(request.get(fix.ORIG_CL_ORD_ID)))
+        if report and Decimal(report[fix.LEAVES_QTY]):
+            order_id = int(report[fix.ORDER_ID].split("-")[1])
+            # The gateway may know of a closing report that waits for this answer.
+            if not any(outcome.order_id == order_id and not outcome.remaining_quantity
+                       for outcome in self.undelivered[pair.pair_id]):
+                self.report_violation("fix_order_forgotten", f"{message} after {report}")
+
+    def check_status(self, message):
+        if report := self.last_reports.get(self.order_ids.get(message[fix.CL_ORD_ID])):
+            if any(Decimal(message[tag]) != Decimal(report[tag]) for tag in STATUS_TAGS):
+                self.report_violation("fix_status_differs", f"{message} after {report}")
+
+    def check_origin(self, request, ack, pair):
+        expected = {fix.MSG_TYPE: fix.REQUEST_TYPES.get(ack.entry_type), fix.SIDE: str(ack.side) if ack.side else None}
+        if ack.entry_type == p.NEW_ORDER:
+            expected |= {fix.EXEC_INST: None} | fix.encode_new_order(ack, pair)
+        elif ack.entry_type == p.REPLACE:
+            expected |= fix.encode_amounts(ack.price, ack.quantity, pair)
+        names_order = fix.ORIG_CL_ORD_ID not in request or self.find_target_order_id(request) == f"{pair.pair_id}-{ack.order_id}"
+        if (ack.outcome_type != p.ACCEPTED or not names_order
+                or any(request.get(tag) != value for tag, value in expected.items())):
+            self.report_violation("not_sent", f"{request=} {ack}")
+
+    def check_execution_report(self, request, message, outcome, pair):
+        order_id = f"{pair.pair_id}-{outcome.order_id}"
+        if request:
+            self.check_origin(request, outcome, pair)
+            self.order_ids[request[fix.CL_ORD_ID]] = order_id
+        if outcome.outcome_type == p.FILL:
+            self.notionals[order_id] += outcome.price * outcome.quantity
+        expected = create_expected_fields(outcome, bool(request), self.notionals[order_id], pair)
+        differing_tags = [tag for tag, value in expected.items() if type(value)(message.get(tag, -1)) != value]
+        if differing_tags or self.order_ids.get(message[fix.CL_ORD_ID]) != order_id:
+            self.report_violation("different_content", f"{differing_tags=} {message} {outcome}")
+        self.last_reports[order_id] = message
+
+
+def parse_failure(message):
+    """Returns the code, and whether it is retryable."""
+    match = FAILURE_TEXT.match(message.get(fix.TEXT, ""))
+    return (match[1], match[2] == "true") if match else ("UNSPECIFIED", False)
+
+
+def create_expected_fields(outcome, is_answer, notional, pair):
+    """Returns the fields of the outcome's ExecutionReport, with a Decimal for each price or quantity."""
+    exec_type = ACK_EXEC_TYPES.get(outcome.entry_type) if is_answer else REPORT_EXEC_TYPES.get(outcome.outcome_type)
+    status = "4" if exec_type == "4" else "2" if not outcome.remaining_quantity else "1" if outcome.filled_quantity else "0"
+    tick_size, lot_size = Decimal(pair.tick_size), Decimal(pair.lot_size)
+    fields = {fix.EXEC_TYPE: str(exec_type), fix.ORD_STATUS: status, fix.ORDER_ID: f"{pair.pair_id}-{outcome.order_id}",
+              fix.SIDE: str(outcome.side), fix.LEAVES_QTY: outcome.remaining_quantity * lot_size,
+              fix.CUM_QTY: outcome.filled_quantity * lot_size,
+              fix.AVG_PX: round(Decimal(notional) / (outcome.filled_quantity or 1), 6) * tick_size}
+    price_tag, quantity_tag = (fix.LAST_PX, fix.LAST_QTY) if exec_type == "F" else (fix.PRICE, fix.ORDER_QTY)
+    fields[quantity_tag] = outcome.quantity * lot_size
+    if outcome.price:
+        fields[price_tag] = outcome.price * tick_size
+    if exec_type == "F":
+        fields[fix.LAST_LIQUIDITY_IND] = "1" if outcome.placement else "2"
+    elif outcome.outcome_type == p.CANCELLED:
+        fields[fix.TEXT] = p.REASON_NAMES[outcome.reason]
+    return fields

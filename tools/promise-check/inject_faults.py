@@ -1,0 +1,99 @@
+#!/usr/bin/env python3
+"""Kills and pauses the members of a cluster on this machine, within the fault model of docs/guarantees.md."""
+import argparse
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from migrate import add_admin_arguments, create_admin_client
+
+HOT_PAIR_ID = 1
+READY_TIMEOUT_SECONDS = 60
+
+
+class FaultInjector:
+    """Each select_ method returns the members that one fault hits together."""
+
+    def __init__(self, arguments):
+        self.arguments, self.admin, self.random = arguments, create_admin_client(arguments), random.Random(arguments.seed)
+
+    def list_members(self, role):
+        return sorted(path.name for path in self.arguments.data_directory.glob(f"{role}-*"))
+
+    def select_role(self, role, count=1):
+        return self.random.sample(self.list_members(role), count)
+
+    def select_migration_parties(self, *party_names):
+        """Starts a migration of the hot pair, and returns at a random time in its course."""
+        for _ in range(50):
+            if record := self.admin.request_migration(HOT_PAIR_ID, self.random.randrange(self.arguments.partition_count)):
+                time.sleep(self.random.uniform(0, self.arguments.migration_seconds))
+                return [f"partition-{record[f'{name}_partition_id']}" for name in party_names]
+            time.sleep(0.1)
+        return self.select_role("partition")
+
+    def create_selections(self):
+        return [
+            lambda: self.select_migration_parties("source"),
+            lambda: self.select_migration_parties("target"),
+            lambda: self.select_migration_parties("source", "target"),
+            lambda: self.select_migration_parties("source") + self.select_role("gateway"),
+            lambda: self.select_migration_parties("target") + self.select_role("journal"),
+            lambda: self.select_migration_parties("source") + self.select_role("coordinator"),
+            lambda: self.select_migration_parties() + self.select_role("gateway"),
+            lambda: self.select_migration_parties() + self.list_members("coordinator"),
+            lambda: self.select_role("gateway") + self.select_role("feed"),
+            lambda: self.select_role("gateway") + self.select_role("journal"),
+            lambda: self.select_role("journal") + self.select_role("zookeeper"),
+            lambda: self.list_members("feed"),
+        ]
+
+    def signal_members(self, members, signal_number):
+        for member in members:
+            os.kill(int((self.arguments.data_directory / member / ".pid").read_text().split()[0]), signal_number)
+
+    def inject_fault(self, members, action):
+        seconds = self.random.uniform(0.3, 4)
+        print(f"{time.time():.1f} {action} {' '.join(members)} for {seconds:.1f} s", flush=True)
+        self.signal_members(members, signal.SIGSTOP if action == "pause" else signal.SIGKILL)
+        time.sleep(seconds)
+        if action == "pause":
+            self.signal_members(members, signal.SIGCONT)
+        else:
+            if action == "wipe":
+                shutil.rmtree(self.arguments.data_directory / members[-1])
+            subprocess.run([self.arguments.beacon, "cluster", "start", *members], check=True, stdout=subprocess.DEVNULL)
+        self.wait_until_ready()
+
+    def wait_until_ready(self):
+        deadline = time.monotonic() + READY_TIMEOUT_SECONDS
+        while True:
+            time.sleep(1)
+            if (status := self.admin.send_request("status")) and status["ready"]:
+                return
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"the cluster is not ready after {READY_TIMEOUT_SECONDS} s: {status=}")
+
+    def inject_faults(self):
+        deadline, selections = time.monotonic() + self.arguments.duration_seconds, []
+        while time.monotonic() < deadline:
+            selections = selections or self.random.sample(self.create_selections(), len(self.create_selections()))
+            self.inject_fault(selections.pop()(), self.random.choice(("kill", "pause", "pause", "wipe")))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_admin_arguments(parser)
+    parser.add_argument("--beacon", required=True, help="the beacon script; BEACON_CLUSTER names the cluster file")
+    parser.add_argument("--data-directory", type=Path, required=True)
+    parser.add_argument("--duration-seconds", type=float, required=True)
+    parser.add_argument("--migration-seconds", type=float, default=0.15, help="the usual duration of a migration")
+    FaultInjector(parser.parse_args()).inject_faults()
+
+
+if __name__ == "__main__":
+    main()

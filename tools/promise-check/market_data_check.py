@@ -1,0 +1,141 @@
+"""Checks a market data subscriber's books and trades on one pair against the outcome stream."""
+import json
+from collections import Counter
+from dataclasses import dataclass, field
+
+import protocol as p
+from recording import RECEIVED, SENT
+from session_check import DELIVERY_TIMEOUT_SECONDS
+
+
+@dataclass
+class Subscription:
+    """One channel's messages from a `subscribed` that did not resume, across all later resumes."""
+    start_sequence: int
+    sequence: int
+    messages: list = field(default_factory=list)
+    levels: dict = field(default_factory=dict)  # (side, price): total
+    is_complete: bool = False
+    change_index: int = 0  # The number of the stream's level changes that have been compared.
+
+
+class StreamBook:
+    """The level totals that follow from the outcomes. The matching check covers the outcomes themselves."""
+
+    def __init__(self):
+        self.orders, self.levels, self.changed_levels = {}, Counter(), []
+
+    def change_level(self, level, quantity):
+        self.levels[level] += quantity
+        self.changed_levels.append(level)
+
+    def apply_outcome(self, outcome):
+        if not outcome.order_id or outcome.outcome_type in (p.OPEN_ORDER, p.REPLACED):
+            return
+        if previous := self.orders.pop(outcome.order_id, None):
+            self.change_level(previous[0], -previous[1])
+        if outcome.placement and outcome.remaining_quantity:
+            level = outcome.side, outcome.price
+            self.orders[outcome.order_id] = level, outcome.remaining_quantity
+            self.change_level(level, outcome.remaining_quantity)
+
+
+class MarketDataCheck:
+    def __init__(self, name, pair, end_time, streams, findings):
+        self.name, self.pair, self.streams, self.findings = name, pair, streams, findings
+        self.deadline_nanos = (end_time - DELIVERY_TIMEOUT_SECONDS) * 1e9
+        self.subscriptions = dict(book=[], trades=[])
+
+    def report_violation(self, kind, detail):
+        self.findings.report_violation(kind, f"{self.name} pair_id={self.pair.pair_id} {detail}")
+
+    def check_records(self, records):
+        symbol, after_sequences = json.dumps(self.pair.symbol).encode(), {}
+        for direction, _, text in records:
+            if direction not in (SENT, RECEIVED) or symbol not in text and b'"disconnect"' not in text:
+                continue
+            message = json.loads(text)
+            if message["type"] == "subscribe":
+                after_sequences[message["channel"]] = message.get("after_sequence")
+            elif message["type"] == "subscribed":
+                self.add_subscription(message, after_sequences[message["channel"]])
+            elif message["type"] in ("snapshot", "update", "trades"):
+                self.add_message(message)
+            elif not message.get("retryable", True):
+                self.report_violation("fatal_disconnect", str(message))
+        if all(self.subscriptions.values()):
+            self.check_books(self.subscriptions["book"])
+            self.check_trades(self.subscriptions["trades"])
+        else:
+            self.report_violation("empty_recording", "a channel was never subscribed")
+
+    def add_subscription(self, message, after_sequence):
+        self.findings.counts[f"market_data.{'resumes' if message['resumed'] else 'subscriptions'}"] += 1
+        if not message["resumed"]:
+            self.subscriptions[message["channel"]].append(Subscription(message["sequence"], message["sequence"]))
+        elif after_sequence is None:
+            self.report_violation("market_data_gap", f"no after_sequence was sent for {message}")
+
+    def add_message(self, message):
+        subscription = self.subscriptions["trades" if message["type"] == "trades" else "book"][-1]
+        if not message.get("previous_sequence", 0) <= subscription.sequence <= message["sequence"]:
+            self.report_violation("market_data_gap", f"{message['type']} sequence={message['sequence']} "
+                                  f"previous_sequence={message.get('previous_sequence')} after {subscription.sequence}")
+        if message["type"] == "trades":
+            # The first message after a resume may repeat trades.
+            message["trades"] = [trade for trade in message["trades"] if trade["sequence"] > subscription.sequence]
+        subscription.sequence = message["sequence"]
+        subscription.messages.append(message)
+
+    def check_books(self, subscriptions):
+        book, outcomes, sequence = StreamBook(), self.streams.iterate_outcomes(self.pair.pair_id), 0
+        messages = [(message, subscription) for subscription in subscriptions for message in subscription.messages]
+        for message, subscription in sorted(messages, key=lambda item: item[0]["sequence"]):
+            while sequence < message["sequence"]:
+                if not (outcome := next(outcomes, None)):
+                    self.report_violation("lost_outcome", f"the stream ends before sequence={message['sequence']}")
+                    return
+                book.apply_outcome(outcome)
+                sequence = outcome.sequence
+            self.check_book_message(message, subscription, book)
+        last = subscriptions[-1]
+        for outcome in outcomes:
+            if outcome.timestamp_nanos < self.deadline_nanos:
+                book.apply_outcome(outcome)
+        if not last.is_complete or self.find_differences(last, book, []):
+            self.report_violation("market_data_stale", f"the book ends at sequence={last.sequence}")
+
+    def check_book_message(self, message, subscription, book):
+        totals = {(side, int(self.pair.parse_price(price))): self.pair.parse_quantity(total)
+                  for side, name in ((p.BUY, "bids"), (p.SELL, "asks")) for price, total in message[name]}
+        subscription.levels.update(totals)
+        if message.get("last"):
+            subscription.is_complete, subscription.change_index = True, len(book.changed_levels)
+            totals = [*subscription.levels, *book.levels]
+        if subscription.is_complete:
+            self.findings.counts["market_data.compared_books"] += 1
+            if differences := self.find_differences(subscription, book, totals):
+                self.report_violation("market_data_book", f"sequence={message['sequence']} {differences[:3]}")
+
+    @staticmethod
+    def find_differences(subscription, book, received_levels):
+        """Compares the levels that either side has changed since the previous call."""
+        levels = {*received_levels, *book.changed_levels[subscription.change_index:]}
+        subscription.change_index = len(book.changed_levels)
+        return [f"{level=} total={subscription.levels.get(level, 0)} expected={book.levels[level]}"
+                for level in levels if subscription.levels.get(level, 0) != book.levels[level]]
+
+    def check_trades(self, subscriptions):
+        fills = [outcome for outcome in self.streams.iterate_outcomes(self.pair.pair_id)
+                 if outcome.outcome_type == p.FILL and outcome.placement]
+        for subscription in subscriptions:
+            expected = [(fill.sequence, fill.timestamp_nanos, "buy" if fill.side == p.SELL else "sell", fill.price, fill.quantity)
+                        for fill in fills if subscription.start_sequence < fill.sequence <= subscription.sequence]
+            actual = [(trade["sequence"], int(trade["timestamp_nanos"]), trade["taker_side"],
+                       self.pair.parse_price(trade["price"]), self.pair.parse_quantity(trade["quantity"]))
+                      for message in subscription.messages for trade in message["trades"]]
+            self.findings.counts["market_data.compared_trades"] += len(actual)
+            if actual != expected:
+                self.report_violation("market_data_trades", f"differing trades: {sorted(set(actual) ^ set(expected))[:3]}")
+        if any(fill.sequence > subscriptions[-1].sequence and fill.timestamp_nanos < self.deadline_nanos for fill in fills):
+            self.report_violation("market_data_stale", f"the trades end at sequence={subscriptions[-1].sequence}")

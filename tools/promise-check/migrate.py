@@ -1,0 +1,60 @@
+#!/usr/bin/env python3
+"""Requests migrations of random pairs to random partitions through the admin API, until it is terminated."""
+import argparse
+import http.client
+import json
+import random
+import ssl
+import time
+import urllib.request
+from pathlib import Path
+
+
+class AdminClient:
+    def __init__(self, urls, token, ca_file):
+        self.urls, self.token = list(urls), token
+        self.tls_context = ssl.create_default_context(cafile=ca_file) if ca_file else None
+
+    def send_request(self, path, body=None):
+        """Returns the response of the first coordinator that accepts the request, or None."""
+        for url in self.urls:
+            request = urllib.request.Request(f"{url}/v1/{path}", None if body is None else json.dumps(body).encode(),
+                                             {"Authorization": f"Bearer {self.token}"})
+            try:
+                with urllib.request.urlopen(request, timeout=1, context=self.tls_context) as response:
+                    self.urls.sort(key=url.__ne__)
+                    return json.load(response)
+            except (OSError, http.client.HTTPException):
+                continue
+        return None
+
+    def request_migration(self, pair_id, target_partition_id):
+        return self.send_request(f"pairs/{pair_id}/migrate", dict(target_partition_id=target_partition_id))
+
+
+def add_admin_arguments(parser):
+    parser.add_argument("--admin-urls", nargs="+", required=True, metavar="URL")
+    parser.add_argument("--token-file", type=Path, required=True)
+    parser.add_argument("--ca-file", type=Path)
+    parser.add_argument("--partition-count", type=int, required=True, help="spares included")
+    parser.add_argument("--seed", type=int, default=random.getrandbits(31))
+
+
+def create_admin_client(arguments):
+    return AdminClient(arguments.admin_urls, arguments.token_file.read_text().strip(), arguments.ca_file)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_admin_arguments(parser)
+    parser.add_argument("--pairs", nargs="+", type=int, required=True)
+    parser.add_argument("--interval-seconds", type=float, default=0.2, help="the mean time between two requests")
+    arguments = parser.parse_args()
+    admin, draw = create_admin_client(arguments), random.Random(arguments.seed)
+    while True:
+        admin.request_migration(draw.choice(arguments.pairs), draw.randrange(arguments.partition_count))
+        time.sleep(draw.expovariate(1 / arguments.interval_seconds))
+
+
+if __name__ == "__main__":
+    main()

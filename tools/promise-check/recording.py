@@ -1,0 +1,38 @@
+"""The files of a recording: one series of records per client, and a manifest."""
+import json
+import struct
+import time
+from collections import namedtuple
+
+from protocol import Pair
+
+# A record is this header (direction, Unix time, length), then one message without its transport framing.
+RECORD_HEADER = struct.Struct("<BdI")
+# The payload of CONNECTED is the address, and that of CLOSED the cause. RETURNED ends a deliberate absence.
+SENT, RECEIVED, CONNECTED, CLOSED, RETURNED = range(5)
+
+SessionDescription = namedtuple("SessionDescription", "name protocol session_id account_id cancel_on_disconnect")
+Manifest = namedtuple("Manifest", "pairs sessions end_time")
+
+
+def write_record(file, direction, payload=b""):
+    file.write(RECORD_HEADER.pack(direction, time.time(), len(payload)) + payload)
+
+
+def read_records(path):
+    """Yields (direction, time, payload), and ignores an incomplete last record."""
+    with open(path, "rb") as file:
+        while len(header := file.read(RECORD_HEADER.size)) == RECORD_HEADER.size:
+            direction, unix_time, length = RECORD_HEADER.unpack(header)
+            payload = file.read(length)
+            if len(payload) == length:
+                yield direction, unix_time, payload
+
+
+def write_manifest(directory, manifest):
+    (directory / "manifest.json").write_text(json.dumps(manifest))
+
+
+def read_manifest(directory):
+    pairs, sessions, end_time = json.loads((directory / "manifest.json").read_text())
+    return Manifest(list(map(Pair._make, pairs)), list(map(SessionDescription._make, sessions)), end_time)

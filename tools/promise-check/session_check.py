@@ -1,0 +1,145 @@
+"""Checks one session's recording against the streams. A subclass per protocol decodes the messages."""
+from collections import deque, namedtuple
+
+import protocol as p
+from recording import CLOSED, RECEIVED, RETURNED, SENT
+
+MIN_STALL_SECONDS = 1
+# Reports of entries this close to the end of the recording may still have been in flight.
+DELIVERY_TIMEOUT_SECONDS = 3
+
+Submission = namedtuple("Submission", "key pair_id send_time")
+
+
+class SessionCheck:
+    """A subclass defines add_sent_message and add_received_message."""
+
+    def __init__(self, session, manifest, streams, findings):
+        self.session, self.end_time, self.streams, self.findings = session, manifest.end_time, streams, findings
+        self.pairs = {pair.symbol: pair for pair in manifest.pairs}
+        self.chains, self.chain_ends = streams.chains[session.session_id], {}
+        self.unresolved = deque()
+        self.current_time = self.progress_time = self.abandoned_login_count = 0
+        self.is_login_pending = self.is_logged_in = False
+        self.login_end_times, self.stalls, self.latencies = [], [], []
+
+    def report_violation(self, kind, detail):
+        self.findings.report_violation(kind, f"{self.session.name} time={self.current_time:.3f} {detail}")
+
+    def count_event(self, name):
+        self.findings.counts[f"{self.session.protocol}.{name}"] += 1
+
+    def check_records(self, records):
+        for direction, self.current_time, payload in records:
+            if direction == SENT:
+                self.add_sent_message(payload)
+            elif direction == RECEIVED:
+                self.add_received_message(payload)
+            elif direction == CLOSED:
+                self.end_connection()
+            elif direction == RETURNED:
+                self.progress_time = self.current_time
+        self.report_unresolved()
+        if not self.latencies:
+            self.report_violation("empty_recording", "no command has a result")
+        for pair_id, chain in self.chains.items():
+            for outcome in chain:
+                self.check_chain_outcome(pair_id, outcome)
+
+    def check_chain_outcome(self, pair_id, outcome):
+        if (outcome.sequence > self.chain_ends.get(pair_id, 0)
+                and outcome.timestamp_nanos / 1e9 < self.end_time - DELIVERY_TIMEOUT_SECONDS):
+            self.report_violation("missed_report", f"{pair_id=} {outcome}")
+
+    def start_login(self):
+        self.is_login_pending = True
+
+    def accept_login(self):
+        self.is_login_pending, self.is_logged_in = False, True
+        self.count_event("logins")
+
+    def end_connection(self):
+        self.abandoned_login_count += self.is_login_pending
+        if self.is_logged_in:
+            self.login_end_times.append(self.current_time)
+            if self.unresolved:
+                self.count_event("disconnects_with_unresolved_commands")
+        self.is_login_pending = self.is_logged_in = False
+
+    def check_disconnect(self, code, is_retryable, is_superseded, text):
+        """Each login that got no answer may supersede one later login."""
+        self.count_event(f"disconnect.{code}")
+        self.is_login_pending = self.is_login_pending and not is_superseded
+        if is_superseded and self.abandoned_login_count:
+            self.abandoned_login_count -= 1
+        elif not is_retryable:
+            self.report_violation("fatal_disconnect", f"{code=} {text=}")
+
+    def submit_command(self, key, pair_id):
+        self.unresolved.append(Submission(key, pair_id, self.current_time))
+        self.count_event("commands")
+
+    def resolve_command(self, key):
+        if not self.unresolved or self.unresolved[0].key != key:
+            self.report_violation("result_order", f"{key=} is not the oldest unresolved command")
+            self.unresolved = deque(submission for submission in self.unresolved if submission.key != key)
+            return
+        submission = self.unresolved.popleft()
+        wait_start = max(submission.send_time, self.progress_time)
+        if self.current_time - wait_start >= MIN_STALL_SECONDS:
+            self.stalls.append((wait_start, self.current_time))
+        self.progress_time = self.current_time
+        self.latencies.append((submission, self.current_time - submission.send_time))
+
+    def report_unresolved(self):
+        while self.unresolved:
+            self.report_violation("unresolved", str(self.unresolved.popleft()))
+
+
+class NumberedSessionCheck(SessionCheck):
+    """For the protocols that number commands with request sequences, and report whole outcomes."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.commands, self.refused = {}, set()
+
+    def add_command(self, request_sequence, command):
+        self.commands[request_sequence] = command
+        self.submit_command(request_sequence, command.pair_id)
+
+    def complete_resume(self, cursors):
+        self.accept_login()
+        self.report_unresolved()
+        for pair_id, sequence in cursors.items():
+            if sequence != self.chain_ends.get(pair_id, 0):
+                self.report_violation("broken_chain", f"{pair_id=} the login moved the cursor to {sequence=}")
+
+    def add_refusal(self, request_sequence, code, is_retryable):
+        self.refused.add(request_sequence)
+        self.count_event(f"refusal.{code}")
+        if not is_retryable:
+            self.report_violation("permanent_refusal", f"{request_sequence=} {code=}")
+        self.resolve_command(request_sequence)
+
+    def add_report(self, pair_id, partition_id, epoch, outcome):
+        self.count_event("reports")
+        self.streams.check_emitter(pair_id, partition_id, epoch)
+        if (published := self.streams.find_outcome(pair_id, outcome.sequence)) != outcome:
+            self.report_violation("different_content" if published else "lost_outcome", f"{pair_id=} {outcome} {published=}")
+        chain_end = self.chain_ends.get(pair_id, 0)
+        if outcome.previous_session_sequence != chain_end or outcome.session_id != self.session.session_id:
+            self.report_violation("broken_chain", f"{pair_id=} {chain_end=} {outcome}")
+        self.chain_ends[pair_id] = outcome.sequence
+        if outcome.outcome_type in p.ACK_TYPES:
+            self.resolve_command(outcome.request_sequence)
+
+    def check_chain_outcome(self, pair_id, outcome):
+        super().check_chain_outcome(pair_id, outcome)
+        if outcome.outcome_type not in p.ACK_TYPES:
+            return
+        if outcome.request_sequence in self.refused:
+            self.report_violation("refused_but_sequenced", f"{pair_id=} {outcome}")
+        command = self.commands.get(outcome.request_sequence)
+        if (not command or (command.pair_id, command.entry_type) != (pair_id, outcome.entry_type)
+                or outcome._replace(account_id=self.session.account_id, **command.fields) != outcome):
+            self.report_violation("not_sent", f"{pair_id=} {command} {outcome}")

@@ -1,0 +1,131 @@
+"""Assembles each pair's outcome stream from the subscribers' recordings, and checks what needs no session's recording."""
+import struct
+from collections import Counter, defaultdict, deque
+
+import protocol as p
+from matcher import Matcher
+from recording import RECEIVED
+
+UNCHAINED_TYPES = (p.CONTROL, p.SESSION_SUPERSEDED)
+SEQUENCE_OFFSET = 68
+TICK_NANOS = 100_000_000
+
+
+class Streams:
+    """Call add_subscriber for every subscriber, and then check_streams, which fills the public indexes."""
+
+    def __init__(self, findings):
+        self.findings, self.data, self.emitters = findings, defaultdict(bytearray), {}
+        self.chains = {}  # sessionId: {pairId: its acks and order reports}
+        self.active_ticks = {}  # pairId: the sorted timestamps of its entries, divided by TICK_NANOS
+        self.handoffs = defaultdict(list)  # pairId: the Unix times of each SEAL and of the next EPOCH_START
+
+    def check_emitter(self, pair_id, partition_id, epoch):
+        if (first_partition_id := self.emitters.setdefault((pair_id, epoch), partition_id)) != partition_id:
+            self.findings.report_violation("two_emitters", f"{pair_id=} {epoch=} {first_partition_id=} {partition_id=}")
+
+    def get_lengths(self):
+        return {pair_id: len(data) // p.OUTCOME.size for pair_id, data in self.data.items()}
+
+    def get_outcome_bytes(self, pair_id, sequence):
+        return self.data[pair_id][(sequence - 1) * p.OUTCOME.size:sequence * p.OUTCOME.size]
+
+    def find_outcome(self, pair_id, sequence):
+        data = self.get_outcome_bytes(pair_id, sequence)
+        return p.decode_outcome(data) if data else None
+
+    def iterate_outcomes(self, pair_id):
+        return map(p.Outcome._make, p.OUTCOME.iter_unpack(self.data[pair_id]))
+
+    def add_subscriber(self, name, records, expected_lengths=None):
+        """`expected_lengths` is the least number of outcomes that the subscriber must have received on each pair."""
+        cursors = Counter()
+        for template_id, block, rest in (p.split_frame(payload) for direction, _, payload in records if direction == RECEIVED):
+            if template_id == p.DISCONNECT and not block[1]:
+                self.findings.report_violation("fatal_disconnect", f"{name} reason={block[0]} text={rest[4:]!r}")
+            elif template_id == p.STREAM_OUTCOMES:
+                pair_id, partition_id, epoch = p.EMITTER.unpack_from(block)
+                self.check_emitter(pair_id, partition_id, epoch)
+                cursors[pair_id] = self.add_outcomes(name, pair_id, cursors[pair_id], p.decode_group(rest))
+        for pair_id, length in (expected_lengths or {}).items():
+            if cursors[pair_id] < length:
+                self.findings.report_violation("retracted", f"{name} {pair_id=} ends at {cursors[pair_id]}, expected {length}")
+
+    def add_outcomes(self, name, pair_id, cursor, elements):
+        """Returns the subscriber's new cursor."""
+        stream = self.data[pair_id]
+        self.findings.counts["feed_deliveries"] += len(elements)
+        for element in elements:
+            data, sequence = element[:p.OUTCOME.size], struct.unpack_from("<q", element, SEQUENCE_OFFSET)[0]
+            if sequence != cursor + 1:
+                self.findings.report_violation("stream_gap", f"{name} {pair_id=} {sequence=} after {cursor}")
+            cursor = sequence
+            if len(stream) == (sequence - 1) * p.OUTCOME.size:
+                stream += data
+            elif self.get_outcome_bytes(pair_id, sequence) != data:
+                self.findings.report_violation("different_content", f"{name} {pair_id=} {sequence=}")
+        return cursor
+
+    def check_streams(self, recorded_session_ids):
+        if not any(self.data.values()):
+            self.findings.report_violation("empty_recording", "no subscriber received an outcome")
+        self.chains = {session_id: defaultdict(list) for session_id in recorded_session_ids}
+        for pair_id in self.data:
+            self.check_commands(pair_id)
+            self.check_epochs(pair_id)
+
+    def check_commands(self, pair_id):
+        request_sequences, ticks, trade_count = Counter(), set(), 0
+        for outcome in self.iterate_outcomes(pair_id):
+            ticks.add(outcome.timestamp_nanos // TICK_NANOS)
+            if outcome.outcome_type in p.ACK_TYPES:
+                if outcome.request_sequence <= request_sequences[outcome.session_id]:
+                    self.findings.report_violation("duplicate_or_reordered", f"{pair_id=} {outcome}")
+                request_sequences[outcome.session_id] = outcome.request_sequence
+            elif outcome.outcome_type == p.FILL:
+                trade_count += outcome.placement
+            if outcome.session_id in self.chains and outcome.outcome_type not in UNCHAINED_TYPES:
+                self.chains[outcome.session_id][pair_id].append(outcome)
+        self.active_ticks[pair_id] = sorted(ticks)
+        self.findings.counts.update(outcomes=self.get_lengths()[pair_id], trades=trade_count)
+
+    def check_epochs(self, pair_id):
+        current_epoch, seal = -1, None
+        for outcome in self.iterate_outcomes(pair_id):
+            if outcome.outcome_type != p.CONTROL or outcome.entry_type not in (p.EPOCH_START, p.SEAL):
+                if seal:
+                    self.findings.report_violation("entry_after_seal", f"{pair_id=} {outcome}")
+                continue
+            epoch, partition_id = outcome.request_sequence, outcome.price & 0xFFFFFFFF
+            if epoch <= current_epoch:
+                self.findings.report_violation("epoch_order", f"{pair_id=} {current_epoch=} {outcome}")
+            self.check_emitter(pair_id, partition_id, epoch)
+            if outcome.entry_type == p.SEAL:
+                seal = outcome
+                continue
+            is_handoff = bool(epoch & 0xFFFFFFFF)
+            self.findings.counts["handoffs" if is_handoff else "takeovers_after_seal" if seal else "takeovers"] += 1
+            if is_handoff and seal:
+                self.handoffs[pair_id].append((seal.timestamp_nanos / 1e9, outcome.timestamp_nanos / 1e9))
+            current_epoch, seal = epoch, None
+
+
+def recover_entry(head):
+    entry = p.Outcome(*head[:5], 0, 0, 0, *head[8:17])
+    if head.outcome_type == p.SESSION_SUPERSEDED:
+        # The outcome omits the entry's requestSequence. Every value of an earlier generation has the same effect.
+        return entry._replace(request_sequence=head.request_sequence - 1)
+    return entry
+
+
+def check_matching(streams, pair_id, findings):
+    """Recovers each entry from its head outcome, and stops at the first outcome that the matcher contradicts."""
+    matcher, expected = Matcher(), deque()
+    for outcome in streams.iterate_outcomes(pair_id):
+        if not expected and outcome.entry_sequence > matcher.entry_sequence:
+            expected.extend(matcher.apply_entry(recover_entry(outcome), outcome.entry_sequence))
+        expected_outcome = expected.popleft() if expected else None
+        if outcome != expected_outcome:
+            findings.report_violation("matching", f"{pair_id=} {outcome} expected {expected_outcome}")
+            return
+        findings.counts["matched_outcomes"] += 1

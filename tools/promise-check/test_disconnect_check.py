@@ -1,0 +1,46 @@
+"""The checks of cancel-on-disconnect, on the maker's two orders. Its login ends at time 1."""
+import protocol as p
+from disconnect_check import DISCONNECTED, check_cancel_on_disconnect
+from example_history import STREAM, HistoryTestCase, describe_session
+from stream_check import TICK_NANOS
+
+
+class DisconnectCheckTest(HistoryTestCase):
+    def setUp(self):
+        super().setUp()
+        self.cancel_on_disconnect = True
+
+    def append_outcome(self, outcome, seconds):
+        self.stream.append(outcome._replace(sequence=len(self.stream) + 1, timestamp_nanos=round(seconds * 1e9)))
+
+    def cancel_orders(self, seconds, acks=STREAM[2:4]):
+        for ack in acks:
+            self.append_outcome(ack._replace(outcome_type=p.CANCELLED, reason=DISCONNECTED, remaining_quantity=0), seconds)
+
+    def check_clients(self, streams, findings):
+        findings.violation_counts.clear()  # The appended outcomes have only the fields that this check reads.
+        check_cancel_on_disconnect(describe_session(1, self.cancel_on_disconnect), [1], streams, findings)
+
+    def test_cancellation_after_outage_is_correct(self):
+        self.cancel_orders(30)
+        self.assert_no_violation()
+
+    def test_order_stays_open(self):
+        self.cancel_orders(1.1, STREAM[2:3])
+        self.assert_violation("not_cancelled")
+
+    def test_order_is_open_during_next_login(self):
+        self.append_outcome(STREAM[2]._replace(entry_type=p.MASS_CANCEL, order_id=0, request_sequence=2 << p.GENERATION_SHIFT), 1.1)
+        self.cancel_orders(1.2)
+        self.assert_violation("not_cancelled")
+
+    def test_pair_trades_for_seconds_before_cancellation(self):
+        for tick in range(10, 70):
+            self.append_outcome(STREAM[1], tick * TICK_NANOS / 1e9)
+        self.cancel_orders(7)
+        self.assert_violation("late_cancellation")
+
+    def test_cancellation_without_flag(self):
+        self.cancel_on_disconnect = False
+        self.cancel_orders(1.1)
+        self.assert_violation("unrequested_cancellation")

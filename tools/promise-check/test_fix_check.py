@@ -1,0 +1,117 @@
+"""The checks of FIX sessions. Messages are written as in docs/fix.md."""
+import fix_protocol as fix
+import protocol as p
+from example_history import FIRST_REQUEST, STREAM, HistoryTestCase
+from fix_check import FixSessionCheck
+from recording import RECEIVED, SENT
+
+ORDER = "55=BTC-USD|54=2|40=2|59=1|38=1.0|44=50.0"
+FIRST_ACK = f"< 35=8|34=2|11=a|37=1-3|17=1-3|150=0|39=0|{ORDER}|151=1|14=0|6=0"
+SECOND_ACK = f"< 35=8|34=3|11=b|37=1-4|17=1-4|150=0|39=0|{ORDER}|151=1|14=0|6=0"
+FILL = f"< 35=8|34=4|11=a|37=1-3|17=1-6|150=F|39=1|{ORDER}|31=50|32=0.4|851=1|151=0.6|14=0.4|6=50"
+STATUS_REQUEST = "> 35=H|11=a|790=s|55=BTC-USD|54=2"
+STATUS = "< 35=8|34=5|11=a|790=s|150=I|39=1|151=0.6|14=0.4|6=50"
+
+
+class FixCheckTest(HistoryTestCase):
+    def setUp(self):
+        super().setUp()
+        self.lines = ["> 35=A", "< 35=A|34=1", f"> 35=D|11=a|{ORDER}|7928=T", f"> 35=D|11=b|{ORDER}|7928=T",
+                      FIRST_ACK, SECOND_ACK, FILL]
+
+    def check_clients(self, streams, findings):
+        records = [(SENT if line[0] == ">" else RECEIVED, 0.0,
+                    fix.encode_message(dict(field.split("=", 1) for field in line[2:].split("|")))) for line in self.lines]
+        self.check_session(FixSessionCheck, 1, records, streams)
+
+    def test_correct_history(self):
+        self.lines += [STATUS_REQUEST, STATUS]
+        self.assert_no_violation()
+
+    def test_gap_closed_by_resend_is_correct(self):
+        self.lines[-2:] = ["< 35=A|34=5", SECOND_ACK + "|43=Y", FILL + "|43=Y", "< 35=4|34=5|43=Y|123=Y|36=6"]
+        self.assert_no_violation()
+
+    def test_refusal_of_unsequenced_order_is_correct(self):
+        self.lines += [f"> 35=D|11=c|{ORDER}", "< 35=8|34=5|11=c|150=8|58=NOT_SEQUENCED retryable=true"]
+        self.assert_no_violation()
+
+    def test_gap_stays_open(self):
+        self.lines.append("< 35=0|34=6")
+        self.assert_violation("fix_sequence_gap")
+
+    def test_sequence_number_is_reused(self):
+        self.lines.append("< 35=A|34=1")
+        self.assert_violation("fix_sequence_reused")
+
+    def test_resent_message_differs(self):
+        self.lines.append(FILL.replace("32=0.4", "32=0.5") + "|43=Y")
+        self.assert_violation("fix_resend_differs")
+
+    def test_gap_fill_replaces_report(self):
+        self.lines.append("< 35=4|34=4|43=Y|123=Y|36=5")
+        self.assert_violation("fix_resend_differs")
+
+    def test_last_fill_not_delivered(self):
+        self.lines[-1] = "< 35=4|34=4|43=Y|123=Y|36=5"
+        self.assert_violation("missed_report")
+
+    def test_fill_delivered_twice(self):
+        self.lines.append(FILL.replace("34=4", "34=5"))
+        self.assert_violation("broken_chain")
+
+    def test_fill_differs_from_stream(self):
+        for original, changed in (("31=50", "31=51"), ("32=0.4", "32=0.3"), ("851=1", "851=2"), ("151=0.6", "151=1"),
+                                  ("14=0.4", "14=0"), ("|6=50", "|6=49"), ("39=1", "39=2"), ("11=a", "11=b")):
+            with self.subTest(changed):
+                self.lines[-1] = FILL.replace(original, changed)
+                self.assert_violation("different_content")
+
+    def test_acknowledged_order_missing_from_stream(self):
+        del self.stream[3:]
+        self.assert_violation("lost_outcome")
+
+    def test_resent_order_executed_twice(self):
+        self.stream.append(STREAM[3]._replace(request_sequence=FIRST_REQUEST + 2, sequence=8, entry_sequence=6, order_id=6))
+        self.lines.append(SECOND_ACK.replace("34=3", "34=5").replace("17=1-4", "17=1-8"))
+        self.assert_violation("result_order")
+
+    def test_refused_order_is_sequenced(self):
+        self.lines[-2] = "< 35=8|34=3|11=b|150=8|58=NOT_SEQUENCED retryable=true"
+        self.assert_violation("broken_chain")
+
+    def test_refusal_is_not_retryable(self):
+        self.lines += [f"> 35=D|11=c|{ORDER}", "< 35=8|34=5|11=c|150=8|58=DUPLICATE_CL_ORD_ID retryable=false"]
+        self.assert_violation("permanent_refusal")
+
+    def test_answers_out_of_order(self):
+        self.lines[2], self.lines[3] = self.lines[3], self.lines[2]
+        self.assert_violation("result_order")
+
+    def test_request_without_answer(self):
+        self.lines.append(STATUS_REQUEST)
+        self.assert_violation("unresolved")
+
+    def test_sequenced_order_differs_from_request(self):
+        self.lines[2] += "|18=6"
+        self.assert_violation("not_sent")
+
+    def test_cancel_ends_another_order(self):
+        self.stream.append(STREAM[3]._replace(entry_type=p.CANCEL, request_sequence=FIRST_REQUEST + 2, remaining_quantity=0,
+                                              sequence=8, entry_sequence=6, previous_session_sequence=6))
+        self.lines += ["> 35=F|11=c|41=b|55=BTC-USD|54=2", f"< 35=8|34=5|11=c|37=1-4|17=1-8|150=4|39=4|{ORDER}|151=0|14=0|6=0"]
+        self.assert_no_violation()
+        self.lines[-2] = self.lines[-2].replace("41=b", "41=a")
+        self.assert_violation("not_sent")
+
+    def test_status_omits_fill(self):
+        self.lines += [STATUS_REQUEST, STATUS.replace("14=0.4", "14=0")]
+        self.assert_violation("fix_status_differs")
+
+    def test_open_order_is_unknown(self):
+        self.lines += ["> 35=F|11=c|41=a|55=BTC-USD|54=2", "< 35=9|34=5|11=c|58=UNKNOWN_ORDER retryable=false"]
+        self.assert_violation("fix_order_forgotten")
+
+    def test_logout_is_not_retryable(self):
+        self.lines.append("< 35=5|34=5|58=MsgSeqNum too low")
+        self.assert_violation("fatal_disconnect")

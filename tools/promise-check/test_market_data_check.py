@@ -1,0 +1,75 @@
+"""The checks of market data."""
+from example_history import END_TIME, PAIR, HistoryTestCase, create_json_records
+from market_data_check import MarketDataCheck
+from recording import RECEIVED, SENT
+
+
+def create_subscription(channel, sequence, resumed=False):
+    request = dict(type="subscribe", symbol=PAIR.symbol, channel=channel, **(dict(after_sequence=sequence) if resumed else {}))
+    return [request, request | dict(type="subscribed", resumed=resumed, sequence=sequence)]
+
+
+class MarketDataCheckTest(HistoryTestCase):
+    def setUp(self):
+        super().setUp()
+        self.snapshot = dict(type="snapshot", symbol=PAIR.symbol, sequence=3, bids=[], asks=[["50.0", "1.0"]], last=True)
+        self.update = dict(type="update", symbol=PAIR.symbol, sequence=7, previous_sequence=3, bids=[], asks=[["50.0", "1.6"]])
+        self.trade = dict(sequence=6, timestamp_nanos="0", taker_side="buy", price="50.0", quantity="0.4")
+        self.trades = dict(type="trades", symbol=PAIR.symbol, sequence=7, previous_sequence=0, trades=[self.trade])
+        self.messages = [*create_subscription("book", 3), *create_subscription("trades", 3), self.snapshot, self.update, self.trades]
+
+    def check_clients(self, streams, findings):
+        records = [record for message in self.messages
+                   for record in create_json_records(SENT if message["type"] == "subscribe" else RECEIVED, message)]
+        MarketDataCheck("market-data", PAIR, END_TIME, streams, findings).check_records(records)
+
+    def test_correct_history(self):
+        self.assert_no_violation()
+
+    def test_repeated_trade_after_resume_is_correct(self):
+        self.messages += [*create_subscription("trades", 7, resumed=True), self.trades]
+        self.assert_no_violation()
+
+    def test_snapshot_omits_level(self):
+        self.snapshot["asks"] = []
+        self.assert_violation("market_data_book")
+
+    def test_update_has_wrong_total(self):
+        self.update["asks"] = [["50.0", "2.0"]]
+        self.assert_violation("market_data_book")
+
+    def test_update_omits_change(self):
+        self.update["asks"] = []
+        self.assert_violation("market_data_book")
+
+    def test_update_adds_nonexistent_level(self):
+        self.update["bids"] = [["50.0", "0.4"]]
+        self.assert_violation("market_data_book")
+
+    def test_message_is_missing(self):
+        self.update["previous_sequence"] = 4
+        self.assert_violation("market_data_gap")
+
+    def test_book_is_ahead_of_stream(self):
+        self.update["sequence"] = 8
+        self.assert_violation("lost_outcome")
+
+    def test_book_stops(self):
+        self.messages.remove(self.update)
+        self.assert_violation("market_data_stale")
+
+    def test_trades_stop(self):
+        self.messages.remove(self.trades)
+        self.assert_violation("market_data_stale")
+
+    def test_trade_is_omitted(self):
+        self.trades["trades"] = []
+        self.assert_violation("market_data_trades")
+
+    def test_trade_has_wrong_side(self):
+        self.trade["taker_side"] = "sell"
+        self.assert_violation("market_data_trades")
+
+    def test_no_subscription(self):
+        self.messages = []
+        self.assert_violation("empty_recording")

@@ -1,0 +1,32 @@
+"""Decodes the recording of a WebSocket session for its check."""
+import json
+
+import websocket_protocol as websocket
+from session_check import NumberedSessionCheck
+
+
+class WebSocketSessionCheck(NumberedSessionCheck):
+    generation = 0
+
+    def add_sent_message(self, text):
+        message = json.loads(text)
+        if message["type"] in websocket.COMMAND_NAMES:
+            self.add_command(websocket.compute_request_sequence(self.generation, message["request_id"]),
+                             websocket.decode_command(message, self.pairs[message["symbol"]]))
+        elif message["type"] == "login":
+            self.start_login()
+
+    def add_received_message(self, text):
+        message = json.loads(text)
+        if message["type"] in websocket.OUTCOME_TYPES:
+            pair = self.pairs[message["symbol"]]
+            self.add_report(pair.pair_id, message["partition_id"], websocket.decode_epoch(message["epoch"]),
+                            websocket.decode_outcome(message, pair, self.session))
+        elif message["type"] == "refused":
+            self.add_refusal(websocket.compute_request_sequence(message["generation"], message["request_id"]),
+                             message["code"], message["retryable"])
+        elif message["type"] == "login_accepted":
+            self.generation = message["generation"]
+            self.complete_resume({self.pairs[symbol].pair_id: sequence for symbol, sequence in message["cursors"].items()})
+        elif message["type"] == "disconnect":
+            self.check_disconnect(message["code"], message["retryable"], message["code"] == "superseded", message["message"])

@@ -1,0 +1,74 @@
+"""The clients of docs/websocket.md and docs/market-data.md."""
+import json
+
+import websocket_protocol
+from client import Client, Trader
+from connection import WebSocketConnection
+
+
+class WebSocketTrader(Trader):
+    connection_class = WebSocketConnection
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.generation = self.request_id = 0
+        self.cursors = {}
+
+    def start_connection(self):
+        login = dict(type="login", cancel_on_disconnect=self.cancel_on_disconnect)
+        if self.generation:
+            login.update(previous_generation=self.generation, cursors=self.cursors)
+        if self.unresolved:
+            login.update(first_unresolved_request_id=next(iter(self.unresolved)), unresolved_count=len(self.unresolved))
+        self.connection.upgrade_protocol()
+        self.connection.send_json(login, api_key=self.api_key)
+
+    def send_command(self):
+        command, _ = self.workload.create_command()
+        pair = self.pairs[command.pair_id]
+        self.request_id += 1
+        self.cursors.setdefault(pair.symbol, 0)
+        self.add_unresolved(self.request_id)
+        self.connection.send_json(websocket_protocol.encode_command(self.request_id, command, pair))
+
+    def handle_message(self, text):
+        message = json.loads(text)
+        if "sequence" in message:
+            self.cursors[message["symbol"]] = message["sequence"]
+        if message.get("generation") == self.generation:
+            self.resolve_command(message.get("request_id"))
+        if message["type"] == "login_accepted":
+            self.generation, self.request_id = message["generation"], 0
+            self.cursors.update(message["cursors"])
+            self.unresolved.clear()  # The checker reports any command that had no result by now.
+            self.start_trading()
+
+
+class MarketDataSubscriber(Client):
+    """Follows the book and the trades of each pair. It resumes after most reconnects, and otherwise starts anew."""
+    connection_class = WebSocketConnection
+
+    def __init__(self, environment):
+        super().__init__(environment)
+        self.cursors = {}  # (symbol, channel): sequence. A book has none until its snapshot is complete.
+
+    def start_connection(self):
+        self.connection.upgrade_protocol()
+        for key in ((pair.symbol, channel) for pair in self.pairs.values() for channel in ("book", "trades")):
+            request = dict(type="subscribe", symbol=key[0], channel=key[1])
+            if key in self.cursors and self.random.random() < 0.8:
+                request["after_sequence"] = self.cursors[key]
+            self.connection.send_json(request)
+
+    def handle_message(self, text):
+        message = json.loads(text)
+        kind = message["type"]
+        key = message.get("symbol"), message.get("channel", "trades" if kind == "trades" else "book")
+        if kind == "refused":
+            raise ConnectionError(f"the subscription {key} was refused")
+        if kind == "subscribed" and not message["resumed"]:
+            self.cursors.pop(key, None)
+            if key[1] == "trades":
+                self.cursors[key] = message["sequence"]
+        elif message.get("last") or kind in ("update", "trades") and key in self.cursors:
+            self.cursors[key] = message["sequence"]

@@ -1,0 +1,48 @@
+"""Random commands around the default mid price of `beacon bench`. Some are meant to be rejected."""
+from collections import deque, namedtuple
+
+import protocol as p
+
+MID_PRICE = 1_000_000
+KnownOrder = namedtuple("KnownOrder", "client_order_id side order_type")
+
+
+class Workload:
+    def __init__(self, pair_ids, random):
+        self.pair_ids, self.random = pair_ids, random
+        self.known_orders = {pair_id: deque([KnownOrder(1, p.BUY, p.GOOD_TILL_CANCELLED)], maxlen=200)
+                             for pair_id in pair_ids}
+
+    def draw_id(self):
+        return self.random.getrandbits(62) + 1
+
+    def draw_amounts(self, side):
+        offset = self.random.randint(-8, 20) * (-1 if side == p.BUY else 1)
+        return dict(price=MID_PRICE + offset, quantity=self.random.randint(0, 200))
+
+    def create_command(self, needs_new_ids=False):
+        """Returns a Command and the KnownOrder that it may refer to. FIX needs a new identifier for each request."""
+        draw = self.random
+        pair_id, kind = draw.choice(self.pair_ids), draw.random()
+        known_orders = self.known_orders[pair_id]
+        target = known_orders[-min(len(known_orders), 1 + int(draw.expovariate(0.1)))]
+        if kind < 0.6:
+            is_duplicate = not needs_new_ids and draw.random() < 0.02
+            order = KnownOrder(target.client_order_id if is_duplicate else self.draw_id(), draw.choice((p.BUY, p.SELL)),
+                               draw.choices(range(1, 6), (70, 8, 6, 13, 3))[0])
+            if order.order_type != p.MARKET:
+                known_orders.append(order)
+            fields = dict(order._asdict(), self_trade_prevention=draw.randrange(3), **self.draw_amounts(order.side))
+            command = p.NEW_ORDER, fields | dict(price=0) if order.order_type == p.MARKET else fields
+        elif kind < 0.8:
+            command = p.CANCEL, dict(client_order_id=target.client_order_id)
+        elif kind < 0.98:
+            new_id = self.draw_id() if needs_new_ids or draw.random() < 0.5 else 0
+            if new_id:
+                known_orders.append(target._replace(client_order_id=new_id))
+            command = p.REPLACE, dict(self.draw_amounts(target.side), client_order_id=target.client_order_id, related_id=new_id)
+        elif kind < 0.985:
+            command = p.MASS_CANCEL, dict(side=draw.randrange(3))
+        else:
+            command = p.LIST_ORDERS, dict(client_order_id=target.client_order_id if needs_new_ids or draw.random() < 0.9 else 0)
+        return p.Command(pair_id, *command), target
