@@ -88,5 +88,40 @@ Per-second means of load reports, on a 32-core machine with a load average of 20
 | Ten pairs, saturated | 600,000 to 700,000 | 89 to 100% | 40 to 44% |
 
 The saturated rate varied twofold with the machine's other load, while the share of matching stayed near 45%. Utilization
-is therefore that share divided by 0.45. The second term, for cheap commands, assumed a capacity of 1,000,000/s. It now
-uses 2,200,000/s, the highest rate seen on a quiet machine. The 45% was not measured on a quiet machine.
+is therefore that share divided by 0.45. A second term, for cheap commands, divided the rate by an assumed capacity: first
+1,000,000/s, then 2,200,000/s, about twice the measured figure. Any such constant is wrong on another machine or after a
+faster matcher. The term is gone: each partition's share at saturation is now measured during its overloads, and 0.45 is
+only the initial value. Measuring an overhead per command instead was written and dropped: a saturation by a few sweeps
+would teach it tens of microseconds, and its initial value depends on the machine's speed, which a ratio does not.
+
+## More hot pairs than spares
+
+`correlated` missed three floors. The coordinator's log of seed 772201729 showed one cause for all of them: a hot pair
+without a free spare had no rule until it had twice an occupant's rate and load.
+
+- The largest pair waited until its source was 84% utilized, and so migrated out of an overload, with a cutover p99 of 61 ms.
+- A pair at 200,000/s beside an occupant at 100,000/s displaced it when noise allowed, after 2,588 ms.
+- A pair that had returned home 6 s earlier counted as recently moved, and waited 4,564 ms for its cool-down to end.
+
+Now a new surge always goes to a spare, occupied or not, and the smallest pairs leave a spare whose load passes 60%.
+Extrapolating each ramp to choose the final placement at once was rejected by reasoning: a step overshoots any trend
+estimate, and the noise of a slope over 150 ms is as large as the differences that it should decide.
+
+| `MarketEventTest`, 10 seeds of 6 events | Migrations per event | Calm pair seconds | Commands above capacity | First moves | After 250 ms | After 1 s |
+|---|---|---|---|---|---|---|
+| Displacement only | 4.2 | 4.9 | 3,525 | 138 | 27 | 3 |
+| Sharing, then relief | 6.0 | 4.7 | 1,610 | 190 | 3 | 1 |
+
+| `correlated`, in ms | Seed | Migrations | Worst detection | Worst cutover p99 | Worst window: `hot` | `colocated` |
+|---|---|---|---|---|---|---|
+| Displacement only, with block tracing | 772201729 | 13 | 4,564 | 61 | 57 | 37 |
+| Sharing, then relief | 619455274 | 16 | 207 | 15 | 26 | 15 |
+
+The cost is more migrations, which take 7 to 190 ms each in that run.
+
+## Detection times after a change of leader
+
+`crash` reported a median `detection_ms` of 11 s. It was a reporting defect. A later move in the same surge was recognized
+by an equal threshold time in an earlier record, but each coordinator measures that time itself. After every change of
+leader, the next move was therefore reported as the first, with the age of the surge. The leader now stores that time
+and compares by order. `shouldNotReportTheAgeOfASurgeAsADetectionTimeUnderANewLeader` fails without the change.

@@ -28,7 +28,7 @@ final class LoadReports {
         return joinedRunningCluster;
     }
 
-    /** Returns whether a role or an epoch has changed. */
+    /** Returns whether a role or an epoch has changed, or a pair has become hot. */
     boolean applyReport(PartitionView partition, PartitionLoadDecoder report) {
         long nowNanos = clock.getNanos();
         boolean first = partition.reportCount++ == 0;
@@ -59,7 +59,7 @@ final class LoadReports {
         long intervalNanos = monotonicNanos - partition.sampledMonotonicNanos;
         if (restarted || intervalNanos >= MIN_SAMPLE_NANOS) {
             if (!restarted) {
-                addSamples(partition, intervalNanos, busyNanos - partition.sampledBusyNanos);
+                changed |= addSamples(partition, intervalNanos, busyNanos - partition.sampledBusyNanos);
             }
             startSample(partition, monotonicNanos, busyNanos);
         }
@@ -106,7 +106,8 @@ final class LoadReports {
         return changed;
     }
 
-    private void addSamples(PartitionView partition, long intervalNanos, long busyNanos) {
+    /** Returns whether a pair has become hot. */
+    private boolean addSamples(PartitionView partition, long intervalNanos, long busyNanos) {
         long pairBusyNanos = 0;
         long commandCount = 0;
         partition.queueDelayNanos = 0;
@@ -122,6 +123,7 @@ final class LoadReports {
                 intervalNanos, busyNanos, pairBusyNanos, commandCount, partition.queueDelayNanos);
         double utilization = partition.overload.getSampleUtilization();
         boolean marketActive = !clock.hasElapsed(tradingNanos, MARKET_ACTIVE_MILLIS);
+        boolean surgeConfirmed = false;
         for (PairCopy copy : partition.copies) {
             if (!copy.sampled || copy.role != PairRole.OWNER || copy != copy.pair.lastOwner) {
                 continue;
@@ -132,7 +134,7 @@ final class LoadReports {
             double share = pairBusyNanos > 0
                     ? (double) ownBusyNanos / pairBusyNanos
                     : (double) ownCommandCount / Math.max(1, commandCount);
-            copy.pair.surge.addSample(new SurgeDetector.Sample(
+            surgeConfirmed |= copy.pair.surge.addSample(new SurgeDetector.Sample(
                     clock.getEpochNanos(),
                     intervalNanos,
                     ownCommandCount,
@@ -146,6 +148,7 @@ final class LoadReports {
                 tradingNanos = clock.getNanos();
             }
         }
+        return surgeConfirmed;
     }
 
     private static void startSample(PartitionView partition, long monotonicNanos, long busyNanos) {

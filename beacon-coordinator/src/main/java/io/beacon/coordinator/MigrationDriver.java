@@ -127,11 +127,16 @@ final class MigrationDriver {
                 context.clock.getNanos(), createPartitionLoads(), createPairLoads(), createPairLoad(owner, -1));
     }
 
-    /** Returns when the pair's surge began, or 0 if an earlier migration was the reaction to it. */
+    /**
+     * Returns when the pair's surge began, or 0 if an earlier migration was the reaction to it. Coordinators differ
+     * slightly in that time, so the records of other leaders are compared by order, not for equality.
+     */
     private long findUnansweredSurgeNanos(PairView pair) {
         long surgeNanos = pair.surge.getThresholdEpochNanos();
         boolean answered = log.getRecords().stream()
-                .anyMatch(earlier -> earlier.pairId() == pair.getId() && earlier.thresholdEpochNanos() == surgeNanos);
+                .anyMatch(earlier -> earlier.pairId() == pair.getId()
+                        && earlier.trigger() == Trigger.SURGE
+                        && earlier.requestEpochNanos() >= surgeNanos);
         return answered ? 0 : surgeNanos;
     }
 

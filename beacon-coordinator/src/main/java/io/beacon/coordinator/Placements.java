@@ -17,6 +17,7 @@ final class Placements {
      * One pair's stored state.
      *
      * @param baselinePerSecond the rate before the surge, if hot
+     * @param thresholdEpochNanos when the surge began, if hot
      * @param operatorHomeId replaces the pair's home partition after an operator moved it there while it was cool
      * @param pinnedPartitionId where an operator moved the pair while it was hot, or the spare that they moved it to
      * @param releaseWhenCool whether the pair has been hot since it was pinned
@@ -27,12 +28,22 @@ final class Placements {
             long epoch,
             boolean hot,
             double baselinePerSecond,
+            long thresholdEpochNanos,
             int operatorHomeId,
             int pinnedPartitionId,
             boolean releaseWhenCool) {
 
         Placement withOperatorMove(int homeId, int pinnedId, boolean release) {
-            return new Placement(pairId, ownerPartitionId, epoch, hot, baselinePerSecond, homeId, pinnedId, release);
+            return new Placement(
+                    pairId,
+                    ownerPartitionId,
+                    epoch,
+                    hot,
+                    baselinePerSecond,
+                    thresholdEpochNanos,
+                    homeId,
+                    pinnedId,
+                    release);
         }
     }
 
@@ -90,6 +101,7 @@ final class Placements {
                     owner.epoch,
                     hot,
                     hot ? pair.surge.getBaselineRate() : 0,
+                    hot ? pair.surge.getThresholdEpochNanos() : 0,
                     previous.operatorHomeId(),
                     pinned ? previous.pinnedPartitionId() : NONE,
                     pinned && (hot || previous.releaseWhenCool())));
@@ -102,13 +114,14 @@ final class Placements {
         if (pair != null) {
             pair.highestEpoch = Math.max(pair.highestEpoch, stored.epoch());
             if (stored.hot()) {
-                pair.surge.restoreSurge(stored.baselinePerSecond(), context.clock.getEpochNanos());
+                pair.surge.restoreSurge(stored.baselinePerSecond(), stored.thresholdEpochNanos());
             }
         }
     }
 
     private Placement getPlacement(PairView pair) {
-        return placements.computeIfAbsent(pair.getId(), id -> new Placement(id, NONE, 0, false, 0, NONE, NONE, false));
+        return placements.computeIfAbsent(
+                pair.getId(), id -> new Placement(id, NONE, 0, false, 0, 0, NONE, NONE, false));
     }
 
     private void putPlacement(Placement placement) {

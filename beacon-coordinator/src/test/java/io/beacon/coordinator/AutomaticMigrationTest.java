@@ -7,6 +7,7 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.MigrationRecord.Trigger;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +53,50 @@ class AutomaticMigrationTest {
         assertThat(cluster.getMigrations())
                 .extracting(migration -> migration.thresholdEpochNanos() != 0)
                 .containsExactly(true, false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldNotReportTheAgeOfASurgeAsADetectionTimeUnderANewLeader(boolean restart) {
+        cluster.getLog(1).commandsPerSecond = 200_000;
+        cluster.runMillis(2_000);
+        if (restart) {
+            cluster.restartMembers(Role.COORDINATOR);
+        } else {
+            cluster.getProcess(cluster.findLeaderName()).kill();
+        }
+        cluster.runMillis(10_000);
+        cluster.completeRequest(admin -> admin.setDraining(4, true));
+        cluster.getProcess("partition-3").kill();
+        cluster.waitUntil("the takeover", () -> cluster.getOwnerId(1) == 0);
+        cluster.completeRequest(admin -> admin.setDraining(4, false));
+        cluster.waitUntil("the second move", () -> cluster.getOwnerId(1) == 4);
+
+        assertThat(cluster.getMigrations())
+                .extracting(migration -> migration.getDetectionNanos() != 0)
+                .containsExactly(true, false);
+    }
+
+    @Test
+    void shouldMoveEachOfFiveSurgesPromptlyAndLeaveTheLargestAloneOnASpare() {
+        int[] pairIds = {4, 7, 2, 5, 1};
+        int[] startsMillis = {0, 0, 200, 200, 500};
+        int[] peaksPerSecond = {100_000, 100_000, 200_000, 200_000, 600_000};
+        for (int millis = 0; millis < 15_000; millis += 20) {
+            for (int index = 0; index < pairIds.length; index++) {
+                double fraction = Math.max(0, Math.min(1, (millis - startsMillis[index]) / 1e3));
+                cluster.getLog(pairIds[index]).commandsPerSecond = 3_000 + fraction * peaksPerSecond[index];
+            }
+            cluster.runMillis(20);
+        }
+
+        List<MigrationRecord> migrations = cluster.getMigrations();
+        assertThat(migrations).hasSizeLessThan(2 * pairIds.length);
+        assertThat(migrations)
+                .filteredOn(migration -> migration.getDetectionNanos() != 0)
+                .hasSize(pairIds.length)
+                .allMatch(migration -> migration.getDetectionNanos() <= 250_000_000L);
+        assertThat(cluster.getOwnerId(1)).isIn(3, 4).isNotIn(cluster.getOwnerIds(2, 4, 5, 7));
     }
 
     @Test
@@ -144,7 +189,7 @@ class AutomaticMigrationTest {
         cluster.getLog(4).commandsPerSecond = 150_000;
         cluster.getLog(7).commandsPerSecond = 400_000;
         cluster.runMillis(3_000);
-        assertThat(cluster.getOwnerIds(1, 4, 7)).filteredOn(id -> id >= 3).containsExactlyInAnyOrder(3, 4);
+        assertThat(cluster.getOwnerIds(1, 4, 7)).containsOnly(3, 4);
 
         Member spare =
                 cluster.completeRequest(admin -> admin.addPartition(new AddPartitionRequest("new", 9_000, true)));

@@ -183,6 +183,7 @@ record ClusterPlan(
                         0.85,
                         5_000,
                         0.8,
+                        0.6,
                         choices.pickInt(300, 10_000),
                         50,
                         500,

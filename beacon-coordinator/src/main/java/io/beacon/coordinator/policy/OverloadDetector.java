@@ -5,21 +5,29 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * Tracks how much of one partition's capacity is in use, and whether it is overloaded. The thread's busy time shows
- * neither: with small batches it is nearly always busy, long before the partition is saturated.
+ * neither: with small batches it is nearly always busy, long before the partition is saturated. The matching
+ * time is compared instead with what it was when this partition was last saturated.
  */
 public final class OverloadDetector {
     private static final long MAX_OVERLOAD_NANOS = MILLISECONDS.toNanos(1_500);
     private static final int DECAY_FACTOR = 4;
-    /** A saturated partition spends about 45% of its time matching; see journal/migration-policy.md. */
-    private static final double WORK_PER_MATCHING_TIME = 1 / 0.45;
-    /** The highest rate measured on one partition. It bounds the estimate for commands that are cheap to match. */
-    private static final double CAPACITY_PER_SECOND = 2_200_000;
-    /** With less work than this, a queue delay comes from the journal or the machine, and no move would help. */
-    private static final double MIN_OVERLOAD_WORK = 0.3;
+    /** The fraction of a saturated partition's time spent matching, until measured; see journal/migration-policy.md. */
+    private static final double INITIAL_MATCHING_FRACTION = 0.45;
+    /** The bounds keep a saturation by unusual commands, such as sweeps, from distorting the estimate for long. */
+    private static final double MIN_MATCHING_FRACTION = 0.2;
+
+    private static final double MAX_MATCHING_FRACTION = 0.6;
+    /** A shorter overload may be the backlog of a pause, and does not show the capacity. */
+    private static final long MIN_CALIBRATION_NANOS = MILLISECONDS.toNanos(250);
+
+    private static final double CALIBRATION_WEIGHT = 0.05;
+    /** With less matching and a low rate, a queue delay comes from the machine, and no move would help. */
+    private static final double MIN_OVERLOAD_MATCHING_FRACTION = 0.135;
 
     private final PolicySettings settings;
     private final MovingAverage busyFraction = new MovingAverage();
     private final MovingAverage utilization = new MovingAverage();
+    private double saturatedMatchingFraction = INITIAL_MATCHING_FRACTION;
     private double sampleUtilization;
     private long overloadNanos;
 
@@ -31,13 +39,17 @@ public final class OverloadDetector {
     public boolean addSample(
             long intervalNanos, long busyNanos, long matchingNanos, long commandCount, long queueDelayNanos) {
         double busy = Math.min(1, (double) busyNanos / intervalNanos);
-        double work = Math.max(
-                WORK_PER_MATCHING_TIME * matchingNanos / intervalNanos,
-                commandCount * 1e9 / intervalNanos / CAPACITY_PER_SECOND);
+        double matchingFraction = (double) matchingNanos / intervalNanos;
+        boolean highRate =
+                commandCount * 1e9 / intervalNanos >= settings.hotCommandsPerSecond() * settings.surgeFactor();
         boolean overloaded = busy >= settings.overloadUtilization()
-                && work >= MIN_OVERLOAD_WORK
+                && (matchingFraction >= MIN_OVERLOAD_MATCHING_FRACTION || highRate)
                 && queueDelayNanos >= MICROSECONDS.toNanos(settings.overloadQueueDelayMicros());
-        sampleUtilization = overloaded ? busy : Math.min(busy, work);
+        if (overloaded && overloadNanos >= MIN_CALIBRATION_NANOS) {
+            double measured = Math.max(MIN_MATCHING_FRACTION, Math.min(matchingFraction / busy, MAX_MATCHING_FRACTION));
+            saturatedMatchingFraction += CALIBRATION_WEIGHT * (measured - saturatedMatchingFraction);
+        }
+        sampleUtilization = overloaded ? busy : Math.min(busy, matchingFraction / saturatedMatchingFraction);
         busyFraction.addSample(busy, intervalNanos);
         utilization.addSample(sampleUtilization, intervalNanos);
         long stepNanos = Math.min(intervalNanos, SurgeDetector.MAX_SAMPLE_NANOS);

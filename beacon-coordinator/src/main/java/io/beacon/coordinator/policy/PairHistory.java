@@ -13,6 +13,8 @@ final class PairHistory {
     private static final int RECURRENCE_FACTOR = 4;
 
     private static final int OVERLOAD_COOL_DOWN_DIVISOR = 10;
+    /** Covers a wait for other migrations and one retry. Afterwards, noise in the loads must not start a move. */
+    private static final long NEW_SURGE_NANOS = MILLISECONDS.toNanos(700);
 
     private final PolicySettings settings;
     private final Map<Integer, Long> exclusionEndNanos = new HashMap<>();
@@ -21,9 +23,23 @@ final class PairHistory {
     private int earlyReturnCount;
     private long movedNanos = Long.MIN_VALUE;
     private boolean returned;
+    private boolean hot;
+    private long surgeNanos;
 
     PairHistory(PolicySettings settings) {
         this.settings = settings;
+    }
+
+    void recordState(SurgeDetector.State state, long nowNanos) {
+        if (state.isHot() && !hot) {
+            surgeNanos = nowNanos;
+        }
+        hot = state.isHot();
+    }
+
+    /** Returns whether the pair has just become hot, and has not moved since. */
+    boolean isNewSurge(long nowNanos) {
+        return hot && movedNanos < surgeNanos && nowNanos - surgeNanos < NEW_SURGE_NANOS;
     }
 
     void recordCompletion(Trigger trigger, long nowNanos) {

@@ -8,9 +8,10 @@ import java.util.List;
 final class PlannedPartition {
     final PartitionLoad reported;
     final List<PairLoad> pairs = new ArrayList<>();
-    double utilization;
     boolean sending;
     boolean receiving;
+
+    private double utilization;
 
     PlannedPartition(PartitionLoad reported) {
         this.reported = reported;
@@ -19,6 +20,16 @@ final class PlannedPartition {
 
     int getId() {
         return reported.partitionId();
+    }
+
+    /** A spare keeps no standby, so its report would only add a pair that is arriving or has just left. */
+    double getUtilization() {
+        return reported.spare() ? getPairLoad() : utilization;
+    }
+
+    /** Unlike the reported utilization, this sum changes as soon as a pair has moved. */
+    double getPairLoad() {
+        return pairs.stream().mapToDouble(PairLoad::load).sum();
     }
 
     void movePair(PairLoad pair, PlannedPartition target) {

@@ -10,6 +10,7 @@ package io.beacon.coordinator.policy;
  * @param confirmationMillis how long a pair must stay above its threshold to be hot
  * @param overloadUtilization a partition is overloaded at this busy fraction, together with overloadQueueDelayMicros
  * @param targetUtilization no pair moves to a shared partition whose utilization would then exceed this
+ * @param contentionUtilization hot pairs share a spare up to this utilization
  * @param coolDownMillis how long a pair must be cool, and its home partition ready, before the pair returns
  * @param retryDelayMillis the delay after a pair's first aborted migration; it doubles with each further one
  * @param targetExclusionMillis how long a pair avoids the target of its aborted migration
@@ -23,6 +24,7 @@ public record PolicySettings(
         double overloadUtilization,
         long overloadQueueDelayMicros,
         double targetUtilization,
+        double contentionUtilization,
         long coolDownMillis,
         long retryDelayMillis,
         long targetExclusionMillis,
@@ -38,6 +40,11 @@ public record PolicySettings(
                     "a utilization is a fraction above 0 and at most 1: overload_utilization=" + overloadUtilization
                             + ", target_utilization=" + targetUtilization);
         }
+        if (!(contentionUtilization > 0 && contentionUtilization <= 1)) {
+            throw new IllegalArgumentException(
+                    "a utilization is a fraction above 0 and at most 1: contention_utilization="
+                            + contentionUtilization);
+        }
         if (minHotCommandsPerSecond <= 0 || hotCommandsPerSecond < minHotCommandsPerSecond) {
             throw new IllegalArgumentException("min_hot_commands_per_second must be positive and at most"
                     + " hot_commands_per_second: min_hot_commands_per_second=" + minHotCommandsPerSecond
@@ -51,6 +58,6 @@ public record PolicySettings(
     }
 
     public static PolicySettings createDefault() {
-        return new PolicySettings(4, 5_000, 100_000, 170, 0.85, 5_000, 0.8, 10_000, 250, 10_000, 60_000, 8);
+        return new PolicySettings(4, 5_000, 100_000, 170, 0.85, 5_000, 0.8, 0.6, 10_000, 250, 10_000, 60_000, 8);
     }
 }

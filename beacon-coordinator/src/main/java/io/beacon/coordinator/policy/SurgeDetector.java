@@ -49,6 +49,7 @@ public final class SurgeDetector {
     private static final double MIN_TRADING_RATE = 20;
     private static final double BULK_ORDER_FRACTION = 0.8;
     private static final int BULK_CONFIRMATION_FACTOR = 10;
+    private static final int SATURATION_CONFIRMATION_FACTOR = 3;
     private static final double DOMINANT_LOAD = 0.3;
 
     private final PolicySettings settings;
@@ -79,7 +80,9 @@ public final class SurgeDetector {
         confirmationNanos = MILLISECONDS.toNanos(settings.confirmationMillis());
     }
 
-    public void addSample(Sample sample) {
+    /** Returns whether this sample made the pair hot. */
+    public boolean addSample(Sample sample) {
+        boolean wasHot = hot;
         long intervalNanos = sample.intervalNanos();
         double sampleRate = sample.commandCount() * 1e9 / intervalNanos;
         rate.addSample(sampleRate, intervalNanos);
@@ -97,17 +100,20 @@ public final class SurgeDetector {
             markHot(Math.min(getThresholdRate(), rate.getValue()) / 2);
         }
         addToBucket(sample);
+        return hot && !wasHot;
     }
 
-    /** Adopts a previous leader's finding, which matters if this detector has only seen the surge's rate. */
-    public void restoreSurge(double storedBaselineRate, long epochNanos) {
+    /** Adopts a previous leader's finding, which matters if this detector has not seen the start of the surge. */
+    public void restoreSurge(double storedBaselineRate, long storedThresholdEpochNanos) {
         double storedCalmRate = computeThresholdRate(storedBaselineRate, true) / 2;
         if (!hot && rate.getValue() >= storedCalmRate) {
             baselineRate = storedBaselineRate;
             storedBucketCount = storedBaselineRate < 0 ? 0 : BASELINE_BUCKET_COUNT;
             Arrays.fill(bucketRates, storedBaselineRate);
-            thresholdEpochNanos = epochNanos;
             markHot(storedCalmRate);
+        }
+        if (hot) {
+            thresholdEpochNanos = storedThresholdEpochNanos;
         }
     }
 
@@ -172,7 +178,12 @@ public final class SurgeDetector {
         if (isBulkLoading()) {
             return causesOverload ? stepNanos / BULK_CONFIRMATION_FACTOR : -2 * stepNanos;
         }
-        return causesOverload || sampleRate >= getThresholdRate() ? stepNanos : -2 * stepNanos;
+        boolean aboveThreshold = sampleRate >= getThresholdRate();
+        if (aboveThreshold && causesOverload) {
+            // Other pairs are already waiting. Two reports remain the minimum.
+            return Math.max(stepNanos, Math.min(SATURATION_CONFIRMATION_FACTOR * stepNanos, confirmationNanos / 2));
+        }
+        return causesOverload || aboveThreshold ? stepNanos : -2 * stepNanos;
     }
 
     private boolean isBulkLoading() {

@@ -101,7 +101,7 @@ class MigrationPolicyTest {
     @Test
     void shouldDisplaceAMuchSmallerHotPairFromTheOnlySpare() {
         pairs.add(new PairLoad(1, 2, 1, -1, List.of(), false, State.SURGING, 1e5, 1e4, 0.1, 0));
-        addPair(2, 0, State.SURGING, 0.5);
+        addPair(2, 0, State.SURGING, 0.55);
         addPair(3, 0, State.COOL, 0.1);
         addPair(4, 1, State.COOL, 0.1);
 
@@ -120,11 +120,45 @@ class MigrationPolicyTest {
 
     @Test
     void shouldNotDisplaceAHotPairOfSimilarRate() {
-        pairs.add(new PairLoad(1, 2, 1, -1, List.of(), false, State.SURGING, 3e5, 1e4, 0.2, 0));
+        pairs.add(new PairLoad(1, 2, 1, -1, List.of(), false, State.SURGING, 4e5, 1e4, 0.2, 0));
         addPair(2, 0, State.SURGING, 0.5);
         addPair(3, 0, State.COOL, 0.1);
 
         assertThat(decideMigrations()).isEmpty();
+    }
+
+    @Test
+    void shouldShareAnOccupiedSpareOnlyAtTheStartOfASurge() {
+        pairs.add(new PairLoad(1, 2, 1, -1, List.of(), false, State.SURGING, 4e5, 1e4, 0.4, 0));
+        addPair(2, 0, State.SURGING, 0.25);
+        addPair(3, 0, State.COOL, 0.1);
+        assertThat(decideMigrations()).isEmpty();
+
+        pairs.set(0, new PairLoad(1, 2, 1, -1, List.of(), false, State.SURGING, 3e5, 1e4, 0.3, 0));
+        assertThat(decideMigrations()).containsExactly("SURGE 2 to 2");
+        nowNanos += SECONDS.toNanos(1);
+        assertThat(decideMigrations()).isEmpty();
+    }
+
+    @Test
+    void shouldMoveOnlyAsManyOfTheSmallestPairsAsEndASparesContention() {
+        pairs.add(new PairLoad(1, 2, 0, -1, List.of(), false, State.SURGING, 4e5, 1e4, 0.4, 0));
+        pairs.add(new PairLoad(2, 2, 0, -1, List.of(), false, State.SURGING, 1.5e5, 1e4, 0.15, 0));
+        pairs.add(new PairLoad(3, 2, 1, -1, List.of(), false, State.SURGING, 1.2e5, 1e4, 0.12, 0));
+        addPair(4, 1, State.COOL, 0.2);
+
+        assertThat(decideMigrations()).containsExactly("OVERLOAD 3 to 1");
+    }
+
+    @Test
+    void shouldSeparateHotPairsBeforeTheyOverloadTheirPartition() {
+        spareIds = Set.of();
+        addPair(1, 0, State.SURGING, 0.35);
+        addPair(2, 0, State.SURGING, 0.3);
+        addPair(3, 1, State.SURGING, 0.1);
+        addPair(4, 2, State.COOL, 0.1);
+
+        assertThat(decideMigrations()).containsExactly("SURGE 1 to 2");
     }
 
     @Test

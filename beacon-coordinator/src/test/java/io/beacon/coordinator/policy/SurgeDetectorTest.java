@@ -39,6 +39,22 @@ class SurgeDetectorTest {
     }
 
     @Test
+    void shouldConfirmASurgeThatOverloadsOtherPairsAfterThreeReports() {
+        addSamples(50_000, 2_000);
+        overloadsOthers = true;
+        for (int burst = 0; burst < 100; burst++) {
+            addSamples(900_000, 50);
+            overloadsOthers = false;
+            addSamples(50_000, 100);
+            overloadsOthers = true;
+        }
+        assertThat(firstHotMillis).isEqualTo(-1);
+
+        addSamples(900_000, 1_000);
+        assertThat(firstHotMillis).isEqualTo(17_075);
+    }
+
+    @Test
     void shouldIgnoreAPreloadAndDetectTheSurgeAfterIt() {
         addedOrderFraction = 1;
         addSamples(500_000, 5_000);
