@@ -22,7 +22,6 @@ final class BookSide {
     private static final int MIN_CACHED_LEVEL_COUNT = 16;
     private static final int MAX_CACHED_LEVEL_COUNT = 16_384;
 
-    private final PageStore store;
     private final PriceTree tree;
     private final RecordPool retentionTables;
     /** The record that holds key + 1 of each level that may be empty, and 0 in its other positions. */
@@ -31,8 +30,7 @@ final class BookSide {
     /** Pairs of key and address. It is derived data, and each address is verified before it is used. */
     private long[] cache = new long[2 * MIN_CACHED_LEVEL_COUNT];
 
-    BookSide(PageStore store, PriceTree tree, RecordPool retentionTables) {
-        this.store = store;
+    BookSide(PriceTree tree, RecordPool retentionTables) {
         this.tree = tree;
         this.retentionTables = retentionTables;
     }
@@ -129,7 +127,7 @@ final class BookSide {
             } while (getBestKey() != NO_KEY && isEmpty(tree.getBestLevel()));
             return;
         }
-        long address = store.prepareWrite(getRetentionAddress(key));
+        long address = retentionTables.prepareWrite(getRetentionAddress(key));
         long evictedKey = getLong(address) - 1;
         putLong(address, key + 1);
         if (evictedKey != NO_KEY) {

@@ -20,8 +20,8 @@ final class EntryPrefetcher {
     private final SessionTable sessions;
     private final OrderBook book;
     private final HashIndex orderIndex;
-    /** The largest pass adds 4 neighbors per entry and 2 lines per level. */
-    private final LineLoader loader = new LineLoader(4 * GROUP_SIZE + 2 * LevelPrefetcher.MAX_KEY_COUNT);
+    /** The largest pass adds 4 neighbors per entry, their undo lists, and 2 lines per level. */
+    private final LineLoader loader = new LineLoader(8 * GROUP_SIZE + 2 * LevelPrefetcher.MAX_KEY_COUNT);
     /** Bids, then asks. */
     private final LevelPrefetcher[] levelPrefetchers;
 
@@ -90,7 +90,7 @@ final class EntryPrefetcher {
 
     private void addBuckets(int entryCount) {
         for (int index = 0; index < entryCount; index++) {
-            loader.addAddress(orderIndex.getHomeBucket(orderLocators[index]));
+            orderIndex.prefetchHomeBucket(orderLocators[index], loader);
         }
     }
 
@@ -111,7 +111,7 @@ final class EntryPrefetcher {
     private void loadBookLines(long firstEntry, int entryCount) {
         int changeCount = partitionEntries(entryCount);
         for (int index = 0; index < changeCount; index++) {
-            loader.addAddress(book.getAddress(orderCandidates[changePositions[index]]));
+            book.prefetchOrder(orderCandidates[changePositions[index]], loader);
         }
         for (int index = 0; index < entryCount - changeCount; index++) {
             int position = additionPositions[index];
@@ -152,10 +152,10 @@ final class EntryPrefetcher {
     private void addChangedLines(long entry, long order) {
         int previous = getInt(order + OrderRecord.PREVIOUS_IN_LEVEL);
         int next = getInt(order + OrderRecord.NEXT_IN_LEVEL);
-        loader.addAddress(book.getAddress(previous));
-        loader.addAddress(book.getAddress(next));
-        loader.addAddress(book.getAddress(getInt(order + OrderRecord.PREVIOUS_IN_ACCOUNT)));
-        loader.addAddress(book.getAddress(getInt(order + OrderRecord.NEXT_IN_ACCOUNT)));
+        book.prefetchOrder(previous, loader);
+        book.prefetchOrder(next, loader);
+        book.prefetchOrder(getInt(order + OrderRecord.PREVIOUS_IN_ACCOUNT), loader);
+        book.prefetchOrder(getInt(order + OrderRecord.NEXT_IN_ACCOUNT), loader);
         int side = OrderRecord.getSide(order);
         if ((previous | next) == RecordPool.NO_RECORD) {
             levelPrefetchers[side - BUY].addEvictedKey(OrderBook.getKey(side, OrderRecord.getPrice(order)));
@@ -168,8 +168,7 @@ final class EntryPrefetcher {
     /** Adds the lines that a new order writes. */
     private void addAppendedLines(long entry, int sessionIndex) {
         if (sessionIndex != RecordPool.NO_RECORD) {
-            loader.addAddress(
-                    book.getAddress(getInt(sessions.getAddress(sessionIndex) + SessionTable.ACCOUNT_LAST_ORDER)));
+            book.prefetchOrder(getInt(sessions.getAddress(sessionIndex) + SessionTable.ACCOUNT_LAST_ORDER), loader);
         }
         addLevel(EntryRecord.getSide(entry), EntryRecord.getPrice(entry), countPositive(EntryRecord.getPrice(entry)));
     }

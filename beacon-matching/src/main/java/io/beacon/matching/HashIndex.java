@@ -5,7 +5,9 @@ import static io.beacon.matching.NativeMemory.getLong;
 import static io.beacon.matching.NativeMemory.putByte;
 import static io.beacon.matching.NativeMemory.putInt;
 import static io.beacon.matching.PageAllocator.LINE_LENGTH;
+import static io.beacon.matching.PageAllocator.LINE_SHIFT;
 import static io.beacon.matching.PageAllocator.PAGE_LENGTH;
+import static io.beacon.matching.PageAllocator.PAGE_NUMBER_SHIFT;
 import static io.beacon.matching.RecordPool.NO_RECORD;
 
 import java.nio.ByteBuffer;
@@ -23,7 +25,7 @@ final class HashIndex {
     /** The longKeyOffset of records whose key is only an int; their longKey argument is 0. */
     static final int NO_LONG_KEY = -1;
 
-    private static final int PAGE_DEPTH = UndoLog.PAGE_HEADER_LENGTH;
+    private static final int PAGE_DEPTH = PageTable.PAGE_HEADER_LENGTH;
     private static final int PAGE_PREFIX = PAGE_DEPTH + Integer.BYTES;
     private static final int PAGE_BUCKETS = PAGE_DEPTH + LINE_LENGTH;
     private static final int BUCKET_COUNT = (PAGE_LENGTH - PAGE_BUCKETS) / LINE_LENGTH;
@@ -38,7 +40,6 @@ final class HashIndex {
     /** The bits that findSlots can return. */
     private static final long ALL_SLOTS = 0x8080808088888888L;
 
-    private final PageStore store;
     private final PageTable pages;
     private final RecordPool records;
     private final int intKeyOffset;
@@ -53,17 +54,16 @@ final class HashIndex {
     private final LineLoader splitLoader = new LineLoader(SPLIT_BATCH_SIZE);
 
     HashIndex(PageStore store, RecordPool records, int intKeyOffset, int longKeyOffset, long seed) {
-        this.store = store;
         this.records = records;
         this.intKeyOffset = intKeyOffset;
         this.longKeyOffset = longKeyOffset;
-        pages = store.createTable(this::onPageLoaded);
+        pages = new PageTable(store, this::onPageLoaded);
         intKeySeed = Hashes.appendValue(seed, 1);
         longKeySeed = Hashes.appendValue(intKeySeed, seed);
     }
 
     /**
-     * Returns the locator of a key: its page number, the offset of its first bucket, and its tag. A locator is valid
+     * Returns the locator of a key: the line index of its home bucket, and its tag. A locator is valid
      * while getPageCount() is unchanged. Computing it is the slow part of an operation on a cached index.
      */
     long locateKey(int intKey, long longKey) {
@@ -99,7 +99,7 @@ final class HashIndex {
     /** Adds a record whose key is absent. This can invalidate all locators. */
     void addRecord(long locator, int index) {
         if (getPageCount() == 0) {
-            store.addPage(pages);
+            pages.addPage();
         }
         insertIntoPage(locator, index);
         if (keyCounts[getPageNumber(locator)] >= MAX_PAGE_KEY_COUNT) {
@@ -111,7 +111,7 @@ final class HashIndex {
         keyCounts[getPageNumber(locator)]--;
         long bucket = getHomeBucket(locator);
         for (int probeCount = 0; probeCount < BUCKET_COUNT; probeCount++) {
-            store.prepareWrite(bucket);
+            pages.prepareLineWrite(getBucketIndex(locator, bucket));
             for (long slots = findSlots(bucket, getTag(locator)); slots != 0; slots &= slots - 1) {
                 int slot = getFirstSlot(slots);
                 if (getRecordIndex(bucket, slot) == index) {
@@ -126,8 +126,12 @@ final class HashIndex {
     }
 
     /** Returns the address of the first bucket that a search reads. The index must have a page. */
-    long getHomeBucket(long locator) {
-        return pages.getAddress(getPageNumber(locator)) + ((int) locator >>> Byte.SIZE);
+    private long getHomeBucket(long locator) {
+        return pages.getAddress(getHomeIndex(locator));
+    }
+
+    void prefetchHomeBucket(long locator, LineLoader loader) {
+        pages.prefetchLine(getHomeIndex(locator), loader);
     }
 
     /** Returns the first record in the home bucket with the tag, or NO_RECORD. It compares no key, so it can be wrong. */
@@ -163,12 +167,21 @@ final class HashIndex {
         long uniform = hash >>> (Long.SIZE - POSITION_BITS);
         long position = uniform - ((((uniform * ((1L << POSITION_BITS) - uniform)) >>> POSITION_BITS) * 11) >>> 5);
         long pageNumber = directory[(int) (position >>> (POSITION_BITS - directoryDepth))];
-        long bucketOffset = PAGE_BUCKETS + (((hash & 0xFFFF00) * BUCKET_COUNT) >>> 24) * LINE_LENGTH;
-        return pageNumber << Integer.SIZE | bucketOffset << Byte.SIZE | Math.max(1, (int) hash & 0xFF);
+        long bucketNumber = PAGE_BUCKETS / LINE_LENGTH + (((hash & 0xFFFF00) * BUCKET_COUNT) >>> 24);
+        return (pageNumber << PAGE_NUMBER_SHIFT | bucketNumber) << Byte.SIZE | Math.max(1, (int) hash & 0xFF);
+    }
+
+    private static int getHomeIndex(long locator) {
+        return (int) (locator >>> Byte.SIZE);
     }
 
     private static int getPageNumber(long locator) {
-        return (int) (locator >>> Integer.SIZE);
+        return (int) (locator >>> (Byte.SIZE + PAGE_NUMBER_SHIFT));
+    }
+
+    /** Returns the line index of a bucket in the locator's page. */
+    private static int getBucketIndex(long locator, long bucket) {
+        return getPageNumber(locator) << PAGE_NUMBER_SHIFT | (int) (bucket & (PAGE_LENGTH - 1)) >>> LINE_SHIFT;
     }
 
     private static long getNextBucket(long bucket) {
@@ -205,24 +218,26 @@ final class HashIndex {
         keyCounts[getPageNumber(locator)]++;
         long bucket = getHomeBucket(locator);
         long freeSlots;
-        while ((freeSlots = findSlots(store.prepareWrite(bucket), 0)) == 0) {
+        while ((freeSlots = findSlots(bucket, 0)) == 0) {
+            pages.prepareLineWrite(getBucketIndex(locator, bucket));
             putInt(bucket + BUCKET_OVERFLOW_COUNT, getInt(bucket + BUCKET_OVERFLOW_COUNT) + 1);
             bucket = getNextBucket(bucket);
         }
+        pages.prepareLineWrite(getBucketIndex(locator, bucket));
         int slot = getFirstSlot(freeSlots);
         putByte(bucket + slot, getTag(locator));
         putInt(bucket + BUCKET_RECORDS + (long) slot * Integer.BYTES, index);
     }
 
     private void splitPage(int pageNumber) {
-        long page = pages.getAddress(pageNumber);
+        long page = pages.getPageAddress(pageNumber);
         int keyCount = collectKeys(page);
         int depth = getInt(page + PAGE_DEPTH) + 1;
         int prefix = getInt(page + PAGE_PREFIX) << 1;
-        store.prepareRangeWrite(page + PAGE_DEPTH, PAGE_LENGTH - PAGE_DEPTH);
+        pages.prepareRangeWrite(page + PAGE_DEPTH, PAGE_LENGTH - PAGE_DEPTH);
         NativeMemory.clearBytes(page + PAGE_DEPTH, PAGE_LENGTH - PAGE_DEPTH);
         initializePage(pageNumber, depth, prefix);
-        initializePage(store.addPage(pages), depth, prefix | 1);
+        initializePage(pages.addPage(), depth, prefix | 1);
         for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
             insertIntoPage(locateHash(splitHashes[keyIndex]), splitRecords[keyIndex]);
         }
@@ -258,14 +273,14 @@ final class HashIndex {
     }
 
     private void initializePage(int pageNumber, int depth, int prefix) {
-        long page = pages.getAddress(pageNumber);
+        long page = pages.getPageAddress(pageNumber);
         putInt(page + PAGE_DEPTH, depth);
         putInt(page + PAGE_PREFIX, prefix);
         registerPage(pageNumber, depth, prefix, 0);
     }
 
     private void onPageLoaded(int pageNumber) {
-        long page = pages.getAddress(pageNumber);
+        long page = pages.getPageAddress(pageNumber);
         int keyCount = 0;
         for (long bucket = page + PAGE_BUCKETS; bucket < page + PAGE_LENGTH; bucket += LINE_LENGTH) {
             keyCount += SLOT_COUNT - Long.bitCount(findSlots(bucket, 0));

@@ -96,7 +96,7 @@ final class IncomingOrder {
             return;
         }
         long quantity = Math.min(getRemainingQuantity(maker), getRemainingQuantity(taker));
-        book.fillOrder(maker, quantity);
+        book.fillOrder(makerIndex, quantity);
         OrderRecord.addFilledQuantity(taker, quantity);
         outcomes.appendFill(maker, true, getPrice(maker), quantity, getOrderId(taker));
         outcomes.appendFill(taker, false, getPrice(maker), quantity, getOrderId(maker));

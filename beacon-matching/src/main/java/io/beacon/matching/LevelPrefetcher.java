@@ -64,7 +64,7 @@ final class LevelPrefetcher {
     void addLastOrders() {
         for (int index = 0; index < levelCount; index++) {
             // At a stale address these bytes are 0 or a past order index, so they are still safe to follow.
-            loader.addAddress(book.getAddress(getInt(levels[index] + PriceTree.LEVEL_LAST_ORDER)));
+            book.prefetchOrder(getInt(levels[index] + PriceTree.LEVEL_LAST_ORDER), loader);
         }
         levelCount = 0;
     }

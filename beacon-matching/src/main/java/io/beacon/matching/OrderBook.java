@@ -24,7 +24,6 @@ import java.nio.ByteBuffer;
  * (accountId, clientOrderId). Parameters named index are record indexes; order and account are addresses.
  */
 final class OrderBook {
-    private final PageStore store;
     private final SessionTable sessions;
     private final RecordPool orders;
     private final RecordPool treeNodes;
@@ -45,15 +44,14 @@ final class OrderBook {
     private int candidateIndex;
 
     OrderBook(PageStore store, SessionTable sessions, long hashSeed) {
-        this.store = store;
         this.sessions = sessions;
         orders = new RecordPool(store, OrderRecord.LENGTH, pageNumber -> {});
         treeNodes = new RecordPool(store, PriceTree.NODE_LENGTH, pageNumber -> {});
         ordersByClientId = new HashIndex(store, orders, OrderRecord.ACCOUNT_ID, OrderRecord.CLIENT_ORDER_ID, hashSeed);
         retentionTables = new RecordPool(store, BookSide.RETENTION_TABLE_LENGTH, pageNumber -> {});
         bookSides = new BookSide[] {
-            new BookSide(store, new PriceTree(store, treeNodes, EntryRecord.BUY), retentionTables),
-            new BookSide(store, new PriceTree(store, treeNodes, EntryRecord.SELL), retentionTables)
+            new BookSide(new PriceTree(treeNodes, EntryRecord.BUY), retentionTables),
+            new BookSide(new PriceTree(treeNodes, EntryRecord.SELL), retentionTables)
         };
     }
 
@@ -71,6 +69,10 @@ final class OrderBook {
 
     long getAddress(int index) {
         return orders.getAddress(index);
+    }
+
+    void prefetchOrder(int index, LineLoader loader) {
+        orders.prefetchLine(index, loader);
     }
 
     /**
@@ -146,7 +148,7 @@ final class OrderBook {
         long order = orders.getWritableAddress(index);
         OrderRecord.copyOrder(source, order);
         int side = getSide(source);
-        long level = store.prepareWrite(getBookSide(side).findOrAddLevel(getKey(side, getPrice(source))));
+        long level = treeNodes.prepareWrite(getBookSide(side).findOrAddLevel(getKey(side, getPrice(source))));
         int previous = getInt(level + PriceTree.LEVEL_LAST_ORDER);
         putInt(order + PREVIOUS_IN_LEVEL, previous);
         putInt(order + NEXT_IN_LEVEL, NO_RECORD);
@@ -166,7 +168,7 @@ final class OrderBook {
         orderHashSum -= hashOrder(order);
         orderCount--;
         // A free record keeps its key, so findOrder recognizes it by its session.
-        putInt(store.prepareWrite(order) + OrderRecord.SESSION_INDEX, NO_RECORD);
+        putInt(orders.getWritableAddress(index) + OrderRecord.SESSION_INDEX, NO_RECORD);
         orders.freeRecord(index);
     }
 
@@ -178,9 +180,10 @@ final class OrderBook {
     }
 
     /** Adds to the filled quantity. The caller removes the order if nothing remains. */
-    void fillOrder(long order, long quantity) {
+    void fillOrder(int index, long quantity) {
+        long order = orders.getWritableAddress(index);
         orderHashSum -= hashOrder(order);
-        OrderRecord.addFilledQuantity(store.prepareWrite(order), quantity);
+        OrderRecord.addFilledQuantity(order, quantity);
         orderHashSum += hashOrder(order);
     }
 
@@ -233,7 +236,7 @@ final class OrderBook {
     }
 
     private long getWritableAccount(long order) {
-        return store.prepareWrite(sessions.getAccount(sessions.getAddress(OrderRecord.getSessionIndex(order))));
+        return sessions.getWritableAccount(sessions.getAddress(OrderRecord.getSessionIndex(order)));
     }
 
     private void appendToAccount(long order, int index) {
@@ -266,7 +269,7 @@ final class OrderBook {
         }
         BookSide bookSide = getBookSide(getSide(order));
         long key = getKey(getSide(order), getPrice(order));
-        long level = bookSide.findOrAddLevel(key);
+        long level = treeNodes.prepareWrite(bookSide.findOrAddLevel(key));
         putInt(getLinkAddress(previous, NEXT_IN_LEVEL, level + PriceTree.LEVEL_FIRST_ORDER), next);
         putInt(getLinkAddress(next, PREVIOUS_IN_LEVEL, level + PriceTree.LEVEL_LAST_ORDER), previous);
         bookSide.onOrderRemoved(level, key);
@@ -274,8 +277,8 @@ final class OrderBook {
 
     /** Returns the writable address of the neighbor's link, or listEnd if there is no neighbor. It has no branch. */
     private long getLinkAddress(int neighborIndex, int linkOffset, long listEnd) {
-        long link = orders.getAddress(neighborIndex) + linkOffset;
+        long link = orders.getWritableAddress(neighborIndex) + linkOffset;
         long absentMask = (neighborIndex - 1L) >> 63;
-        return store.prepareWrite(link ^ ((link ^ listEnd) & absentMask));
+        return link ^ ((link ^ listEnd) & absentMask);
     }
 }

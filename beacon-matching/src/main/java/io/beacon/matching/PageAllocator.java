@@ -17,6 +17,10 @@ public final class PageAllocator {
     static final int PAGE_LENGTH = 1 << PAGE_SHIFT;
     static final int LINE_SHIFT = 6;
     static final int LINE_LENGTH = 1 << LINE_SHIFT;
+    /** Converts the index of a line to the number of its page. */
+    static final int PAGE_NUMBER_SHIFT = PAGE_SHIFT - LINE_SHIFT;
+
+    static final int LINES_PER_PAGE = 1 << PAGE_NUMBER_SHIFT;
 
     /** An empty pool grows on the matcher's thread, so the step is small. */
     private static final int ON_DEMAND_SLAB_PAGE_COUNT = 16;

@@ -5,7 +5,7 @@ import static io.beacon.matching.NativeMemory.getLong;
 import static io.beacon.matching.NativeMemory.putInt;
 import static io.beacon.matching.PageAllocator.LINE_LENGTH;
 import static io.beacon.matching.PageAllocator.PAGE_LENGTH;
-import static io.beacon.matching.UndoLog.PAGE_HEADER_LENGTH;
+import static io.beacon.matching.PageTable.PAGE_HEADER_LENGTH;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

@@ -1,30 +1,25 @@
 package io.beacon.matching;
 
-import static io.beacon.matching.PageAllocator.LINE_LENGTH;
 import static io.beacon.matching.PageAllocator.PAGE_LENGTH;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Owns the pages of one pair. Every write to a page must follow a call of {@link #prepareWrite} for its line. */
+/** Owns the page tables of one pair, and the undo log of its open snapshot. */
 final class PageStore {
     private final PageAllocator allocator;
     private final List<PageTable> tables = new ArrayList<>();
     private @Nullable UndoLog undoLog;
-    private long snapshotCount;
     private boolean closed;
 
     PageStore(PageAllocator allocator) {
         this.allocator = allocator;
     }
 
-    /** The order of creation is the order of the tables in a snapshot. */
-    PageTable createTable(IntConsumer loadListener) {
-        PageTable table = new PageTable(loadListener);
+    /** The order of addition is the order of the tables in a snapshot. */
+    void addTable(PageTable table) {
         tables.add(table);
-        return table;
     }
 
     PageAllocator getAllocator() {
@@ -35,39 +30,8 @@ final class PageStore {
         return tables;
     }
 
-    /** Appends a zeroed page to table and returns its page number. */
-    int addPage(PageTable table) {
-        long page = allocator.acquirePage();
-        NativeMemory.clearBytes(page, PAGE_LENGTH);
-        if (undoLog != null) {
-            undoLog.excludePage(page);
-        }
-        return table.appendPage(page);
-    }
-
-    /** Makes the 64-byte line that contains address writable, and returns address. */
-    long prepareWrite(long address) {
-        if (undoLog != null) {
-            undoLog.preserveLine(address);
-        }
-        return address;
-    }
-
-    /** Makes length bytes of one page writable. */
-    void prepareRangeWrite(long address, int length) {
-        if (undoLog != null) {
-            for (long line = address & -LINE_LENGTH; line < address + length; line += LINE_LENGTH) {
-                undoLog.preserveLine(line);
-            }
-        }
-    }
-
     long getSizeBytes() {
-        long pageCount = 0;
-        for (int index = 0; index < tables.size(); index++) {
-            pageCount += tables.get(index).getPageCount();
-        }
-        return pageCount * PAGE_LENGTH;
+        return (long) getPageCount() * PAGE_LENGTH;
     }
 
     boolean hasOpenSnapshot() {
@@ -79,12 +43,26 @@ final class PageStore {
     }
 
     UndoLog beginSnapshot() {
-        undoLog = new UndoLog(allocator, ++snapshotCount);
-        return undoLog;
+        UndoLog newLog = new UndoLog(allocator, getPageCount());
+        int firstSnapshotPage = 0;
+        for (PageTable table : tables) {
+            table.freezePages(newLog, firstSnapshotPage);
+            firstSnapshotPage += table.getPageCount();
+        }
+        undoLog = newLog;
+        return newLog;
+    }
+
+    /** Ends copy-on-write for the pages that the encoder has passed. Calling it late only costs log space. */
+    void unfreezeEncodedPages() {
+        if (undoLog != null) {
+            unfreezePages(undoLog.getCopiedPageCount());
+        }
     }
 
     void endSnapshot() {
         if (undoLog != null) {
+            unfreezePages(Integer.MAX_VALUE);
             undoLog.releasePages();
             undoLog = null;
         }
@@ -97,11 +75,23 @@ final class PageStore {
         releaseUnreferencedPages();
     }
 
+    private int getPageCount() {
+        int pageCount = 0;
+        for (int index = 0; index < tables.size(); index++) {
+            pageCount += tables.get(index).getPageCount();
+        }
+        return pageCount;
+    }
+
+    private void unfreezePages(int encodedPageCount) {
+        for (int index = 0; index < tables.size(); index++) {
+            tables.get(index).unfreezePages(encodedPageCount);
+        }
+    }
+
     private void releaseUnreferencedPages() {
         if (closed && undoLog == null) {
-            for (PageTable table : tables) {
-                table.releasePages(allocator);
-            }
+            tables.forEach(PageTable::releasePages);
         }
     }
 }

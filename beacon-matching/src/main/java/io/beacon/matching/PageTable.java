@@ -1,48 +1,151 @@
 package io.beacon.matching;
 
-import java.util.Arrays;
-import java.util.function.IntConsumer;
+import static io.beacon.matching.PageAllocator.LINES_PER_PAGE;
+import static io.beacon.matching.PageAllocator.LINE_LENGTH;
+import static io.beacon.matching.PageAllocator.LINE_SHIFT;
+import static io.beacon.matching.PageAllocator.PAGE_LENGTH;
+import static io.beacon.matching.PageAllocator.PAGE_NUMBER_SHIFT;
 
-/** The pages of one data structure, by page number. Pages are only appended, and their addresses never change. */
-final class PageTable {
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pages of one data structure. Pages are only appended, and their addresses never change. An index is the number of
+ * a 64-byte line, counted over all pages of the table. Every write to a line must follow a call of one of the prepare
+ * methods for it, unless the store has no open snapshot.
+ */
+class PageTable {
+    /** The first line of a page is in no snapshot. */
+    static final int PAGE_HEADER_LENGTH = LINE_LENGTH;
+
+    private static final int HEADER_PAGE_NUMBER = PAGE_HEADER_LENGTH - Integer.BYTES;
+
+    private final PageAllocator allocator;
     private final IntConsumer loadListener;
     private long[] addresses = new long[0];
     private int pageCount;
 
+    private @Nullable UndoLog undoLog;
+    /** The number of the table's first page among all pages of the open snapshot. */
+    private int firstSnapshotPage;
+    /** The range of lines that the open snapshot may still need. */
+    private int frozenStartIndex;
+
+    private int frozenEndIndex;
+
     /** loadListener receives the number of each page loaded from a snapshot, to rebuild derived data. */
-    PageTable(IntConsumer loadListener) {
+    PageTable(PageStore store, IntConsumer loadListener) {
+        allocator = store.getAllocator();
         this.loadListener = loadListener;
+        store.addTable(this);
     }
 
-    long getAddress(int pageNumber) {
+    final long getAddress(int index) {
+        return addresses[index >>> PAGE_NUMBER_SHIFT] + ((long) (index & (LINES_PER_PAGE - 1)) << LINE_SHIFT);
+    }
+
+    final long getPageAddress(int pageNumber) {
         return addresses[pageNumber];
     }
 
-    int getPageCount() {
+    final int getPageCount() {
         return pageCount;
     }
 
     /** The first getPageCount() elements never change, so a snapshot shares the array instead of copying it. */
-    long[] getAddresses() {
+    final long[] getPageAddresses() {
         return addresses;
     }
 
-    /** Returns the number of the appended page. */
-    int appendPage(long address) {
+    /** Appends a zeroed page and returns its number. */
+    final int addPage() {
+        NativeMemory.clearBytes(appendPage() + PAGE_HEADER_LENGTH, PAGE_LENGTH - PAGE_HEADER_LENGTH);
+        return pageCount - 1;
+    }
+
+    /** Appends a page with undefined content and returns its address. */
+    final long appendPage() {
+        long page = allocator.acquirePage();
+        NativeMemory.clearBytes(page, PAGE_HEADER_LENGTH);
+        NativeMemory.putInt(page + HEADER_PAGE_NUMBER, pageCount);
         if (pageCount == addresses.length) {
             addresses = Arrays.copyOf(addresses, Math.max(1, pageCount * 2));
         }
-        addresses[pageCount] = address;
-        return pageCount++;
+        addresses[pageCount++] = page;
+        return page;
     }
 
-    void onPageLoaded(int pageNumber) {
-        loadListener.accept(pageNumber);
+    final void onLastPageLoaded() {
+        loadListener.accept(pageCount - 1);
     }
 
-    void releasePages(PageAllocator allocator) {
+    final void releasePages() {
         allocator.releasePages(addresses, pageCount);
         addresses = new long[0];
         pageCount = 0;
+    }
+
+    /** Makes the line with index writable. */
+    final void prepareLineWrite(int index) {
+        if (index < frozenEndIndex && index >= frozenStartIndex) {
+            Objects.requireNonNull(undoLog)
+                    .preserveLine(firstSnapshotPage + (index >>> PAGE_NUMBER_SHIFT), getAddress(index));
+        }
+    }
+
+    /** Makes the line that contains address writable, and returns address. It reads the page header, so it is slower. */
+    final long prepareWrite(long address) {
+        if (frozenEndIndex > 0) {
+            prepareLineWrite(findIndex(address));
+        }
+        return address;
+    }
+
+    /** Makes length bytes of one page writable. */
+    final void prepareRangeWrite(long address, int length) {
+        if (frozenEndIndex > 0) {
+            int lastIndex = findIndex(address + length - 1);
+            for (int index = findIndex(address); index <= lastIndex; index++) {
+                prepareLineWrite(index);
+            }
+        }
+    }
+
+    /** Adds the line with index to loader, and what prepareLineWrite will read for it. */
+    final void prefetchLine(int index, LineLoader loader) {
+        long address = getAddress(index);
+        loader.addAddress(address);
+        if (frozenEndIndex > 0) {
+            int frozenIndex = Math.min(Math.max(index, frozenStartIndex), frozenEndIndex - 1);
+            Objects.requireNonNull(undoLog)
+                    .prefetchList(firstSnapshotPage + (frozenIndex >>> PAGE_NUMBER_SHIFT), loader);
+        }
+    }
+
+    /** Starts copy-on-write for all present pages. */
+    final void freezePages(UndoLog undoLog, int firstSnapshotPage) {
+        this.undoLog = undoLog;
+        this.firstSnapshotPage = firstSnapshotPage;
+        frozenStartIndex = 0;
+        frozenEndIndex = pageCount << PAGE_NUMBER_SHIFT;
+    }
+
+    /** Ends copy-on-write for the table's part of the first encodedPageCount pages of the snapshot. */
+    final void unfreezePages(int encodedPageCount) {
+        int ownPageCount = encodedPageCount - firstSnapshotPage;
+        if (ownPageCount >= frozenEndIndex >>> PAGE_NUMBER_SHIFT) {
+            undoLog = null;
+            frozenEndIndex = 0;
+        } else if (ownPageCount > 0) {
+            frozenStartIndex = ownPageCount << PAGE_NUMBER_SHIFT;
+        }
+    }
+
+    private static int findIndex(long address) {
+        long page = address & -PAGE_LENGTH;
+        return NativeMemory.getInt(page + HEADER_PAGE_NUMBER) << PAGE_NUMBER_SHIFT
+                | (int) (address - page) >>> LINE_SHIFT;
     }
 }

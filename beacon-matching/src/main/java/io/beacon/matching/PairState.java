@@ -49,6 +49,7 @@ public final class PairState implements AutoCloseable {
     public int applyEntries(DirectBuffer entries, int offset, int entryCount, int workBudget, RecordQueue outcomes) {
         requireOpen();
         outcomeWriter.setQueue(outcomes);
+        store.unfreezeEncodedPages();
         try {
             return applyGroups(entries, offset, entryCount, workBudget);
         } finally {

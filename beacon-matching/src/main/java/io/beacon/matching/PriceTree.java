@@ -39,7 +39,6 @@ final class PriceTree {
     /** Higher nodes are so few that they stay in the processor's cache. */
     private static final int MAX_UNCACHED_HEIGHT = 1;
 
-    private final PageStore store;
     private final RecordPool nodes;
     private final int leafTag;
     /** The inner slot at each height, from 1, through which the last findSlot passed. */
@@ -51,9 +50,8 @@ final class PriceTree {
     private long bestKey = NO_KEY;
 
     /** leafTag is not 0, and differs between trees that share nodes. */
-    PriceTree(PageStore store, RecordPool nodes, int leafTag) {
+    PriceTree(RecordPool nodes, int leafTag) {
         this.leafTag = leafTag;
-        this.store = store;
         this.nodes = nodes;
     }
 
@@ -203,7 +201,7 @@ final class PriceTree {
     }
 
     private void prepareWriteFrom(long slot) {
-        store.prepareRangeWrite(slot, (int) (getNode(slot) + NODE_LENGTH - slot));
+        nodes.prepareRangeWrite(slot, (int) (getNode(slot) + NODE_LENGTH - slot));
     }
 
     private int createNode(int nodeHeight) {
@@ -310,14 +308,14 @@ final class PriceTree {
         long right = getChild(slot);
         if (slotHeight > 1) {
             // The ignored bound of slot 0 becomes significant in the merged node.
-            putLong(store.prepareWrite(right), getLong(slot));
+            putLong(nodes.prepareWrite(right), getLong(slot));
         }
         appendSlots(right, getSlotCount(right), getChild(slot - SLOT_LENGTH));
         removeChild(slot);
     }
 
     private void removeChild(long slot) {
-        putInt(store.prepareWrite(getChild(slot) + NODE_LEAF_TAG), 0);
+        putInt(nodes.prepareWrite(getChild(slot) + NODE_LEAF_TAG), 0);
         nodes.freeRecord(getInt(slot + SLOT_CHILD));
         removeSlot(slot);
     }

@@ -1,7 +1,6 @@
 package io.beacon.matching;
 
-import static io.beacon.matching.PageAllocator.PAGE_LENGTH;
-import static io.beacon.matching.PageAllocator.PAGE_SHIFT;
+import static io.beacon.matching.PageAllocator.LINES_PER_PAGE;
 
 import java.nio.ByteBuffer;
 import java.util.function.IntConsumer;
@@ -10,14 +9,9 @@ import java.util.function.IntConsumer;
  * Records of one or more whole 64-byte lines. A record's index is the number of its first line, counted over all pages
  * of the pool. The first record of each page would overlap the page header and is unused, so index 0 means no record.
  */
-final class RecordPool {
+final class RecordPool extends PageTable {
     static final int NO_RECORD = 0;
-    static final int LINES_PER_PAGE = PAGE_LENGTH / PageAllocator.LINE_LENGTH;
 
-    private static final int PAGE_NUMBER_SHIFT = PAGE_SHIFT - PageAllocator.LINE_SHIFT;
-
-    private final PageStore store;
-    private final PageTable pages;
     private final int linesPerRecord;
     /** Free records form a stack through their first 4 bytes, so the most recently used line is reused first. */
     private int firstFreeIndex;
@@ -26,19 +20,14 @@ final class RecordPool {
 
     /** recordLength is a power of two, and at least one line. */
     RecordPool(PageStore store, int recordLength, IntConsumer loadListener) {
-        this.store = store;
-        pages = store.createTable(loadListener);
+        super(store, loadListener);
         linesPerRecord = recordLength / PageAllocator.LINE_LENGTH;
-    }
-
-    long getAddress(int index) {
-        return pages.getAddress(index >>> PAGE_NUMBER_SHIFT)
-                + ((long) (index & (LINES_PER_PAGE - 1)) << PageAllocator.LINE_SHIFT);
     }
 
     /** Only the first line of the record becomes writable. */
     long getWritableAddress(int index) {
-        return store.prepareWrite(getAddress(index));
+        prepareLineWrite(index);
+        return getAddress(index);
     }
 
     /** Returns an index above that of every record allocated so far. */
@@ -76,7 +65,7 @@ final class RecordPool {
 
     private int appendRecord() {
         if (isPageHeader(endIndex)) {
-            store.addPage(pages);
+            addPage();
             endIndex += linesPerRecord;
         }
         int index = endIndex;

@@ -44,7 +44,6 @@ final class SessionTable {
     private static final int MIN_CACHE_LENGTH = 16;
     private static final int MAX_CACHE_LENGTH = 1 << 16;
 
-    private final PageStore store;
     private final RecordPool records;
     private final HashIndex sessionsById;
     private final HashIndex accountsById;
@@ -56,7 +55,6 @@ final class SessionTable {
     private long[] cache = new long[MIN_CACHE_LENGTH];
 
     SessionTable(PageStore store, long hashSeed) {
-        this.store = store;
         records = new RecordPool(store, RECORD_LENGTH, this::onPageLoaded);
         sessionsById = new HashIndex(store, records, SESSION_ID, HashIndex.NO_LONG_KEY, hashSeed);
         accountsById = new HashIndex(store, records, ACCOUNT_ID, HashIndex.NO_LONG_KEY, hashSeed);
@@ -96,6 +94,10 @@ final class SessionTable {
     /** Returns the address of the record with the fields of the session's account. */
     long getAccount(long session) {
         return records.getAddress(getInt(session + ACCOUNT_INDEX));
+    }
+
+    long getWritableAccount(long session) {
+        return records.getWritableAddress(getInt(session + ACCOUNT_INDEX));
     }
 
     static int getSessionId(long session) {
@@ -214,18 +216,18 @@ final class SessionTable {
     private long replaceLong(long session, int fieldOffset, long factor, long value) {
         long previous = getLong(session + fieldOffset);
         stateHash += getLong(session + HASH_WEIGHT) * factor * (value - previous);
-        putLong(store.prepareWrite(session) + fieldOffset, value);
+        putLong(records.prepareWrite(session) + fieldOffset, value);
         return previous;
     }
 
     private void replaceInt(long session, int fieldOffset, long factor, int value) {
         stateHash += getLong(session + HASH_WEIGHT) * factor * ((long) value - getInt(session + fieldOffset));
-        putInt(store.prepareWrite(session) + fieldOffset, value);
+        putInt(records.prepareWrite(session) + fieldOffset, value);
     }
 
     private void onPageLoaded(int pageNumber) {
-        for (int line = 1; line < RecordPool.LINES_PER_PAGE; line++) {
-            countFlaggedSession(records.getAddress(pageNumber * RecordPool.LINES_PER_PAGE + line), 1);
+        for (int line = 1; line < PageAllocator.LINES_PER_PAGE; line++) {
+            countFlaggedSession(records.getAddress(pageNumber * PageAllocator.LINES_PER_PAGE + line), 1);
         }
     }
 }

@@ -50,7 +50,7 @@ public final class Snapshot implements AutoCloseable {
         pageAddresses = new long[tables.size()][];
         pageCounts = new int[tables.size()];
         for (int index = 0; index < pageCounts.length; index++) {
-            pageAddresses[index] = tables.get(index).getAddresses();
+            pageAddresses[index] = tables.get(index).getPageAddresses();
             pageCounts[index] = tables.get(index).getPageCount();
             fields.putInt(pageCounts[index]);
         }
@@ -126,7 +126,7 @@ public final class Snapshot implements AutoCloseable {
                 tableIndex++;
                 pageNumber = 0;
             } else {
-                undoLog.copyFrozenPage(pageAddresses[tableIndex][pageNumber++], scratchPage[0]);
+                undoLog.copyNextPage(pageAddresses[tableIndex][pageNumber++], scratchPage[0]);
                 PageCodec.encodePage(scratchPage[0], buffer);
                 encodedCount++;
             }

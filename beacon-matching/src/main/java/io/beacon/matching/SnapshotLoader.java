@@ -11,7 +11,6 @@ import org.agrona.DirectBuffer;
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer comes from ByteBuffer.allocate.
 public final class SnapshotLoader implements AutoCloseable {
     private final int pairId;
-    private final PageAllocator allocator;
     private final PairState state;
     private final List<PageTable> tables;
     private final int[] pageCounts;
@@ -23,7 +22,6 @@ public final class SnapshotLoader implements AutoCloseable {
 
     public SnapshotLoader(int pairId, PageAllocator allocator) {
         this.pairId = pairId;
-        this.allocator = allocator;
         state = new PairState(pairId, allocator);
         tables = state.getStore().getTables();
         pageCounts = new int[tables.size()];
@@ -104,11 +102,8 @@ public final class SnapshotLoader implements AutoCloseable {
     private void loadPages() throws SnapshotException {
         for (int count = 0; count < SnapshotFormat.PAGES_PER_CHUNK && !isComplete(); count++) {
             PageTable table = tables.get(tableIndex);
-            long page = allocator.acquirePage();
-            int pageNumber = table.appendPage(page);
-            NativeMemory.clearBytes(page, UndoLog.PAGE_HEADER_LENGTH);
-            PageCodec.decodePage(chunk, page);
-            table.onPageLoaded(pageNumber);
+            PageCodec.decodePage(chunk, table.appendPage());
+            table.onLastPageLoaded();
             skipCompleteTables();
         }
     }

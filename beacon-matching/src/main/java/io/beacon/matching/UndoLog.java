@@ -4,107 +4,154 @@ import static io.beacon.matching.NativeMemory.getLong;
 import static io.beacon.matching.NativeMemory.getLongAcquire;
 import static io.beacon.matching.NativeMemory.putLong;
 import static io.beacon.matching.NativeMemory.putLongRelease;
+import static io.beacon.matching.PageAllocator.LINES_PER_PAGE;
 import static io.beacon.matching.PageAllocator.LINE_LENGTH;
 import static io.beacon.matching.PageAllocator.LINE_SHIFT;
 import static io.beacon.matching.PageAllocator.PAGE_LENGTH;
+import static io.beacon.matching.PageTable.PAGE_HEADER_LENGTH;
 
 import java.lang.invoke.VarHandle;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.agrona.collections.LongArrayList;
 
 /**
  * Copy-on-write for one snapshot, by 64-byte line. Before the matcher first changes a line, it appends the old content
  * to this log. The encoder copies the live page and then overwrites the logged lines in its copy.
  *
  * <p>This is a sequence lock without retries: the matcher publishes the old line before it writes, and the encoder
- * reads the page's list after it has copied. If the copy has any new byte of a line, the list has that line.
+ * reads the page's lists after it has copied. If the copy has any new byte of a line, a list has that line.
  *
- * <p>The first line of every page is a header that only this class uses. Its fields are valid for the snapshot whose
- * identifier they carry, so a freeze visits no page.
+ * <p>Each 64 lines have a list of their records, whose header is a mask of the logged lines and the last record. The
+ * headers are in directory pages and not in the pages that they describe, where they would all compete for a few cache
+ * sets. A directory page is allocated at its first use, so a freeze clears none.
  */
 final class UndoLog {
-    static final int PAGE_HEADER_LENGTH = LINE_LENGTH;
+    private static final int LIST_MASK = 0;
+    private static final int LIST_HEAD = 8;
+    private static final int LIST_HEADER_LENGTH = 16;
+    private static final int LISTS_PER_PAGE = LINES_PER_PAGE / Long.SIZE;
+    private static final int PAGE_LISTS_LENGTH = LISTS_PER_PAGE * LIST_HEADER_LENGTH;
+    private static final int DIRECTORY_SHIFT = Integer.numberOfTrailingZeros(PAGE_LENGTH / PAGE_LISTS_LENGTH);
 
-    /** The snapshot that no longer needs this page. */
-    private static final int PAGE_ENCODED_SNAPSHOT_ID = 0;
-    /** The snapshot to which the list head and the line mask belong. */
-    private static final int PAGE_LOGGED_SNAPSHOT_ID = 8;
+    /** The address of the list's previous record, above one byte with the line's number in its page. */
+    private static final int RECORD_LINK = 0;
 
-    private static final int PAGE_LIST_HEAD = 16;
-    private static final int PAGE_LINE_MASK = 32;
-
-    private static final int RECORD_NEXT = 0;
-    private static final int RECORD_LINE_OFFSET = 8;
-    private static final int RECORD_CONTENT = 16;
+    private static final int RECORD_CONTENT = 8;
     private static final int RECORD_LENGTH = RECORD_CONTENT + LINE_LENGTH;
 
     private final PageAllocator allocator;
-    private final PageTable logPages = new PageTable(pageNumber -> {});
-    private final long snapshotId;
+    private final LongArrayList ownedPages = new LongArrayList();
+    private final AtomicLongArray directoryPages;
     private long nextRecord;
     private long logPageEnd;
 
-    /** snapshotId must be positive and differ from that of every earlier snapshot of the same pages. */
-    UndoLog(PageAllocator allocator, long snapshotId) {
-        this.allocator = allocator;
-        this.snapshotId = snapshotId;
+    /** The encoder's state, in another object so that the threads do not write to one cache line. */
+    private final Reader reader;
+
+    private static final class Reader {
+        private final long[] records = new long[LISTS_PER_PAGE];
+        private volatile int copiedPageCount;
     }
 
-    /** Matcher thread: keeps the frozen content of the line that contains address, if the encoder still needs it. */
-    void preserveLine(long address) {
-        long page = address & -PAGE_LENGTH;
-        if (getLongAcquire(page + PAGE_ENCODED_SNAPSHOT_ID) == snapshotId) {
+    /** The pages of the snapshot have the numbers from 0 to pageCount - 1, in the order of their encoding. */
+    UndoLog(PageAllocator allocator, int pageCount) {
+        this.allocator = allocator;
+        directoryPages = new AtomicLongArray((pageCount >>> DIRECTORY_SHIFT) + 1);
+        reader = new Reader();
+    }
+
+    /** Matcher thread: keeps the content of the line at the address line, unless it has been kept already. */
+    void preserveLine(int pageNumber, long line) {
+        long directoryPage = directoryPages.getPlain(pageNumber >>> DIRECTORY_SHIFT);
+        if (directoryPage == 0) {
+            directoryPage = addDirectoryPage(pageNumber);
+        }
+        int lineNumber = (int) line >>> LINE_SHIFT & (LINES_PER_PAGE - 1);
+        long list = getFirstList(directoryPage, pageNumber) + (long) (lineNumber / Long.SIZE) * LIST_HEADER_LENGTH;
+        long mask = getLong(list + LIST_MASK);
+        long lineBit = 1L << (lineNumber % Long.SIZE);
+        if ((mask & lineBit) != 0) {
             return;
         }
-        if (getLong(page + PAGE_LOGGED_SNAPSHOT_ID) != snapshotId) {
-            NativeMemory.clearBytes(page + PAGE_LIST_HEAD, PAGE_HEADER_LENGTH - PAGE_LIST_HEAD);
-            putLongRelease(page + PAGE_LOGGED_SNAPSHOT_ID, snapshotId);
-        }
-        int lineIndex = (int) (address - page) >> LINE_SHIFT;
-        long maskAddress = page + PAGE_LINE_MASK + (long) (lineIndex / Long.SIZE) * Long.BYTES;
-        long mask = getLong(maskAddress);
-        long lineBit = 1L << (lineIndex % Long.SIZE);
-        if ((mask & lineBit) == 0) {
-            appendRecord(page, lineIndex << LINE_SHIFT);
-            putLong(maskAddress, mask | lineBit);
-        }
-    }
-
-    /** Ends copy-on-write for a page that was encoded, or allocated after the freeze. */
-    void excludePage(long page) {
-        putLongRelease(page + PAGE_ENCODED_SNAPSHOT_ID, snapshotId);
-    }
-
-    /** Encoder thread, once per page: writes the frozen page, without its header, at the same offsets of copy. */
-    void copyFrozenPage(long page, long copy) {
-        NativeMemory.copyBytes(page + PAGE_HEADER_LENGTH, copy + PAGE_HEADER_LENGTH, PAGE_LENGTH - PAGE_HEADER_LENGTH);
-        // A full fence also orders the string instructions that a bulk copy may use.
-        VarHandle.fullFence();
-        long record = getLongAcquire(page + PAGE_LOGGED_SNAPSHOT_ID) == snapshotId
-                ? getLongAcquire(page + PAGE_LIST_HEAD)
-                : 0;
-        excludePage(page);
-        for (; record != 0; record = getLong(record + RECORD_NEXT)) {
-            copyLine(record + RECORD_CONTENT, copy + getLong(record + RECORD_LINE_OFFSET));
-        }
-    }
-
-    void releasePages() {
-        logPages.releasePages(allocator);
-    }
-
-    private void appendRecord(long page, int lineOffset) {
         if (nextRecord + RECORD_LENGTH > logPageEnd) {
-            nextRecord = allocator.acquirePage();
+            nextRecord = acquirePage();
             logPageEnd = nextRecord + PAGE_LENGTH;
-            logPages.appendPage(nextRecord);
         }
         long record = nextRecord;
         nextRecord += RECORD_LENGTH;
-        putLong(record + RECORD_NEXT, getLong(page + PAGE_LIST_HEAD));
-        putLong(record + RECORD_LINE_OFFSET, lineOffset);
-        copyLine(page + lineOffset, record + RECORD_CONTENT);
-        putLongRelease(page + PAGE_LIST_HEAD, record);
+        putLong(record + RECORD_LINK, getLong(list + LIST_HEAD) << Byte.SIZE | lineNumber);
+        copyLine(line, record + RECORD_CONTENT);
+        putLong(list + LIST_MASK, mask | lineBit);
+        putLongRelease(list + LIST_HEAD, record);
         // The caller's write to the line must not become visible before the new list head.
         VarHandle.storeStoreFence();
+    }
+
+    /** Matcher thread: adds the list headers of a page to loader. */
+    void prefetchList(int pageNumber, LineLoader loader) {
+        long directoryPage = directoryPages.getPlain(pageNumber >>> DIRECTORY_SHIFT);
+        if (directoryPage != 0) {
+            loader.addAddress(getFirstList(directoryPage, pageNumber));
+        }
+    }
+
+    /** Returns the number of leading pages whose lines need not be preserved any more. */
+    int getCopiedPageCount() {
+        return reader.copiedPageCount;
+    }
+
+    /** Encoder thread: writes the snapshot's next page, which is at the address page, at the same offsets of copy. */
+    void copyNextPage(long page, long copy) {
+        int pageNumber = reader.copiedPageCount;
+        NativeMemory.copyBytes(page + PAGE_HEADER_LENGTH, copy + PAGE_HEADER_LENGTH, PAGE_LENGTH - PAGE_HEADER_LENGTH);
+        // A full fence also orders the string instructions that a bulk copy may use.
+        VarHandle.fullFence();
+        long directoryPage = directoryPages.getAcquire(pageNumber >>> DIRECTORY_SHIFT);
+        if (directoryPage != 0) {
+            restoreLines(getFirstList(directoryPage, pageNumber), copy);
+        }
+        reader.copiedPageCount = pageNumber + 1;
+    }
+
+    void releasePages() {
+        allocator.releasePages(ownedPages.toLongArray(), ownedPages.size());
+    }
+
+    private static long getFirstList(long directoryPage, int pageNumber) {
+        return directoryPage + ((long) pageNumber * PAGE_LISTS_LENGTH & (PAGE_LENGTH - 1));
+    }
+
+    /** Follows all lists of a page in turn, so that their cache misses overlap. */
+    private void restoreLines(long firstList, long copy) {
+        long[] records = reader.records;
+        for (int index = 0; index < LISTS_PER_PAGE; index++) {
+            records[index] = getLongAcquire(firstList + (long) index * LIST_HEADER_LENGTH + LIST_HEAD);
+        }
+        boolean hasRecords = true;
+        while (hasRecords) {
+            hasRecords = false;
+            for (int index = 0; index < LISTS_PER_PAGE; index++) {
+                if (records[index] != 0) {
+                    long link = getLong(records[index] + RECORD_LINK);
+                    copyLine(records[index] + RECORD_CONTENT, copy + ((link & 0xFF) << LINE_SHIFT));
+                    records[index] = link >>> Byte.SIZE;
+                    hasRecords = true;
+                }
+            }
+        }
+    }
+
+    private long addDirectoryPage(int pageNumber) {
+        long directoryPage = acquirePage();
+        NativeMemory.clearBytes(directoryPage, PAGE_LENGTH);
+        directoryPages.setRelease(pageNumber >>> DIRECTORY_SHIFT, directoryPage);
+        return directoryPage;
+    }
+
+    private long acquirePage() {
+        long page = allocator.acquirePage();
+        ownedPages.addLong(page);
+        return page;
     }
 
     private static void copyLine(long source, long destination) {

@@ -1,7 +1,7 @@
 package io.beacon.matching;
 
 import static io.beacon.matching.PageAllocator.PAGE_LENGTH;
-import static io.beacon.matching.UndoLog.PAGE_HEADER_LENGTH;
+import static io.beacon.matching.PageTable.PAGE_HEADER_LENGTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -21,7 +21,7 @@ class PriceTreeTest {
     @BeforeTry
     void createTree() {
         store = new PageStore(new PageAllocator());
-        tree = new PriceTree(store, new RecordPool(store, PriceTree.NODE_LENGTH, pageNumber -> {}), 1);
+        tree = new PriceTree(new RecordPool(store, PriceTree.NODE_LENGTH, pageNumber -> {}), 1);
         expectedLevels = new TreeMap<>();
     }
 

@@ -69,7 +69,7 @@ public class PageEncodingBenchmark {
         driver.applyEntries(CHURN_COMMAND_COUNT);
         state = driver.getState();
         pageAddresses = state.getStore().getTables().stream()
-                .flatMapToLong(table -> Arrays.stream(table.getAddresses(), 0, table.getPageCount()))
+                .flatMapToLong(table -> Arrays.stream(table.getPageAddresses(), 0, table.getPageCount()))
                 .toArray();
         encodedPages = new ByteBuffer[pageAddresses.length];
         Arrays.setAll(encodedPages, index -> SnapshotFormat.allocateBuffer(PAGE_LENGTH * 9 / 8));
