@@ -64,6 +64,15 @@ final class FaultInjector {
                 : choices.drawNanos(50 * Choices.MILLISECOND, 4 * Choices.SECOND);
     }
 
+    /** Runs action after delayNanos, unless the faults have stopped by then. */
+    void scheduleAction(long delayNanos, Runnable action) {
+        world.schedule(delayNanos, () -> {
+            if (!stopped) {
+                action.run();
+            }
+        });
+    }
+
     void scheduleRepair(long delayNanos, Runnable repair) {
         long repairId = ++repairCount;
         pendingRepairs.put(repairId, repair);

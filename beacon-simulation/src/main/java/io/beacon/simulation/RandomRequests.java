@@ -1,0 +1,84 @@
+package io.beacon.simulation;
+
+import static io.beacon.simulation.Choices.MICROSECOND;
+import static io.beacon.simulation.Choices.MILLISECOND;
+
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.simulation.RandomScenario.Action;
+import java.util.List;
+
+/** The kinds of operator request and extra load that a {@link RandomScenario} draws from. */
+final class RandomRequests {
+    private static final List<TradingStatus> TRADING_STATUSES =
+            List.of(TradingStatus.OPEN, TradingStatus.OPEN, TradingStatus.CANCEL_ONLY, TradingStatus.HALTED);
+
+    private final SimulatedCluster cluster;
+    private final Workload workload;
+    private final FaultInjector injector;
+    private final Choices choices;
+    private final RandomTargets targets;
+
+    RandomRequests(Simulation simulation, RandomTargets targets) {
+        this.targets = targets;
+        cluster = simulation.cluster;
+        workload = simulation.workload;
+        injector = simulation.injector;
+        choices = simulation.choices;
+    }
+
+    List<Action> createRequests() {
+        return List.of(
+                new Action(
+                        "surge",
+                        () -> workload.startSurge(
+                                targets.pickTradingPairId(),
+                                1500,
+                                choices.drawNanos(20 * MILLISECOND, 300 * MILLISECOND))),
+                new Action("late subscriber", () -> workload.startSubscriber(targets.pickTradingPairId())),
+                new Action("concurrent migrations", () -> cluster.catalog
+                        .pairs()
+                        .forEach(pair -> requestMigration(pair.pairId(), targets.pickMember(Role.PARTITION)))),
+                new Action("migration abort", this::abortMigration),
+                new Action("drain", this::drainPartition),
+                new Action(
+                        "trading status",
+                        () -> cluster.callAdmin(admin -> admin.setTradingStatus(
+                                targets.pickTradingPairId(), choices.pickElement(TRADING_STATUSES)))),
+                new Action("account disabled", this::disableAccount));
+    }
+
+    /** Commands are in flight around the cutover, whatever the seed's rate. */
+    void requestMigration(int pairId, Member target) {
+        if (cluster.callAdmin(admin -> admin.migratePair(pairId, target.index())) != null
+                && pairId != Records.SESSION_REGISTRY_PAIR_ID
+                && choices.drawPercent(60)) {
+            workload.startSurge(pairId, 4000, choices.drawNanos(2 * MILLISECOND, 10 * MILLISECOND));
+        }
+    }
+
+    private void abortMigration() {
+        int pairId = targets.pickPairId();
+        requestMigration(pairId, targets.pickMember(Role.PARTITION));
+        injector.scheduleAction(
+                choices.drawNanos(100 * MICROSECOND, 50 * MILLISECOND),
+                () -> cluster.callAdmin(admin -> admin.abortMigration(pairId)));
+    }
+
+    private void drainPartition() {
+        int partitionId = targets.pickMember(Role.PARTITION).index();
+        cluster.callAdmin(admin -> admin.setDraining(partitionId, true));
+        injector.scheduleAction(
+                injector.drawDurationNanos(), () -> cluster.callAdmin(admin -> admin.setDraining(partitionId, false)));
+    }
+
+    private void disableAccount() {
+        int accountId = choices.pickElement(workload.identities).accountId();
+        cluster.callAdmin(admin -> admin.setAccountDisabled(accountId, true));
+        injector.scheduleAction(
+                choices.drawNanos(MILLISECOND, 500 * MILLISECOND),
+                () -> cluster.callAdmin(admin -> admin.setAccountDisabled(accountId, false)));
+    }
+}
