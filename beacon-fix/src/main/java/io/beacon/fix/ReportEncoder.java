@@ -124,7 +124,7 @@ final class ReportEncoder implements TradingState.Listener {
         if (!order.clOrdId.equals(request.clOrdId)) {
             report.setString(OrigClOrdID.FIELD, request.clOrdId);
         }
-        setIfPresent(report, OrdStatusReqID.FIELD, request.type == 'H' ? request.qualifier : "");
+        setIfPresent(report, OrdStatusReqID.FIELD, request.type == Request.STATUS ? request.qualifier : "");
         sendMessage(report);
     }
 
@@ -137,8 +137,8 @@ final class ReportEncoder implements TradingState.Listener {
     public void onFailure(Request request, Failure failure) {
         Message answer =
                 switch (request.type) {
-                    case 'D', 'H' -> createOrderFailure(request, failure);
-                    case 'q' -> createMassCancelReport(request, "0");
+                    case Request.NEW_ORDER, Request.STATUS -> createOrderFailure(request, failure);
+                    case Request.MASS_CANCEL -> createMassCancelReport(request, "0");
                     default -> createCancelReject(request, failure);
                 };
         answer.setString(Text.FIELD, failure.formatText());
@@ -147,7 +147,7 @@ final class ReportEncoder implements TradingState.Listener {
 
     private Message createOrderFailure(Request request, Failure failure) {
         Message report;
-        if (request.type == 'H') {
+        if (request.type == Request.STATUS) {
             report = createRejection(request, ExecType.ORDER_STATUS, "0");
             setIfPresent(report, OrdStatusReqID.FIELD, request.qualifier);
         } else {
@@ -178,7 +178,7 @@ final class ReportEncoder implements TradingState.Listener {
         reject.setChar(OrdStatus.FIELD, order == null ? OrdStatus.REJECTED : order.status);
         reject.setChar(
                 CxlRejResponseTo.FIELD,
-                request.type == 'F'
+                request.type == Request.CANCEL
                         ? CxlRejResponseTo.ORDER_CANCEL_REQUEST
                         : CxlRejResponseTo.ORDER_CANCEL_REPLACE_REQUEST);
         reject.setInt(

@@ -8,7 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A parsed application message. It is either one command for the session core, or answered from the session's state. */
 final class Request {
-    /** The MsgType: D, F, G, H or q. */
+    // The supported values of MsgType (35).
+    static final char NEW_ORDER = 'D';
+    static final char CANCEL = 'F';
+    static final char REPLACE = 'G';
+    static final char STATUS = 'H';
+    static final char MASS_CANCEL = 'q';
+
+    /** One of the constants above. */
     final char type;
 
     /** The fields that an answer repeats, as the client sent them; "" if absent. */
@@ -92,10 +99,10 @@ final class Request {
 
     EntryType getEntryType() {
         return switch (type) {
-            case 'D' -> EntryType.NEW_ORDER;
-            case 'F' -> EntryType.CANCEL;
-            case 'G' -> EntryType.REPLACE;
-            case 'q' -> EntryType.MASS_CANCEL;
+            case NEW_ORDER -> EntryType.NEW_ORDER;
+            case CANCEL -> EntryType.CANCEL;
+            case REPLACE -> EntryType.REPLACE;
+            case MASS_CANCEL -> EntryType.MASS_CANCEL;
             default -> EntryType.LIST_ORDERS;
         };
     }

@@ -79,13 +79,13 @@ final class RequestParser {
     List<Request> parseMessage(InboundMessage message) throws UnsupportedMessageType {
         Request request = createRequest(message);
         try {
-            if (request.type == 'H') {
+            if (request.type == Request.STATUS) {
                 request.statusRequested = true;
             } else if (checkClOrdId(request, message)) {
                 switch (request.type) {
-                    case 'D' -> parseNewOrder(request, message);
-                    case 'F' -> parseTarget(request);
-                    case 'G' -> parseReplace(request, message);
+                    case Request.NEW_ORDER -> parseNewOrder(request, message);
+                    case Request.CANCEL -> parseTarget(request);
+                    case Request.REPLACE -> parseReplace(request, message);
                     default -> {
                         return parseMassCancel(request, message);
                     }
@@ -106,8 +106,8 @@ final class RequestParser {
         request.origClOrdId = getBoundedValue(message, OrigClOrdID.FIELD);
         request.symbol = getBoundedValue(message, Symbol.FIELD);
         request.sideText = message.getValue(quickfix.field.Side.FIELD);
-        request.qualifier =
-                getBoundedValue(message, request.type == 'H' ? OrdStatusReqID.FIELD : MassCancelRequestType.FIELD);
+        request.qualifier = getBoundedValue(
+                message, request.type == Request.STATUS ? OrdStatusReqID.FIELD : MassCancelRequestType.FIELD);
         return request;
     }
 

@@ -100,7 +100,8 @@ final class TradingState {
         if (createsOrder(request)) {
             request.order = createOrder(request);
             unacknowledgedOrderCount++;
-        } else if (request.type != 'q' && (request.type != 'D' || request.statusRequested)) {
+        } else if (request.type != Request.MASS_CANCEL
+                && (request.type != Request.NEW_ORDER || request.statusRequested)) {
             request.order = orders.findById(request.statusRequested ? request.clOrdId : request.origClOrdId);
         }
         if (request.reservesClOrdId) {
@@ -132,7 +133,7 @@ final class TradingState {
         Request request = ack && isOldestCommand(outcome.requestSequence()) ? removeOldestRequest() : null;
         if (request != null && type == OutcomeType.REJECTED) {
             failRequest(request, new Failure(outcome.reason().name(), false, ""), listener);
-        } else if (request != null && request.type == 'q') {
+        } else if (request != null && request.type == Request.MASS_CANCEL) {
             orders.retireId(request.clOrdId);
             listener.onMassCancel(request);
         } else if (changesOrder(outcome)) {
@@ -179,7 +180,7 @@ final class TradingState {
     }
 
     private static boolean createsOrder(Request request) {
-        return request.type == 'D' && request.reservesClOrdId;
+        return request.type == Request.NEW_ORDER && request.reservesClOrdId;
     }
 
     private static boolean changesOrder(OutcomeDecoder outcome) {
@@ -210,7 +211,7 @@ final class TradingState {
             order = new Order(++orderCount, pairId, Long.toString(outcome.clientOrderId()));
         }
         order.applyOutcome(outcome);
-        if (request != null && request.type != 'D') {
+        if (request != null && request.type != Request.NEW_ORDER) {
             if (order.equals(orders.findById(order.clOrdId))) {
                 orders.retireId(order.clOrdId);
             }
