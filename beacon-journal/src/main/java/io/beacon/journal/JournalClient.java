@@ -110,7 +110,8 @@ public final class JournalClient {
         return readers.openReader(pairId, firstSequence, listener);
     }
 
-    private static boolean endsWithSeal(RecordQueue tail, long epoch, long incarnation) {
+    /** Returns whether the last entry of tail, which must not be empty, is a SEAL that grants epoch to incarnation. */
+    public static boolean endsWithSeal(RecordQueue tail, long epoch, long incarnation) {
         long sequence = tail.getNextSequence() - 1;
         EpochEntryDecoder seal = new EpochEntryDecoder().wrap(tail.getBuffer(sequence), tail.getOffset(sequence));
         return seal.entryType() == EntryType.SEAL && seal.epoch() == epoch && seal.incarnation() == incarnation;

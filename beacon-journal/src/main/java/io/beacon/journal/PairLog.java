@@ -4,7 +4,6 @@ import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
 import io.beacon.protocol.RecordQueue;
 import org.agrona.DirectBuffer;
-import org.agrona.MutableDirectBuffer;
 
 /**
  * One pair's state on one replica, including changes that are not yet durable. The entries that are not in the archive
@@ -93,16 +92,6 @@ final class PairLog {
         epochHistory.removeFrom(firstSequence);
         entries.appendRecords(source, offset, entryCount);
         epochHistory.scanEntries(firstSequence, source, offset, entryCount);
-    }
-
-    /** Copies entries that are in memory to the start of destination. */
-    void copyEntries(long firstSequence, long lastSequence, MutableDirectBuffer destination) {
-        for (long sequence = firstSequence; sequence <= lastSequence; ) {
-            int count = entries.getContiguousCount(sequence, lastSequence);
-            int index = (int) (sequence - firstSequence) * ENTRY_LENGTH;
-            destination.putBytes(index, entries.getBuffer(sequence), entries.getOffset(sequence), count * ENTRY_LENGTH);
-            sequence += count;
-        }
     }
 
     /** Initializes an empty log whose entries up to sequence are in the archive. */

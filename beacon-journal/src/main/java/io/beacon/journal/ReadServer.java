@@ -134,7 +134,9 @@ final class ReadServer {
                 startArchiveRead();
             }
         } else {
-            read.log().copyEntries(read.firstSequence(), read.firstSequence() + entryCount - 1, memoryEntries);
+            read.log()
+                    .getMemoryEntries()
+                    .copyRecords(read.firstSequence(), read.firstSequence() + entryCount - 1, memoryEntries);
             sendResult(read, memoryEntries, entryCount, BooleanType.FALSE);
         }
     }

@@ -109,11 +109,7 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
         closeReader();
         migration = null;
         RecordQueue entries = current.entries;
-        while (entries.getNextSequence() < tail.getNextSequence()) {
-            long sequence = entries.getNextSequence();
-            int count = tail.getContiguousCount(sequence, tail.getNextSequence() - 1);
-            entries.appendRecords(tail.getBuffer(sequence), tail.getOffset(sequence), count);
-        }
+        entries.appendLaterRecords(tail);
         current.advanceCommittedSequence(committedSequence);
         WriterEvents events = new WriterEvents(this);
         LogWriter handoffWriter = context.getJournal(definition)

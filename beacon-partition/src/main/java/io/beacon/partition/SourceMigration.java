@@ -5,7 +5,6 @@ import io.beacon.matching.Snapshot;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.RecordQueue;
-import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.HandoffConfirmedDecoder;
@@ -203,14 +202,7 @@ final class SourceMigration implements ConnectionHandler {
         enterPhase(MigrationPhase.CUTOVER);
         pair.sealEpoch(report.targetPartitionId, targetIncarnation);
         RecordQueue entries = pair.replica.entries;
-        int length = 0;
-        for (long sequence = firstSequence; sequence < entries.getNextSequence(); ) {
-            int count = entries.getContiguousCount(sequence, entries.getNextSequence() - 1);
-            tail.putBytes(
-                    length, entries.getBuffer(sequence), entries.getOffset(sequence), count * Records.ENTRY_LENGTH);
-            length += count * Records.ENTRY_LENGTH;
-            sequence += count;
-        }
+        int length = entries.copyRecords(firstSequence, entries.getNextSequence() - 1, tail);
         context.message
                 .beginMessage(handoffEncoder)
                 .committedSequence(pair.replica.getCommittedSequence())

@@ -7,8 +7,6 @@ import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.BooleanType;
-import io.beacon.protocol.codec.EntryType;
-import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.protocol.codec.HandoffConfirmedEncoder;
 import io.beacon.protocol.codec.HandoffDecoder;
 import io.beacon.protocol.codec.MigrationAcceptedEncoder;
@@ -214,7 +212,7 @@ final class TargetMigration implements ConnectionHandler {
         int payloadOffset = Messages.getPayloadOffset(buffer, offset);
         RecordQueue tail = new RecordQueue(context.entryPool, handoffDecoder.firstSequence());
         tail.appendRecords(buffer, payloadOffset, Sequencer.getEntryCount(offset + length - payloadOffset));
-        if (isSealForThisProcess(tail)
+        if (JournalClient.endsWithSeal(tail, Epochs.getNextHandoffEpoch(sourceEpoch), context.incarnation)
                 && pair.acceptHandoff(sourceEpoch, handoffDecoder.committedSequence(), tail, confirmation)) {
             end();
         } else {
@@ -222,14 +220,6 @@ final class TargetMigration implements ConnectionHandler {
             pair.onMigrationLost();
         }
         tail.reset(0);
-    }
-
-    private boolean isSealForThisProcess(RecordQueue tail) {
-        long sequence = tail.getNextSequence() - 1;
-        EpochEntryDecoder seal = new EpochEntryDecoder().wrap(tail.getBuffer(sequence), tail.getOffset(sequence));
-        return seal.entryType() == EntryType.SEAL
-                && seal.incarnation() == context.incarnation
-                && seal.epoch() == Epochs.getNextHandoffEpoch(sourceEpoch);
     }
 
     private void confirmHandoff() {

@@ -115,6 +115,26 @@ public final class RecordQueue {
         }
     }
 
+    /** Appends the records of source from getNextSequence() on. source must not start after that sequence. */
+    public void appendLaterRecords(RecordQueue source) {
+        while (nextSequence < source.nextSequence) {
+            int count = source.getContiguousCount(nextSequence, source.nextSequence - 1);
+            appendRecords(source.getBuffer(nextSequence), source.getOffset(nextSequence), count);
+        }
+    }
+
+    /** Copies the records from startSequence to lastSequence, inclusive, to offset 0, and returns the bytes copied. */
+    public int copyRecords(long startSequence, long lastSequence, MutableDirectBuffer destination) {
+        int length = 0;
+        for (long sequence = startSequence; sequence <= lastSequence; ) {
+            int count = getContiguousCount(sequence, lastSequence);
+            destination.putBytes(length, getBuffer(sequence), getOffset(sequence), count * recordLength);
+            length += count * recordLength;
+            sequence += count;
+        }
+        return length;
+    }
+
     /** Removes the records below sequence, or all of them if it is past the end. */
     public void removeBefore(long sequence) {
         firstSequence = Math.max(firstSequence, Math.min(sequence, nextSequence));
