@@ -137,7 +137,8 @@ final class AdminText {
                 + (progress.throttled() ? ", throttled" : "");
     }
 
-    private static <T> String formatTable(String header, List<T> items, Function<T, List<Object>> getCells) {
+    /** header has the column names, separated by spaces. */
+    static <T> String formatTable(String header, List<T> items, Function<T, List<Object>> getCells) {
         List<List<?>> rows = new ArrayList<>();
         rows.add(List.of(header.split(" ", -1)));
         items.forEach(item -> rows.add(getCells.apply(item)));

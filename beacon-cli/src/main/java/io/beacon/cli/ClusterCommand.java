@@ -5,12 +5,10 @@ import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminClient;
-import io.beacon.coordinator.admin.AdminException;
 import io.beacon.launcher.LocalCluster;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -63,7 +61,7 @@ final class ClusterCommand {
             AdminClient admin = new AdminClient(file);
             try {
                 cluster.awaitReady(
-                        () -> memberNames == null ? getNotReadyReason(admin) : getNotReadyReason(admin, members),
+                        () -> memberNames == null ? admin.getNotReadyReason() : admin.getNotReadyReason(members),
                         Duration.ofSeconds(timeoutSeconds));
                 cluster.detach();
             } finally {
@@ -92,7 +90,7 @@ final class ClusterCommand {
                 .toList();
         long runningCount =
                 members.stream().filter(member -> member.processId() >= 0).count();
-        String reason = runningCount == 0 ? "the cluster is stopped" : getNotReadyReason(new AdminClient(file));
+        String reason = runningCount == 0 ? "the cluster is stopped" : new AdminClient(file).getNotReadyReason();
         json.printResult(new ProcessStatus(members, runningCount, reason), ClusterCommand::formatStatus);
         return reason == null && runningCount == members.size() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
@@ -118,40 +116,19 @@ final class ClusterCommand {
         }
     }
 
-    static @Nullable String getNotReadyReason(AdminClient admin) {
-        return findProblems(admin, problem -> true);
-    }
-
-    /** A problem of one member starts with its name. */
-    private static @Nullable String getNotReadyReason(AdminClient admin, List<Member> members) {
-        return findProblems(
-                admin, problem -> members.stream().anyMatch(member -> problem.startsWith(member.getName() + ":")));
-    }
-
-    private static @Nullable String findProblems(AdminClient admin, Predicate<String> filter) {
-        try {
-            List<String> problems =
-                    admin.getStatus().problems().stream().filter(filter).toList();
-            return problems.isEmpty() ? null : String.join("; ", problems);
-        } catch (AdminException e) {
-            return e.getMessage();
-        }
-    }
-
     private static List<Member> findMembers(ClusterFile file, List<String> memberNames) {
         return memberNames.stream().distinct().map(file::getMember).toList();
     }
 
     private static String formatStatus(ProcessStatus status) {
-        String rowFormat = "%-16s %-22s %s%n";
-        StringBuilder text = new StringBuilder(rowFormat.formatted("MEMBER", "ADDRESS", "PROCESS"));
-        for (MemberProcess member : status.members()) {
-            text.append(rowFormat.formatted(
-                    member.name(), member.address(), member.processId() < 0 ? "stopped" : member.processId()));
-        }
+        String table = AdminText.formatTable(
+                "MEMBER ADDRESS PROCESS",
+                status.members(),
+                member -> List.of(
+                        member.name(), member.address(), member.processId() < 0 ? "stopped" : member.processId()));
         String readiness = status.notReadyReason() == null ? "Ready." : "Not ready: " + status.notReadyReason();
-        return text
-                + (status.runningCount() + " of " + status.members().size() + " processes are running. " + readiness);
+        return table + "\n" + status.runningCount() + " of " + status.members().size() + " processes are running. "
+                + readiness;
     }
 
     private PrintWriter getOutput() {

@@ -2,6 +2,7 @@ package io.beacon.cli;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.beacon.bench.run.OutputDirectory;
 import io.beacon.history.HistoryExporter;
 import io.beacon.history.HistoryVerifier;
 import io.beacon.history.VerificationResult;
@@ -25,8 +26,6 @@ import picocli.CommandLine.Spec;
                 "Check a recorded history against every promise. Exits with 1 on a violation or an unresolved command.")
 @SuppressWarnings("NullAway.Init") // Injected by picocli.
 final class VerifyCommand implements Callable<Integer> {
-    /** Where beacon bench stores the history inside its output directory. */
-    private static final String HISTORY_SUBDIRECTORY = "history";
 
     @Spec
     CommandSpec spec;
@@ -45,7 +44,7 @@ final class VerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Path subdirectory = directory.resolve(HISTORY_SUBDIRECTORY);
+        Path subdirectory = new OutputDirectory(directory).getHistoryDirectory();
         Path historyDirectory = Files.isDirectory(subdirectory) ? subdirectory : directory;
         VerificationResult result = HistoryVerifier.verifyDirectory(historyDirectory);
         PrintWriter output = spec.commandLine().getOut();

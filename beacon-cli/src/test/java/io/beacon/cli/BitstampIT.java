@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import io.beacon.cli.TestCommands.CommandResult;
 import io.beacon.client.BeaconClient;
 import io.beacon.client.FeedClient;
 import io.beacon.client.Pair;
@@ -190,7 +191,7 @@ class BitstampIT {
     }
 
     private static void assertReplayPasses(TestCluster cluster) {
-        TestCluster.CommandResult replay = cluster.runReplay(SYMBOL);
+        CommandResult replay = cluster.runReplay(SYMBOL);
         System.out.print(replay.output());
         assertThat(replay.output())
                 .containsPattern("trades +284\\R")

@@ -83,7 +83,7 @@ class ClusterLifecycleIT {
         runCommand("cluster", "stop", "zookeeper-0");
         AdminClient admin = new AdminClient(file);
         cluster.awaitReady(
-                () -> String.valueOf(ClusterCommand.getNotReadyReason(admin)).contains("zookeeper-0: does not answer")
+                () -> String.valueOf(admin.getNotReadyReason()).contains("zookeeper-0: does not answer")
                         ? null
                         : "the stopped member is not reported",
                 READY_TIMEOUT);
@@ -124,7 +124,7 @@ class ClusterLifecycleIT {
         createCluster("");
         cluster.start();
         AdminClient admin = new AdminClient(file);
-        cluster.awaitReady(() -> ClusterCommand.getNotReadyReason(admin), READY_TIMEOUT);
+        cluster.awaitReady(admin::getNotReadyReason, READY_TIMEOUT);
 
         Member gateway = file.getMember("gateway-0");
         cluster.pauseMember(gateway);
@@ -133,7 +133,7 @@ class ClusterLifecycleIT {
         Member partition = file.getMember("partition-0");
         long previousPid = cluster.getProcessId(partition);
         cluster.restartMember(partition);
-        cluster.awaitReady(() -> ClusterCommand.getNotReadyReason(admin), READY_TIMEOUT);
+        cluster.awaitReady(admin::getNotReadyReason, READY_TIMEOUT);
         assertThat(cluster.getProcessId(partition)).isPositive().isNotEqualTo(previousPid);
 
         cluster.close();

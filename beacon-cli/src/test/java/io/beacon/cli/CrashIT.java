@@ -1,16 +1,16 @@
 package io.beacon.cli;
 
+import static io.beacon.cli.TestCommands.runCommand;
+import static io.beacon.cli.TestCommands.runPassingScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.beacon.bench.fault.FaultControlFile;
+import io.beacon.cli.TestCommands.CommandResult;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.MigrationRecord;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,17 +54,9 @@ class CrashIT {
 
     @Test
     @Timeout(600)
-    void keepsEveryPromiseThroughFaultsAtExactPhases() throws IOException {
-        Path scenario = Files.writeString(directory.resolve("scenario.yaml"), SCENARIO);
-        Path output = directory.resolve("output");
+    void shouldKeepEveryPromiseThroughFaultsAtExactPhases() throws IOException {
+        JsonNode report = runPassingScenario(SCENARIO, directory);
 
-        int exitCode = Main.createCommandLine().execute("bench", scenario.toString(), "--output", output.toString());
-
-        assertThat(exitCode).isZero();
-        JsonNode report =
-                new ObjectMapper().readTree(output.resolve("report.json").toFile());
-        assertThat(report.required("violation_count").longValue()).isZero();
-        assertThat(report.required("unresolved_command_count").longValue()).isZero();
         assertThat(report.required("events"))
                 .allMatch(event -> event.required("error").isNull());
         assertThat(report.required("faults").valueStream().map(CrashIT::describeFault))
@@ -88,13 +80,11 @@ class CrashIT {
                 .anyMatch(migration -> !migration.required("completed").booleanValue());
         assertThat(migrations.get(migrations.size() - 1).required("completed").booleanValue())
                 .isTrue();
-        assertThat(ProcessHandle.current().children().filter(ProcessHandle::isAlive))
-                .isEmpty();
     }
 
     @Test
     @Timeout(400)
-    void ignoresTheFaultControlFileInAnOrdinaryCluster() throws IOException {
+    void shouldIgnoreTheFaultControlFileInAnOrdinaryCluster() throws IOException {
         try (TestCluster cluster = new TestCluster(CLUSTER, directory)) {
             FaultControlFile control = FaultControlFile.createFile(cluster.file);
             control.setBreakpoints(1, -1);
@@ -108,16 +98,13 @@ class CrashIT {
 
             assertThat(control.getLastPoint(1)).isZero();
             Path scenario = Files.writeString(directory.resolve("scenario.yaml"), "faults: [{action: partition}]");
-            StringWriter errors = new StringWriter();
-            int exitCode = Main.createCommandLine()
-                    .setErr(new PrintWriter(errors))
-                    .execute(
-                            "bench",
-                            scenario.toString(),
-                            "--output=" + directory.resolve("output"),
-                            "--attach=" + cluster.file.getPath());
-            assertThat(exitCode).isOne();
-            assertThat(errors.toString()).contains("not possible with --attach");
+            CommandResult result = runCommand(
+                    "bench",
+                    scenario.toString(),
+                    "--output=" + directory.resolve("output"),
+                    "--attach=" + cluster.file.getPath());
+            assertThat(result.exitCode()).isOne();
+            assertThat(result.output()).contains("not possible with --attach");
         }
     }
 

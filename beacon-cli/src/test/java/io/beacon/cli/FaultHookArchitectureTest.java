@@ -21,7 +21,7 @@ class FaultHookArchitectureTest {
             .importPackages("io.beacon");
 
     @Test
-    void onlyTheHarnessEntryPointReachesTheHooks() {
+    void shouldReachTheHooksOnlyFromTheHarnessEntryPoint() {
         List<String> hookClasses = List.of(FaultControlFile.class.getName(), NetworkCutHandler.class.getName());
 
         assertThat(findReachableClasses(FaultHookMain.class)).containsAll(hookClasses);

@@ -1,11 +1,12 @@
 package io.beacon.cli;
 
+import static io.beacon.cli.TestCommands.getVerifiedCount;
+import static io.beacon.cli.TestCommands.runPassingScenario;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
@@ -126,21 +127,10 @@ class FixIT {
     @Test
     @Timeout(400)
     void shouldVerifyAMixedLoadAcrossAMigrationAndAGatewayKill() throws IOException {
-        Path scenario = Files.writeString(directory.resolve("scenario.yaml"), SCENARIO);
-        Path output = directory.resolve("output");
-        assertThat(Main.createCommandLine().execute("bench", scenario.toString(), "--output", output.toString()))
-                .isZero();
-        JsonNode report =
-                new ObjectMapper().readTree(output.resolve("report.json").toFile());
-        assertThat(report.required("violation_count").longValue()).isZero();
-        assertThat(report.required("unresolved_command_count").longValue()).isZero();
-        assertThat(report.requiredAt("/verification/counts/foreign_command_count")
-                        .longValue())
-                .isZero();
-        assertThat(report.requiredAt("/verification/counts/trade_count").longValue())
-                .isPositive();
-        assertThat(report.requiredAt("/verification/counts/login_count").longValue())
-                .isGreaterThan(12);
+        JsonNode report = runPassingScenario(SCENARIO, directory);
+
+        assertThat(getVerifiedCount(report, "trade_count")).isPositive();
+        assertThat(getVerifiedCount(report, "login_count")).isGreaterThan(12);
     }
 
     private static List<String> sendOrdersDuringFaults(TestCluster cluster, Trader buyer) throws InterruptedException {

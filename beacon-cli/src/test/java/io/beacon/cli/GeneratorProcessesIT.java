@@ -1,13 +1,13 @@
 package io.beacon.cli;
 
+import static io.beacon.cli.TestCommands.readPassingReport;
+import static io.beacon.cli.TestCommands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import io.beacon.cli.TestCommands.CommandResult;
 import io.beacon.runtime.FreePorts;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +35,7 @@ class GeneratorProcessesIT {
     Path directory;
 
     @Test
-    void startsLocalProcessesAndVerifiesTheirMergedHistory() throws IOException {
+    void shouldStartLocalProcessesAndVerifyTheirMergedHistory() throws IOException {
         String scenario = writeScenario("local.yaml", "generator: {process_count: 2}\ncluster: " + CLUSTER);
 
         assertThat(runCommand("bench", scenario, "--output", getPath("output")).exitCode())
@@ -45,13 +45,13 @@ class GeneratorProcessesIT {
     }
 
     @Test
-    void collectsTheRecordsOfRemoteProcessesAndRejectsInvalidOnes() throws IOException {
+    void shouldCollectTheRecordsOfRemoteProcessesAndRejectInvalidOnes() throws IOException {
         String scenario = writeScenario("remote.yaml", "");
         String barrier = FreePorts.LOOPBACK_HOST + ":" + FreePorts.findRange(1);
         try (TestCluster cluster = new TestCluster(CLUSTER, directory.resolve("cluster"))) {
             cluster.start();
             String file = cluster.file.getPath().toString();
-            CompletableFuture<TestCluster.CommandResult> bench = startCommand(
+            CompletableFuture<CommandResult> bench = startCommand(
                     "bench",
                     scenario,
                     "--attach",
@@ -75,8 +75,8 @@ class GeneratorProcessesIT {
                             .join()
                             .output())
                     .contains("different cluster secret");
-            CompletableFuture<TestCluster.CommandResult> first = startGenerator(scenario, file, barrier, 0);
-            CompletableFuture<TestCluster.CommandResult> second = startGenerator(scenario, file, barrier, 1);
+            CompletableFuture<CommandResult> first = startGenerator(scenario, file, barrier, 0);
+            CompletableFuture<CommandResult> second = startGenerator(scenario, file, barrier, 1);
 
             assertThat(bench.join().exitCode()).as(bench.join().output()).isZero();
             assertThat(first.join().exitCode()).isZero();
@@ -87,13 +87,10 @@ class GeneratorProcessesIT {
     }
 
     private void assertCompleteReport() throws IOException {
-        JsonNode report = new ObjectMapper()
-                .readTree(directory.resolve("output/report.json").toFile());
+        JsonNode report = readPassingReport(directory.resolve("output"));
         assertThat(report.required("connection_count").longValue()).isEqualTo(30);
         assertThat(report.required("accepted_command_count").longValue()).isBetween(1_300L, 1_900L);
-        assertThat(report.requiredAt("/verification/counts/foreign_command_count")
-                        .longValue())
-                .isZero();
+
         assertThat(report.required("resources")
                         .get(0)
                         .requiredAt("/roles/gateway/process_count")
@@ -109,7 +106,7 @@ class GeneratorProcessesIT {
         return directory.resolve(name).toString();
     }
 
-    private CompletableFuture<TestCluster.CommandResult> startGenerator(
+    private CompletableFuture<CommandResult> startGenerator(
             String scenario, String clusterFile, String barrier, int index) {
         return startCommand(
                 "generate",
@@ -124,16 +121,7 @@ class GeneratorProcessesIT {
                 getPath("generator-" + index));
     }
 
-    private static CompletableFuture<TestCluster.CommandResult> startCommand(String... arguments) {
+    private static CompletableFuture<CommandResult> startCommand(String... arguments) {
         return CompletableFuture.supplyAsync(() -> runCommand(arguments), task -> new Thread(task).start());
-    }
-
-    private static TestCluster.CommandResult runCommand(String... arguments) {
-        StringWriter output = new StringWriter();
-        int exitCode = Main.createCommandLine()
-                .setOut(new PrintWriter(output))
-                .setErr(new PrintWriter(output))
-                .execute(arguments);
-        return new TestCluster.CommandResult(exitCode, output.toString());
     }
 }

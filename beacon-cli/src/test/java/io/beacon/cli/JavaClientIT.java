@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.beacon.cli.TestCommands.CommandResult;
 import io.beacon.client.BeaconClient;
 import io.beacon.client.ClientException;
 import io.beacon.client.ClientOptions;
@@ -180,13 +181,13 @@ class JavaClientIT {
         try (NettyEnvironment environment = NettyEnvironment.start("wrong-feed")) {
             environment.execute(
                     () -> environment.listen(feed.getClientAddress(), ConnectionKind.CLIENT, () -> wrongFeed));
-            TestCluster.CommandResult replay = cluster.runReplay("1");
+            CommandResult replay = cluster.runReplay("1");
 
             assertThat(replay.output()).contains("FAILED: outcome differs: pairId=1, sequence=1");
             assertThat(replay.exitCode()).isEqualTo(1);
         }
         assertThat(cluster.runReplay("ETH-USD"))
-                .isEqualTo(new TestCluster.CommandResult(1, "beacon: the cluster has no pair ETH-USD\n"));
+                .isEqualTo(new CommandResult(1, "beacon: the cluster has no pair ETH-USD\n"));
     }
 
     private static CompletableFuture<Report> placeBid(BeaconClient client, Pair pair, long clientOrderId) {

@@ -1,11 +1,11 @@
 package io.beacon.cli;
 
+import static io.beacon.cli.TestCommands.getVerifiedCount;
+import static io.beacon.cli.TestCommands.runPassingScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,24 +36,11 @@ class MigrationIT {
 
     @Test
     @Timeout(400)
-    void movesASurgingPairAutomaticallyAndOnRequestWithoutAViolation() throws IOException {
-        Path scenario = Files.writeString(directory.resolve("scenario.yaml"), SCENARIO);
-        Path output = directory.resolve("output");
+    void shouldMoveASurgingPairAutomaticallyAndOnRequestWithoutAViolation() throws IOException {
+        JsonNode report = runPassingScenario(SCENARIO, directory);
 
-        int exitCode = Main.createCommandLine().execute("bench", scenario.toString(), "--output", output.toString());
-
-        assertThat(exitCode).isZero();
-        JsonNode report =
-                new ObjectMapper().readTree(output.resolve("report.json").toFile());
-        assertThat(report.required("violation_count").longValue()).isZero();
-        assertThat(report.required("unresolved_command_count").longValue()).isZero();
-        assertThat(report.requiredAt("/verification/counts/foreign_command_count")
-                        .longValue())
-                .isZero();
-        assertThat(report.requiredAt("/verification/counts/trade_count").longValue())
-                .isPositive();
-        assertThat(report.requiredAt("/verification/counts/login_count").longValue())
-                .isGreaterThanOrEqualTo(25);
+        assertThat(getVerifiedCount(report, "trade_count")).isPositive();
+        assertThat(getVerifiedCount(report, "login_count")).isGreaterThanOrEqualTo(25);
         assertThat(report.required("accepted_command_count").longValue()).isGreaterThan(10_000);
         assertThat(report.required("connection_count").longValue()).isEqualTo(20);
         List<JsonNode> completed = report.required("migrations")
@@ -68,7 +55,5 @@ class MigrationIT {
             assertThat(migration.required("resting_order_count").longValue()).isGreaterThan(9_000);
             assertThat(migration.required("cutover_p99_ms").isNumber()).isTrue();
         });
-        assertThat(ProcessHandle.current().children().filter(ProcessHandle::isAlive))
-                .isEmpty();
     }
 }

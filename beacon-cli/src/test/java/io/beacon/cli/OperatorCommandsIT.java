@@ -2,6 +2,7 @@ package io.beacon.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cli.TestCommands.CommandResult;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Json;
 import io.beacon.cluster.Member;
@@ -11,12 +12,8 @@ import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.launcher.LocalCluster;
 import io.beacon.runtime.FreePorts;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -92,14 +89,8 @@ class OperatorCommandsIT {
 
     /** Returns the standard output followed by the standard error. */
     private String runCommand(int expectedExitCode, String command) {
-        List<String> arguments = new ArrayList<>(List.of(command.split(" ", -1)));
-        arguments.addAll(List.of("--cluster", file.getPath().toString()));
-        StringWriter output = new StringWriter();
-        int exitCode = Main.createCommandLine()
-                .setOut(new PrintWriter(output, true))
-                .setErr(new PrintWriter(output, true))
-                .execute(arguments.toArray(String[]::new));
-        assertThat(exitCode).as("%s: %s", command, output).isEqualTo(expectedExitCode);
-        return output.toString();
+        CommandResult result = TestCommands.runCommand(file, command.split(" ", -1));
+        assertThat(result.exitCode()).as("%s: %s", command, result.output()).isEqualTo(expectedExitCode);
+        return result.output();
     }
 }

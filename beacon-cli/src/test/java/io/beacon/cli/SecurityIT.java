@@ -25,8 +25,6 @@ import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.ClientTls;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -263,13 +261,6 @@ class SecurityIT {
 
     /** Returns the standard output and the standard error. */
     private static String runCommand(ClusterFile file, String... command) {
-        List<String> arguments = new ArrayList<>(List.of(command));
-        arguments.addAll(List.of("--cluster", file.getPath().toString()));
-        StringWriter output = new StringWriter();
-        Main.createCommandLine()
-                .setOut(new PrintWriter(output, true))
-                .setErr(new PrintWriter(output, true))
-                .execute(arguments.toArray(String[]::new));
-        return output.toString();
+        return TestCommands.runCommand(file, command).output();
     }
 }

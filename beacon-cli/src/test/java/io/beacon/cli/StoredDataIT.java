@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.beacon.cli.StoredDataFixture.Expected;
 import io.beacon.cli.StoredDataFixture.ExpectedFixSession;
 import io.beacon.cli.StoredDataFixture.ExpectedPair;
+import io.beacon.cli.TestCommands.CommandResult;
 import io.beacon.client.BeaconClient;
 import io.beacon.cluster.Json;
 import io.beacon.cluster.Member;
@@ -105,7 +106,7 @@ class StoredDataIT {
             assertThat(StoredDataFixture.readFills(cluster, pair.pairId(), pair.lastOutcomeSequence()))
                     .isNotEmpty()
                     .isEqualTo(pair.fills());
-            TestCluster.CommandResult replay = cluster.runReplay(pair.symbol());
+            CommandResult replay = cluster.runReplay(pair.symbol());
             assertThat(replay.exitCode()).as(replay.output()).isZero();
         }
     }

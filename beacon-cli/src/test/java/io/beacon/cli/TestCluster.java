@@ -1,20 +1,18 @@
 package io.beacon.cli;
 
+import io.beacon.cli.TestCommands.CommandResult;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.launcher.LocalCluster;
 import io.beacon.runtime.Address;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
 /** A cluster of real processes on free loopback ports, and the beacon command for it. */
 final class TestCluster implements AutoCloseable {
-    record CommandResult(int exitCode, String output) {}
 
     final ClusterFile file;
     final LocalCluster processes;
@@ -29,7 +27,7 @@ final class TestCluster implements AutoCloseable {
     /** Starts the members that are not running, and waits until the cluster is ready. */
     void start() {
         processes.start();
-        processes.awaitReady(() -> ClusterCommand.getNotReadyReason(admin), Duration.ofMinutes(3));
+        processes.awaitReady(admin::getNotReadyReason, Duration.ofMinutes(3));
     }
 
     List<Member> getMembers(Role role) {
@@ -41,12 +39,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     CommandResult runReplay(String pairName) {
-        StringWriter output = new StringWriter();
-        int exitCode = Main.createCommandLine()
-                .setOut(new PrintWriter(output))
-                .setErr(new PrintWriter(output))
-                .execute("replay", pairName, "--cluster", file.getPath().toString());
-        return new CommandResult(exitCode, output.toString());
+        return TestCommands.runCommand(file, "replay", pairName);
     }
 
     @Override

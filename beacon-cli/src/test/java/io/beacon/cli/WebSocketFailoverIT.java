@@ -1,11 +1,11 @@
 package io.beacon.cli;
 
+import static io.beacon.cli.TestCommands.getVerifiedCount;
+import static io.beacon.cli.TestCommands.runPassingScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -39,20 +39,11 @@ class WebSocketFailoverIT {
     @Test
     @Timeout(400)
     void shouldKeepEveryPromiseAcrossAMigrationAndAGatewayKill() throws IOException {
-        Path scenario = Files.writeString(directory.resolve("scenario.yaml"), SCENARIO);
-        Path output = directory.resolve("output");
+        JsonNode report = runPassingScenario(SCENARIO, directory);
 
-        int exitCode = Main.createCommandLine().execute("bench", scenario.toString(), "--output", output.toString());
-
-        assertThat(exitCode).isZero();
-        JsonNode report =
-                new ObjectMapper().readTree(output.resolve("report.json").toFile());
-        JsonNode counts = report.requiredAt("/verification/counts");
-        assertThat(report.required("violation_count").longValue()).isZero();
-        assertThat(report.required("unresolved_command_count").longValue()).isZero();
         assertThat(report.required("accepted_command_count").longValue()).isGreaterThan(2000);
         assertThat(report.requiredAt("/migrations/0/completed").booleanValue()).isTrue();
-        assertThat(counts.required("trade_count").longValue()).isPositive();
-        assertThat(counts.required("login_count").longValue()).isGreaterThan(20);
+        assertThat(getVerifiedCount(report, "trade_count")).isPositive();
+        assertThat(getVerifiedCount(report, "login_count")).isGreaterThan(20);
     }
 }

@@ -48,7 +48,7 @@ class ClientSessionTest {
     }
 
     @Test
-    void returnsTagsInOrderAndStopsAtTheUnresolvedLimit() {
+    void shouldReturnTagsInOrderAndStopAtTheUnresolvedLimit() {
         for (int index = 0; index < MAX_UNRESOLVED_COUNT; index++) {
             sendCancel(1, 100 + index);
             assertThat(first.awaitMessage(new CancelOrderDecoder(), 100).requestSequence())
@@ -66,7 +66,7 @@ class ClientSessionTest {
     }
 
     @Test
-    void resumesOnTheNextGatewayAboutOneSecondAfterAPause() {
+    void shouldResumeOnTheNextGatewayAboutOneSecondAfterAPause() {
         sendCancel(1, 10);
         sendReport(first, OutcomeType.ACCEPTED, 1, createRequestSequence(1, 1), 0, 7);
         first.process.pause();
@@ -95,7 +95,7 @@ class ClientSessionTest {
     }
 
     @Test
-    void keepsAnIdleConnectionAlsoAfterItsOwnPause() {
+    void shouldKeepAnIdleConnectionAlsoAfterItsOwnPause() {
         runForSeconds(5);
         assertThat(first.heartbeatCount).isBetween(4, 10);
         client.pause();
@@ -106,7 +106,7 @@ class ClientSessionTest {
     }
 
     @Test
-    void leavesAGatewayThatAnswersOnlyHeartbeats() {
+    void shouldLeaveAGatewayThatAnswersOnlyHeartbeats() {
         sendCancel(1, 10);
         runForSeconds(9);
         assertThat(events).isEmpty();
@@ -115,14 +115,14 @@ class ClientSessionTest {
     }
 
     @Test
-    void discardsAReportThatBreaksTheChain() {
+    void shouldDiscardAReportThatBreaksTheChain() {
         sendReport(first, OutcomeType.FILL, 1, 0, 4, 5);
         assertThat(events).containsExactly("violation", "lost");
         assertThat(session.getCursor(1)).isZero();
     }
 
     @Test
-    void discardsAnAckThatIsOutOfOrder() {
+    void shouldDiscardAnAckThatIsOutOfOrder() {
         sendCancel(1, 10);
         sendCancel(2, 11);
         sendReport(first, OutcomeType.ACCEPTED, 2, createRequestSequence(1, 2), 0, 1);
@@ -131,13 +131,13 @@ class ClientSessionTest {
     }
 
     @Test
-    void continuesTheChainFromACursorOfTheLogin() {
+    void shouldContinueTheChainFromACursorOfTheLogin() {
         sendReport(first, OutcomeType.FILL, 9, 0, 40, 41);
         assertThat(events).containsExactly("report 41");
     }
 
     @Test
-    void endsWhenAnotherClientSupersedesIt() {
+    void shouldEndWhenAnotherClientSupersedesIt() {
         first.sendDisconnect(DisconnectReason.SUPERSEDED, false);
         runForSeconds(2);
         assertThat(events).containsExactly("terminated SUPERSEDED");
@@ -145,7 +145,7 @@ class ClientSessionTest {
     }
 
     @Test
-    void resumesWhenItsOwnAbandonedLoginSupersedesIt() {
+    void shouldResumeWhenItsOwnAbandonedLoginSupersedesIt() {
         first.sendDisconnect(DisconnectReason.UNAVAILABLE, true);
         second.awaitMessage(new LoginDecoder(), 100);
         second.process.pause();

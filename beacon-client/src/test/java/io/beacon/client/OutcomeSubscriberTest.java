@@ -38,7 +38,7 @@ class OutcomeSubscriberTest {
     }
 
     @Test
-    void continuesOnTheNextFeedAfterAFailure() {
+    void shouldContinueOnTheNextFeedAfterAFailure() {
         sendOutcomes(first, 1, 10, 5, 6);
         first.process.kill();
         assertThat(awaitSubscription(second)).isEqualTo(7);
@@ -47,14 +47,14 @@ class OutcomeSubscriberTest {
     }
 
     @Test
-    void deliversNothingAfterAGap() {
+    void shouldDeliverNothingAfterAGap() {
         sendOutcomes(first, 1, 10, 5, 7, 8);
         assertThat(outcomes).containsExactly("5@1/10");
         assertThat(awaitSubscription(second)).isEqualTo(6);
     }
 
     @Test
-    void leavesASilentFeedOnlyIfAnOutcomeIsKnownToExist() {
+    void shouldLeaveASilentFeedOnlyIfAnOutcomeIsKnownToExist() {
         world.runFor(TimeUnit.SECONDS.toNanos(30));
         assertThat(second.frames).isEmpty();
         subscriber.requireSequence(5);

@@ -15,8 +15,8 @@ import java.util.regex.Pattern;
 final class CatalogParser {
     private static final int MAX_MEMBER_COUNT = 1_000;
     private static final int MAX_PAIR_COUNT = 10_000;
-    private static final int MAX_FIRST_PORT = 65_536 - Member.PORT_COUNT;
-    private static final Pattern ADDRESS = Pattern.compile("([\\w.-]+)(?::(\\d{1,5}))?");
+
+    private static final Pattern ADDRESS = Pattern.compile("(" + Member.HOST_REGEX + ")(?::(\\d{1,5}))?");
 
     private final ClusterDocument document;
     private final String sourceName;
@@ -30,7 +30,7 @@ final class CatalogParser {
     }
 
     Catalog parseCatalog() {
-        requireRange("base_port", document.basePort, 1, MAX_FIRST_PORT);
+        requireRange("base_port", document.basePort, 1, Member.MAX_FIRST_PORT);
         requireRange("feed_copy_count", document.feedCopyCount, 1, MAX_MEMBER_COUNT);
         for (MemberGroup group : MemberGroup.values()) {
             addMembers(group);
@@ -71,7 +71,7 @@ final class CatalogParser {
             int port = address.group(2) == null
                     ? document.basePort + group.portOffset + index * Member.PORT_COUNT
                     : Integer.parseInt(address.group(2));
-            requireRange(key + ": port", port, 1, MAX_FIRST_PORT);
+            requireRange(key + ": port", port, 1, Member.MAX_FIRST_PORT);
             Member member = new Member(group.role, firstIndex + index, address.group(1), port, spare);
             requireDistinctPorts(member, key);
             members.add(member);
@@ -80,7 +80,7 @@ final class CatalogParser {
 
     private void requireDistinctPorts(Member member, String key) {
         for (Member other : members) {
-            if (other.host().equals(member.host()) && Math.abs(other.port() - member.port()) < Member.PORT_COUNT) {
+            if (other.overlapsPorts(member.host(), member.port())) {
                 throw createError(
                         key,
                         member.getName() + " at " + member.getInternalAddress() + " overlaps " + other.getName()

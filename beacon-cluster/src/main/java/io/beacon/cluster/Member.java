@@ -11,6 +11,15 @@ import io.beacon.runtime.Address;
  */
 public record Member(Role role, int index, String host, int port, boolean spare) {
     public static final int PORT_COUNT = 8;
+    public static final int MAX_FIRST_PORT = 65_536 - PORT_COUNT;
+
+    /** A host name or an IPv4 address. */
+    public static final String HOST_REGEX = "[\\w.-]{1,253}";
+
+    /** Returns whether a member that starts at otherHost:otherPort would share a port with this one. */
+    public boolean overlapsPorts(String otherHost, int otherPort) {
+        return host.equals(otherHost) && Math.abs(port - otherPort) < PORT_COUNT;
+    }
 
     /** Returns a name such as "partition-3". */
     public String getName() {

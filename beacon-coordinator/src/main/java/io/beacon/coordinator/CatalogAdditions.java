@@ -63,11 +63,11 @@ final class CatalogAdditions {
     static Member createPartition(Catalog catalog, AddPartitionRequest request) {
         String host = request.host();
         int port = request.port();
-        if (host == null || !host.matches("[\\w.:-]{1,253}") || port < 1 || port > 65_536 - Member.PORT_COUNT) {
+        if (host == null || !host.matches(Member.HOST_REGEX) || port < 1 || port > Member.MAX_FIRST_PORT) {
             throw createInvalidRequest("invalid address: host=" + host + ", port=" + port);
         }
         for (Member member : catalog.members()) {
-            if (member.host().equals(host) && Math.abs(member.port() - port) < Member.PORT_COUNT) {
+            if (member.overlapsPorts(host, port)) {
                 throw new AdminException(
                         Kind.CONFLICT,
                         "each member uses " + Member.PORT_COUNT + " ports, and these overlap: port=" + port + ", "

@@ -175,6 +175,8 @@ class AdminServiceTest {
         assertRefusal(Kind.INVALID_REQUEST, admin -> admin.addPair(createPairRequest("A", "1e9")));
         assertRefusal(Kind.INVALID_REQUEST, admin -> admin.addPair(new AddPairRequest("A", 1, null, null, null)));
         assertRefusal(Kind.CONFLICT, admin -> admin.addPair(createPairRequest("pair-1", "1")));
+        assertRefusal(
+                Kind.INVALID_REQUEST, admin -> admin.addPartition(new AddPartitionRequest("host:9000", 9_000, true)));
         assertRefusal(Kind.CONFLICT, admin -> admin.addPartition(new AddPartitionRequest("journal-0", 9_007, true)));
 
         assertThat(cluster.callAdmin(admin -> admin.migratePair(1, null)).targetPartitionId())

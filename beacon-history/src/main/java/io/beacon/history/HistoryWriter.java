@@ -3,6 +3,7 @@ package io.beacon.history;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.LoginAcceptedDecoder;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.RefusalReason;
@@ -35,6 +36,20 @@ public final class HistoryWriter {
     public void recordLogin(int clientId, long timeNanos, int previousGeneration) {
         int offset = claimClientRecord(RecordType.LOGIN, clientId, timeNanos);
         clientRecords.putInt(offset + HistoryRecord.GENERATION_OFFSET, previousGeneration);
+    }
+
+    /** Records a LoginAccepted message with its cursors. */
+    public void recordLoginMessage(int clientId, long timeNanos, LoginAcceptedDecoder login) {
+        for (LoginAcceptedDecoder.CursorsDecoder cursor : login.cursors()) {
+            recordLoginCursor(clientId, timeNanos, cursor.pairId(), cursor.sequence());
+        }
+        recordLoginAccepted(
+                clientId,
+                timeNanos,
+                login.sessionId(),
+                login.accountId(),
+                login.generation(),
+                login.firstRequestSequence());
     }
 
     /** Records one cursor of a LoginAccepted, before {@link #recordLoginAccepted}. */

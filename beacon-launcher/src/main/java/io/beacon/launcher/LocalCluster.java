@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -150,12 +151,13 @@ public final class LocalCluster implements AutoCloseable {
         startProcess(member, Machine.detectMachine());
     }
 
+    /** Sends SIGSTOP, and returns once it has taken effect. */
     public void pauseMember(Member member) {
-        sendSignal(member, "STOP");
+        sendSignal(member, SignalSender::stopProcess);
     }
 
     public void resumeMember(Member member) {
-        sendSignal(member, "CONT");
+        sendSignal(member, SignalSender::continueProcess);
     }
 
     /**
@@ -216,17 +218,11 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private void sendSignal(Member member, String signalName) {
-        long pid = findProcess(member)
-                .orElseThrow(() -> new IllegalStateException(member.getName() + " is not running"))
-                .pid();
-        try {
-            Process kill = new ProcessBuilder("sh", "-c", "kill -" + signalName + " " + pid).start();
-            if (kill.onExit().join().exitValue() != 0) {
-                throw new IllegalStateException("cannot send SIG" + signalName + " to " + member.getName());
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    private void sendSignal(Member member, BiConsumer<SignalSender, ProcessHandle> signal) {
+        ProcessHandle process =
+                findProcess(member).orElseThrow(() -> new IllegalStateException(member.getName() + " is not running"));
+        try (SignalSender sender = new SignalSender()) {
+            signal.accept(sender, process);
         }
     }
 

@@ -15,7 +15,7 @@ class CreditControllerTest {
     private long appliedSequence;
 
     @Test
-    void raisesTheLimitOnlyWhileCommitsAreConsistentlySlow() {
+    void shouldRaiseTheLimitOnlyWhileCommitsAreConsistentlySlow() {
         credits.recordCommitLatency(500_000_000);
         assertThat(credits.computeCreditLimit(nowNanos)).isEqualTo(DEFAULT_CREDIT_LIMIT);
 

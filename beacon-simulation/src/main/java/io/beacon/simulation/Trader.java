@@ -146,16 +146,7 @@ final class Trader implements SessionListener {
     @Override
     public void onLogin(LoginAcceptedDecoder login) {
         LOG.info("logged in: sessionId={}, generation={}", login.sessionId(), login.generation());
-        for (LoginAcceptedDecoder.CursorsDecoder cursor : login.cursors()) {
-            history.recordLoginCursor(clientId, getNanos(), cursor.pairId(), cursor.sequence());
-        }
-        history.recordLoginAccepted(
-                clientId,
-                getNanos(),
-                login.sessionId(),
-                login.accountId(),
-                login.generation(),
-                login.firstRequestSequence());
+        history.recordLoginMessage(clientId, getNanos(), login);
     }
 
     @Override

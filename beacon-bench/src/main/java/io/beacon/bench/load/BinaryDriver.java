@@ -94,18 +94,7 @@ final class BinaryDriver implements SessionDriver, SessionListener {
 
     @Override
     public void onLogin(LoginAcceptedDecoder login) {
-        long timeNanos = context.getEpochNanos();
-        int clientId = session.plan.index();
-        for (LoginAcceptedDecoder.CursorsDecoder cursor : login.cursors()) {
-            context.history.recordLoginCursor(clientId, timeNanos, cursor.pairId(), cursor.sequence());
-        }
-        context.history.recordLoginAccepted(
-                clientId,
-                timeNanos,
-                login.sessionId(),
-                login.accountId(),
-                login.generation(),
-                login.firstRequestSequence());
+        context.history.recordLoginMessage(session.plan.index(), context.getEpochNanos(), login);
         session.onLogin();
     }
 

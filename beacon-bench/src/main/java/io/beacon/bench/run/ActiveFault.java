@@ -4,6 +4,7 @@ import io.beacon.bench.fault.FaultControlFile;
 import io.beacon.bench.scenario.Fault;
 import io.beacon.cluster.Member;
 import io.beacon.launcher.LocalCluster;
+import io.beacon.launcher.SignalSender;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 

@@ -12,9 +12,7 @@ import io.beacon.cluster.ConfigurationException;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.YamlFiles;
 import io.beacon.coordinator.admin.AdminClient;
-import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminMessages;
-import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.launcher.LocalCluster;
 import io.beacon.runtime.FreePorts;
 import java.io.IOException;
@@ -105,7 +103,7 @@ final class BenchCluster implements AutoCloseable {
             processes.start();
         }
         AdminClient client = new AdminClient(file);
-        processes.awaitReady(() -> getNotReadyReason(client), isAttached() ? ATTACH_TIMEOUT : READY_TIMEOUT);
+        processes.awaitReady(client::getNotReadyReason, isAttached() ? ATTACH_TIMEOUT : READY_TIMEOUT);
         synchronized (this) {
             policyEnabledBefore = client.getStatus().policyEnabled();
             admin = client;
@@ -170,15 +168,6 @@ final class BenchCluster implements AutoCloseable {
         DiskImages.deleteImages(file);
         if (!options.keepClusterData()) {
             getCatalog().members().forEach(member -> OutputDirectory.deleteRecursively(file.getDataDirectory(member)));
-        }
-    }
-
-    private static @Nullable String getNotReadyReason(AdminClient client) {
-        try {
-            ClusterStatus status = client.getStatus();
-            return status.ready() ? null : String.join("; ", status.problems());
-        } catch (AdminException e) {
-            return e.getMessage();
         }
     }
 }

@@ -6,10 +6,9 @@ import io.beacon.cluster.Member;
 import io.beacon.launcher.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 
 /** Replaces the data directories of a temporary cluster's nodes with empty or old ones. */
 final class DiskImages {
@@ -53,11 +52,8 @@ final class DiskImages {
     }
 
     private static void copyRecursively(Path source, Path destination) {
-        try (Stream<Path> paths = Files.walk(source)) {
-            Files.createDirectories(destination.getParent());
-            for (Path path : paths.toList()) {
-                Files.copy(path, destination.resolve(source.relativize(path)));
-            }
+        try {
+            FileUtils.copyDirectory(source.toFile(), destination.toFile());
         } catch (IOException e) {
             throw new UncheckedIOException("cannot copy " + source + " to " + destination + ": " + e, e);
         }

@@ -10,6 +10,7 @@ import io.beacon.cluster.Member;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.ClusterStatus;
+import io.beacon.launcher.SignalSender;
 import io.beacon.protocol.codec.MigrationPhase;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -115,7 +116,7 @@ final class FaultInjector implements AutoCloseable {
                             .index())
                     .toList();
             drainedIds.forEach(partitionId -> admin.setDraining(partitionId, true));
-            waitForStatus(status -> drainedIds.stream().allMatch(partitionId -> isDrained(status, partitionId)));
+            waitForStatus(status -> drainedIds.stream().allMatch(status::isDrained));
             injectFaults(step);
             if (!drainedIds.isEmpty()) {
                 waitUntilReady();
@@ -282,13 +283,6 @@ final class FaultInjector implements AutoCloseable {
 
     private List<Integer> listPairIds(Fault fault) {
         return plan.selectPairs(fault.pairs).stream().map(PairPlan::getPairId).toList();
-    }
-
-    private static boolean isDrained(ClusterStatus status, int partitionId) {
-        return status.pairs().stream().noneMatch(pair -> pair.ownerPartitionId() == partitionId)
-                && status.activeMigrations().stream()
-                        .noneMatch(migration -> migration.sourcePartitionId() == partitionId
-                                || migration.targetPartitionId() == partitionId);
     }
 
     private static int getPoint(Fault fault) {

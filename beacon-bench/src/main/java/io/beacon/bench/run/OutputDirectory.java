@@ -3,11 +3,9 @@ package io.beacon.bench.run;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 
 /** The files of a run. A later run in the same directory replaces them, and never deletes a file that it did not create. */
 public record OutputDirectory(Path root) {
@@ -45,14 +43,21 @@ public record OutputDirectory(Path root) {
     public void prepareDirectory(boolean attached) throws IOException {
         Path marker = Files.createDirectories(root).resolve(MARKER_NAME);
         boolean usedBefore = Files.exists(marker);
-        for (Path path : List.of(getHistoryDirectory(), getSampleDirectory(), getClusterDirectory())) {
+        for (Path path : List.of(
+                getHistoryDirectory(),
+                getSampleDirectory(),
+                getClusterDirectory(),
+                getReportFile(),
+                getHtmlReportFile())) {
             if (!usedBefore && Files.exists(path)) {
                 throw new IllegalArgumentException(
                         path + " exists and is not from a bench run; choose another --output");
             }
-            if (!attached || !path.equals(getClusterDirectory())) {
-                deleteRecursively(path);
-            }
+        }
+        deleteHistory();
+        deleteSamples();
+        if (!attached) {
+            deleteRecursively(getClusterDirectory());
         }
         Files.deleteIfExists(getReportFile());
         Files.deleteIfExists(getHtmlReportFile());
@@ -60,13 +65,8 @@ public record OutputDirectory(Path root) {
     }
 
     static void deleteRecursively(Path path) {
-        if (!Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
-            return;
-        }
-        try (Stream<Path> paths = Files.walk(path)) {
-            for (Path child : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.deleteIfExists(child);
-            }
+        try {
+            FileUtils.deleteDirectory(path.toFile());
         } catch (IOException e) {
             throw new UncheckedIOException("cannot delete " + path + ": " + e, e);
         }

@@ -1,6 +1,7 @@
 package io.beacon.bench.run;
 
 import io.beacon.bench.report.Report;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +20,12 @@ final class Timeline implements AutoCloseable {
         void performAction() throws InterruptedException;
     }
 
+    private static final ThreadFactory THREADS = new DefaultThreadFactory("timeline", true);
+
     private final RunClock clock;
     private final Consumer<String> progress;
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Timeline::createThread);
-    private final ExecutorService workers = Executors.newCachedThreadPool(Timeline::createThread);
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(THREADS);
+    private final ExecutorService workers = Executors.newCachedThreadPool(THREADS);
     private final List<Report.EventResult> results = new ArrayList<>();
 
     Timeline(RunClock clock, Consumer<String> progress) {
@@ -100,11 +104,5 @@ final class Timeline implements AutoCloseable {
         } catch (RuntimeException e) {
             recordResult(atSeconds, name, subject, e.getMessage() == null ? e.toString() : e.getMessage());
         }
-    }
-
-    private static Thread createThread(Runnable task) {
-        Thread thread = new Thread(task, "timeline");
-        thread.setDaemon(true);
-        return thread;
     }
 }

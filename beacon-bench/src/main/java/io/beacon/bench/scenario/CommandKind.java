@@ -1,12 +1,10 @@
 package io.beacon.bench.scenario;
 
-import com.fasterxml.jackson.annotation.JsonValue;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
-import java.util.Locale;
 
 /** The keys of a command mix. */
-public enum CommandKind {
+public enum CommandKind implements Labeled {
     LIMIT(OrderType.GOOD_TILL_CANCELLED),
     POST_ONLY(OrderType.POST_ONLY),
     MARKETABLE_LIMIT(OrderType.GOOD_TILL_CANCELLED),
@@ -42,10 +40,5 @@ public enum CommandKind {
 
     public boolean canRest() {
         return orderType == OrderType.GOOD_TILL_CANCELLED || orderType == OrderType.POST_ONLY;
-    }
-
-    @JsonValue
-    public String getLabel() {
-        return name().toLowerCase(Locale.ROOT);
     }
 }

@@ -3,15 +3,13 @@ package io.beacon.bench.scenario;
 import static io.beacon.bench.scenario.Checks.requireCondition;
 import static io.beacon.bench.scenario.Checks.requireRange;
 
-import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Something that an operator or a group of clients does at a time. */
 public final class Event {
-    public enum Action {
+    public enum Action implements Labeled {
         MIGRATE(false),
         ABORT_MIGRATION(false),
         ENABLE_POLICY(false),
@@ -38,11 +36,6 @@ public final class Event {
 
         public boolean isClientAction() {
             return clientAction;
-        }
-
-        @JsonValue
-        public String getLabel() {
-            return name().toLowerCase(Locale.ROOT);
         }
     }
 

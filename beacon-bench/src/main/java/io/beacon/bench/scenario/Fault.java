@@ -3,15 +3,13 @@ package io.beacon.bench.scenario;
 import static io.beacon.bench.scenario.Checks.requireCondition;
 import static io.beacon.bench.scenario.Checks.requireRange;
 
-import com.fasterxml.jackson.annotation.JsonValue;
 import io.beacon.cluster.Role;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** A failure of one node, at a time or in the first migration that reaches a phase after that time. */
 public final class Fault {
-    public enum Action {
+    public enum Action implements Labeled {
         /** SIGKILL; the node restarts after durationSeconds, if that is set. */
         KILL,
         /** SIGSTOP; the node continues after durationSeconds, or at the end of the load. */
@@ -30,15 +28,10 @@ public final class Fault {
         public boolean isNetworkCut() {
             return this == PARTITION || this == PARTITION_INBOUND || this == PARTITION_OUTBOUND;
         }
-
-        @JsonValue
-        public String getLabel() {
-            return name().toLowerCase(Locale.ROOT);
-        }
     }
 
     /** SOURCE and TARGET are the partitions of the migration. OWNER is the partition that owns the pair. */
-    public enum Victim {
+    public enum Victim implements Labeled {
         ZOOKEEPER,
         COORDINATOR,
         JOURNAL,
@@ -47,39 +40,24 @@ public final class Fault {
         GATEWAY,
         OWNER,
         SOURCE,
-        TARGET;
-
-        @JsonValue
-        public String getLabel() {
-            return name().toLowerCase(Locale.ROOT);
-        }
+        TARGET
     }
 
-    public enum Phase {
+    public enum Phase implements Labeled {
         NONE,
         PREPARE,
         SNAPSHOT,
         CATCH_UP,
         CUTOVER,
-        COMPLETED;
-
-        @JsonValue
-        public String getLabel() {
-            return name().toLowerCase(Locale.ROOT);
-        }
+        COMPLETED
     }
 
     /** What a killed node finds on its disk when it restarts. */
-    public enum DiskState {
+    public enum DiskState implements Labeled {
         INTACT,
         WIPED,
         /** A copy from before the warm-up. */
-        OLD;
-
-        @JsonValue
-        public String getLabel() {
-            return name().toLowerCase(Locale.ROOT);
-        }
+        OLD
     }
 
     public double atSeconds;

@@ -96,17 +96,17 @@ class NetworkCutHandlerTest {
     }
 
     @Test
-    void stallsOnlyTheOutputAndDeliversItInOrderAfterTheCut() throws InterruptedException {
+    void shouldStallOnlyTheOutputAndDeliverItInOrderAfterTheCut() throws InterruptedException {
         verifyOneWayCut(connector, connectorMember, acceptor, acceptorMember);
     }
 
     @Test
-    void stallsOnlyTheInputAndDeliversItInOrderAfterTheCut() throws InterruptedException {
+    void shouldStallOnlyTheInputAndDeliverItInOrderAfterTheCut() throws InterruptedException {
         verifyOneWayCut(acceptor, acceptorMember, connector, connectorMember);
     }
 
     @Test
-    void endsALongCutThroughTheSilenceTimeoutOfEachSide() throws InterruptedException {
+    void shouldEndALongCutThroughTheSilenceTimeoutOfEachSide() throws InterruptedException {
         openConnection();
         control.changeCutCount(connectorMember, acceptorMember, 1);
         control.changeCutCount(acceptorMember, connectorMember, 1);

@@ -39,7 +39,7 @@ class LoadShardTest {
     private SimulatedProcess generator;
 
     @Test
-    void followsTheRateAndKeepsTheBookAboveItsPreload() {
+    void shouldFollowTheRateAndKeepTheBookAboveItsPreload() {
         startLoad("""
                 duration_seconds: 3
                 warmup_seconds: 0
@@ -65,7 +65,7 @@ class LoadShardTest {
     }
 
     @Test
-    void keepsItsScheduleAndCountsTheWaitWhileTheGatewayIsPaused() {
+    void shouldKeepItsScheduleAndCountTheWaitWhileTheGatewayIsPaused() {
         startLoad(STEADY_LOAD);
         runForMillis(500);
         gatewayProcess.pause();
@@ -79,7 +79,7 @@ class LoadShardTest {
     }
 
     @Test
-    void countsRetriesInTheLatencyAndGivesUpAfterTheLastAttempt() {
+    void shouldCountRetriesInTheLatencyAndStopAfterTheLastAttempt() {
         startLoad(STEADY_LOAD);
         gateway.refusing = true;
         runForMillis(1000);
@@ -101,7 +101,7 @@ class LoadShardTest {
     }
 
     @Test
-    void recordsCommandsWithoutAResultAsNeverAccepted() {
+    void shouldRecordCommandsWithoutAResultAsNeverAccepted() {
         startLoad(STEADY_LOAD);
         gatewayProcess.kill();
         runForMillis(2100);
@@ -112,7 +112,7 @@ class LoadShardTest {
     }
 
     @Test
-    void retriesPreloadOrdersWithoutLimit() {
+    void shouldRetryPreloadOrdersWithoutLimit() {
         gateway.refusing = true;
         world.schedule(TimeUnit.MILLISECONDS.toNanos(400), () -> gateway.refusing = false);
         startLoad(

@@ -15,7 +15,7 @@ class OpenOrdersTest {
     private final OpenOrders orders = new OpenOrders(999_999, 4);
 
     @Test
-    void agreesWithAMapThroughRandomChanges() {
+    void shouldAgreeWithAMapThroughRandomChanges() {
         Map<Long, Long> priceById = new HashMap<>();
         for (long step = 1; step <= 100_000; step++) {
             if (priceById.isEmpty() || random.nextInt(1000) < 502) {
@@ -42,7 +42,7 @@ class OpenOrdersTest {
     }
 
     @Test
-    void choosesTheNewestOpenOrderAsTheRecentOne() {
+    void shouldChooseTheNewestOpenOrderAsTheRecentOne() {
         orders.addOrder(Side.BUY, 1, 1);
         long expectedId = orders.addOrder(Side.BUY, 2, 1);
         orders.removeOrder(orders.addOrder(Side.BUY, 3, 1));

@@ -37,7 +37,7 @@ class ReportBuilderTest {
     Path directory;
 
     @Test
-    void findsAWorstWindowThatSpansTwoSeconds() throws IOException {
+    void shouldFindAWorstWindowThatSpansTwoSeconds() throws IOException {
         // Six slow commands on each side of 5 s are under 1% of either whole second.
         Report report = buildReport(
                 millis -> millis < 0 ? 900_000 : millis >= 4994 && millis < 5006 ? 40_000 : millis < 2000 ? 100 : 200);
@@ -54,14 +54,14 @@ class ReportBuilderTest {
     }
 
     @Test
-    void hasAFiniteP99WhileAtMostOnePercentAreNeverAccepted() throws IOException {
+    void shouldHaveAFiniteP99WhileAtMostOnePercentAreNeverAccepted() throws IOException {
         Report report = buildReport(millis -> millis >= 5000 && millis < 5010 ? Sample.INFINITE_MICROS : 100);
         assertThat(report.populations().get("hot").worstWindowP99Ms()).isEqualTo(0.1);
         assertThat(report.populations().get("hot").maxMs()).isInfinite();
     }
 
     @Test
-    void writesAnInfiniteP99AsANumberAboveEveryLimit() throws IOException {
+    void shouldWriteAnInfiniteP99AsANumberAboveEveryLimit() throws IOException {
         Path file = directory.resolve("report.json");
         buildReport(millis -> millis >= 5000 && millis < 5011 ? Sample.INFINITE_MICROS : 100)
                 .writeFile(file);
@@ -74,7 +74,7 @@ class ReportBuilderTest {
     }
 
     @Test
-    void measuresTheCutoverFromBeforeTheSealToAfterTheEpochStart() throws IOException {
+    void shouldMeasureTheCutoverFromBeforeTheSealToAfterTheEpochStart() throws IOException {
         addMigration(3500, 4000, 4020);
         Report report = buildReport(millis -> switch (millis) {
             case 3989, 4121 -> 90_000;
@@ -91,7 +91,7 @@ class ReportBuilderTest {
     }
 
     @Test
-    void attributesEachGapToItsOwnFault() throws IOException {
+    void shouldAttributeEachGapToItsOwnFault() throws IOException {
         addFault(3.0, 1);
         addFault(6.0, 1);
         addFault(6.0, 2);

@@ -14,7 +14,7 @@ class CpuShareTest {
 
     @ParameterizedTest
     @ValueSource(doubles = {300_000, 5_000_000})
-    void reachesTheReplayRateOnASlowAndOnAFastMachine(double unrestrictedPerSecond) {
+    void shouldReachTheReplayRateOnASlowAndOnAFastMachine(double unrestrictedPerSecond) {
         for (int step = 0; step < 8; step++) {
             share.adjustFraction(createProgress(500_000, share.getFraction() * unrestrictedPerSecond), 160_000);
         }
@@ -22,7 +22,7 @@ class CpuShareTest {
     }
 
     @Test
-    void ignoresTheRateOfATargetWithoutBacklog() {
+    void shouldIgnoreTheRateOfATargetWithoutBacklog() {
         share.adjustFraction(createProgress(100, 80_000), 160_000);
         assertThat(share.getFraction()).isEqualTo(0.2);
     }

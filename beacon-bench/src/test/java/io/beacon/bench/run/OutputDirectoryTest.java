@@ -14,7 +14,7 @@ class OutputDirectoryTest {
     Path root;
 
     @Test
-    void replacesAnEarlierRunAndKeepsOtherFiles() throws IOException {
+    void shouldReplaceAnEarlierRunAndKeepOtherFiles() throws IOException {
         OutputDirectory output = new OutputDirectory(root);
         output.prepareDirectory(false);
         Path history = Files.createDirectories(output.getHistoryDirectory().resolve("old"));
@@ -27,10 +27,18 @@ class OutputDirectoryTest {
     }
 
     @Test
-    void refusesToDeleteADirectoryThatNoRunCreated() throws IOException {
+    void shouldRefuseToDeleteADirectoryThatNoRunCreated() throws IOException {
         Path cluster = Files.createDirectories(root.resolve("cluster"));
         assertThatThrownBy(() -> new OutputDirectory(root).prepareDirectory(false))
                 .hasMessageContaining("is not from a bench run");
         assertThat(cluster).exists();
+    }
+
+    @Test
+    void shouldRefuseToReplaceAReportThatNoRunCreated() throws IOException {
+        Path report = Files.writeString(root.resolve("report.html"), "another program's report");
+        assertThatThrownBy(() -> new OutputDirectory(root).prepareDirectory(false))
+                .hasMessageContaining("report.html exists and is not from a bench run");
+        assertThat(report).hasContent("another program's report");
     }
 }

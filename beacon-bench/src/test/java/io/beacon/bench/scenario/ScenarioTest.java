@@ -25,7 +25,7 @@ class ScenarioTest {
     Path directory;
 
     @Test
-    void everyPublishedScenarioIsValid() throws IOException {
+    void shouldAcceptEveryPublishedScenario() throws IOException {
         try (Stream<Path> files = Files.list(SCENARIO_DIRECTORY)) {
             assertThat(files).isNotEmpty().allSatisfy(file -> assertThat(
                             planScenario(Scenario.readFile(file)).getPeakPerSecond())
@@ -34,7 +34,7 @@ class ScenarioTest {
     }
 
     @Test
-    void sliceHasTheSpecifiedLoad() {
+    void shouldGiveSliceTheSpecifiedLoad() {
         LoadPlan plan = planScenario(Scenario.readFile(SCENARIO_DIRECTORY.resolve("slice.yaml")));
         assertThat(plan.getSessions()).hasSize(6000);
         assertThat(plan.getPeakPerSecond()).isEqualTo(39 * 3000 + 200_000);
@@ -42,7 +42,7 @@ class ScenarioTest {
     }
 
     @Test
-    void scalesRatesAndPreloads() {
+    void shouldScaleRatesAndPreloads() {
         Scenario scenario = Scenario.readFile(SCENARIO_DIRECTORY.resolve("slice.yaml"));
         scenario.scaleLoad(0.1);
         LoadPlan plan = planScenario(scenario);
@@ -51,7 +51,7 @@ class ScenarioTest {
     }
 
     @Test
-    void crashHasEachFaultOfEachPartyInEachPhase() {
+    void shouldGiveCrashEachFaultOfEachPartyInEachPhase() {
         List<Fault> faults = Scenario.readFile(SCENARIO_DIRECTORY.resolve("crash.yaml")).faults;
         for (Fault.Victim role : List.of(Fault.Victim.COORDINATOR, Fault.Victim.SOURCE, Fault.Victim.TARGET)) {
             for (Fault.Action action : List.of(Fault.Action.KILL, Fault.Action.PAUSE, Fault.Action.PARTITION)) {
@@ -64,7 +64,7 @@ class ScenarioTest {
     }
 
     @Test
-    void givesADominantSessionItsOwnShard() {
+    void shouldGiveADominantSessionItsOwnShard() {
         LoadPlan plan = createPlan("sessions: [{count: 1, weight: 100}, {count: 30, skew: 0}]");
         List<List<SessionPlan>> shards = plan.divideSessions(plan.getSessions(), 4);
         assertThat(shards).extracting(List::size).containsExactly(1, 10, 10, 10);
@@ -73,7 +73,7 @@ class ScenarioTest {
     }
 
     @Test
-    void demoIsReducedOnlyOnASmallMachine() {
+    void shouldReduceTheDemoOnlyOnASmallMachine() {
         DemoScenario small = DemoScenario.createForMachine(2, 8192);
         DemoScenario full = DemoScenario.createForMachine(64, 131_072);
         assertThat(small.reduced()).isTrue();
@@ -83,7 +83,7 @@ class ScenarioTest {
     }
 
     @Test
-    void surgeRisesFromTheScheduledRateAndReturnsToIt() {
+    void shouldStartAndEndASurgeAtTheScheduledRate() {
         PairPlan pair = createPlan("""
                         flows: [{schedule: [{at_seconds: 1, per_second: 100}, {at_seconds: 3, per_second: 300}]}]
                         surges: [{pairs: 1, at_seconds: 10, ramp_seconds: 2, hold_seconds: 3, decline_seconds: 4, per_second: 1300}]
@@ -93,7 +93,7 @@ class ScenarioTest {
     }
 
     @Test
-    void microburstsKeepTheMeanRate() {
+    void shouldKeepTheMeanRateWithMicrobursts() {
         PairPlan pair = createPlan(
                         "flows: [{per_second: 1000, microbursts: {interval_millis: 50, duration_millis: 5, factor: 4}}]")
                 .getPairs()
@@ -106,14 +106,14 @@ class ScenarioTest {
     }
 
     @Test
-    void pairSkewKeepsTheTotalRate() {
+    void shouldKeepTheTotalRateWithPairSkew() {
         LoadPlan plan = createPlan("flows: [{pairs: [4, 1-3], per_second: 25, pair_skew: 1}]");
         assertThat(plan.getPairs().stream().map(pair -> Math.round(pair.getMeanPerSecondAt(0))))
                 .containsExactly(24L, 16L, 12L, 48L);
     }
 
     @Test
-    void assignsEachCommandToTheFirstMatchingPopulation() {
+    void shouldAssignEachCommandToTheFirstMatchingPopulation() {
         LoadPlan plan = createPlan("""
                 sessions: [{count: 1, pairs: 1-3}, {count: 1, pairs: 2-4}]
                 surges: [{pairs: PAIR-1, per_second: 5000}]
@@ -142,7 +142,7 @@ class ScenarioTest {
                     events: [{action: reconnect, group: x}]     | names no session group
                     sessions: [{count: 1, pairs_per_session: 1}]| no session trades the pair PAIR-2
                     """)
-    void namesTheCauseOfAnInvalidFile(String yaml, String expectedMessage) {
+    void shouldNameTheCauseOfAnInvalidFile(String yaml, String expectedMessage) {
         assertThatThrownBy(() -> createPlan(yaml))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContaining(expectedMessage);

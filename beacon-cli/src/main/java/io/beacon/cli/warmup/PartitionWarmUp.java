@@ -16,17 +16,15 @@ import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.NetworkSecurity;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,7 +64,7 @@ public final class PartitionWarmUp {
     public static void runWarmUp(
             Member member, NetworkSecurity security, Path directory, PartitionSettings settings, Duration duration)
             throws IOException {
-        deleteDirectory(directory);
+        FileUtils.deleteDirectory(directory.toFile());
         // The warm-up runs on loopback, which the certificate need not cover.
         PartitionWarmUp warmUp = new PartitionWarmUp(
                 security.withServerName(member.host()), !FreePorts.isLoopback(member.getInternalAddress()));
@@ -91,7 +89,7 @@ public final class PartitionWarmUp {
         } finally {
             warmUp.environments.forEach(NettyEnvironment::close);
             warmUp.disks.forEach(FileDisk::close);
-            deleteDirectory(directory);
+            FileUtils.deleteDirectory(directory.toFile());
         }
     }
 
@@ -166,16 +164,6 @@ public final class PartitionWarmUp {
             PartitionLinks links = new PartitionLinks(driver, catalog, gatewayId);
             for (PairDefinition pair : catalog.pairs()) {
                 WarmUpTraffic.startTraffic(driver.getRandom(), links, gatewayId, pair.pairId());
-            }
-        }
-    }
-
-    private static void deleteDirectory(Path directory) throws IOException {
-        if (Files.exists(directory)) {
-            try (Stream<Path> paths = Files.walk(directory)) {
-                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                    Files.delete(path);
-                }
             }
         }
     }

@@ -19,6 +19,7 @@ import io.beacon.runtime.ClientTls;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,27 @@ public final class AdminClient {
     /** Returns the leader's view, or a follower's if there is no leader. Does not wait for an election. */
     public ClusterStatus getStatus() {
         return transport.readFromAny("/v1/status", ClusterStatus.class);
+    }
+
+    /** Returns the cluster's problems, or why its status is unknown, or null if it is ready. Does not throw. */
+    public @Nullable String getNotReadyReason() {
+        return getNotReadyReason(problem -> true);
+    }
+
+    /** As {@link #getNotReadyReason()}, for the problems of these members only. */
+    public @Nullable String getNotReadyReason(List<Member> members) {
+        return getNotReadyReason(
+                problem -> members.stream().anyMatch(member -> problem.startsWith(member.getName() + ":")));
+    }
+
+    private @Nullable String getNotReadyReason(Predicate<String> filter) {
+        try {
+            List<String> problems =
+                    getStatus().problems().stream().filter(filter).toList();
+            return problems.isEmpty() ? null : String.join("; ", problems);
+        } catch (AdminException e) {
+            return e.getMessage();
+        }
     }
 
     /** Polls until the cluster is ready. The TIMEOUT exception lists the remaining problems. */
@@ -134,13 +156,10 @@ public final class AdminClient {
                     .filter(pair -> pair.ownerPartitionId() == partitionId)
                     .map(ClusterStatus.PairStatus::pairId)
                     .toList();
-            boolean migrating = status.activeMigrations().stream()
-                    .anyMatch(migration -> migration.sourcePartitionId() == partitionId
-                            || migration.targetPartitionId() == partitionId);
-            return status.leader() && pairIds.isEmpty() && !migrating
+            return status.leader() && status.isDrained(partitionId)
                     ? null
-                    : "partition " + partitionId + " is not drained: pairIds=" + pairIds + ", migrating=" + migrating
-                            + ", leader=" + status.leader();
+                    : "partition " + partitionId + " is not drained: pairIds=" + pairIds + ", activeMigrationCount="
+                            + status.activeMigrations().size() + ", leader=" + status.leader();
         });
     }
 

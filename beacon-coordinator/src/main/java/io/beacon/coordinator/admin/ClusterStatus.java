@@ -84,4 +84,12 @@ public record ClusterStatus(
     public @Nullable PairStatus findPair(int pairId) {
         return pairs.stream().filter(pair -> pair.pairId() == pairId).findAny().orElse(null);
     }
+
+    /** Returns whether the partition owns no pair and takes part in no migration. */
+    public boolean isDrained(int partitionId) {
+        return pairs.stream().noneMatch(pair -> pair.ownerPartitionId() == partitionId)
+                && activeMigrations.stream()
+                        .noneMatch(migration -> migration.sourcePartitionId() == partitionId
+                                || migration.targetPartitionId() == partitionId);
+    }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.beacon.cluster.Member;
 import io.beacon.runtime.Address;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -29,11 +30,7 @@ public final class ZooKeeperMonitor implements AutoCloseable {
 
     @SuppressWarnings("FutureReturnValueIgnored") // close() ends the polling.
     public ZooKeeperMonitor(List<Member> members) {
-        threads = Executors.newScheduledThreadPool(members.size(), task -> {
-            Thread thread = new Thread(task, "zookeeper-monitor");
-            thread.setDaemon(true);
-            return thread;
-        });
+        threads = Executors.newScheduledThreadPool(members.size(), new DefaultThreadFactory("zookeeper-monitor", true));
         for (Member member : members) {
             reasonsByMemberName.put(member.getName(), "has not answered yet");
             threads.scheduleWithFixedDelay(() -> pollMember(member), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

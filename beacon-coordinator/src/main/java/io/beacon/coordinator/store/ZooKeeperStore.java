@@ -2,6 +2,7 @@ package io.beacon.coordinator.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -73,13 +74,7 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
                 .defaultData(new byte[0])
                 .build();
         storeThread = new ScheduledThreadPoolExecutor(
-                1,
-                task -> {
-                    Thread thread = new Thread(task, "coordinator-store");
-                    thread.setDaemon(true);
-                    return thread;
-                },
-                new ThreadPoolExecutor.DiscardPolicy());
+                1, new DefaultThreadFactory("coordinator-store", true), new ThreadPoolExecutor.DiscardPolicy());
     }
 
     @Override

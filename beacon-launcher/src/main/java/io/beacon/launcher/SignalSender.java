@@ -1,4 +1,4 @@
-package io.beacon.bench.run;
+package io.beacon.launcher;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -10,13 +10,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** Stops and continues processes through one shell, because starting one per signal takes milliseconds. Thread safe. */
-final class SignalSender implements AutoCloseable {
+public final class SignalSender implements AutoCloseable {
     private static final long STOP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long POLL_INTERVAL_NANOS = 50_000;
 
     private final Process shell;
 
-    SignalSender() {
+    public SignalSender() {
         try {
             shell = new ProcessBuilder(
                             "sh", "-c", "trap '' INT; while read -r name pid; do kill -s $name $pid; echo; done")
@@ -28,7 +28,7 @@ final class SignalSender implements AutoCloseable {
     }
 
     /** Sends SIGSTOP. Where /proc exists, returns only once the signal has taken effect. */
-    void stopProcess(ProcessHandle process) {
+    public void stopProcess(ProcessHandle process) {
         sendSignal("STOP", process);
         long startNanos = System.nanoTime();
         while (isScheduled(process) && System.nanoTime() - startNanos < STOP_TIMEOUT_NANOS) {
@@ -36,7 +36,7 @@ final class SignalSender implements AutoCloseable {
         }
     }
 
-    void continueProcess(ProcessHandle process) {
+    public void continueProcess(ProcessHandle process) {
         sendSignal("CONT", process);
     }
 
