@@ -27,6 +27,10 @@ class FaultInjector:
     def select_role(self, role, count=1):
         return self.random.sample(self.list_members(role), count)
 
+    def select_leader(self):
+        response = self.admin.send_request("leader")
+        return [response["coordinator"]] if response else []
+
     def select_migration_parties(self, *party_names):
         """Starts a migration of the hot pair, and returns at a random time in its course."""
         for _ in range(50):
@@ -43,7 +47,7 @@ class FaultInjector:
             lambda: self.select_migration_parties("source", "target"),
             lambda: self.select_migration_parties("source") + self.select_role("gateway"),
             lambda: self.select_migration_parties("target") + self.select_role("journal"),
-            lambda: self.select_migration_parties("source") + self.select_role("coordinator"),
+            lambda: self.select_leader() + self.select_migration_parties("source"),
             lambda: self.select_migration_parties() + self.select_role("gateway"),
             lambda: self.select_migration_parties() + self.list_members("coordinator"),
             lambda: self.select_role("gateway") + self.select_role("feed"),
@@ -76,7 +80,7 @@ class FaultInjector:
             if (status := self.admin.send_request("status")) and status["ready"]:
                 return
             if time.monotonic() > deadline:
-                raise TimeoutError(f"the cluster is not ready after {READY_TIMEOUT_SECONDS} s: {status=}")
+                raise TimeoutError(f"the cluster is not ready after {READY_TIMEOUT_SECONDS} s: {status and status['problems']}")
 
     def inject_faults(self):
         deadline, selections = time.monotonic() + self.arguments.duration_seconds, []

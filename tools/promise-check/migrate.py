@@ -16,16 +16,18 @@ class AdminClient:
         self.tls_context = ssl.create_default_context(cafile=ca_file) if ca_file else None
 
     def send_request(self, path, body=None):
-        """Returns the response of the first coordinator that accepts the request, or None."""
+        """Returns the leader's response, or None if no coordinator accepts the request."""
         for url in self.urls:
             request = urllib.request.Request(f"{url}/v1/{path}", None if body is None else json.dumps(body).encode(),
                                              {"Authorization": f"Bearer {self.token}"})
             try:
                 with urllib.request.urlopen(request, timeout=1, context=self.tls_context) as response:
-                    self.urls.sort(key=url.__ne__)
-                    return json.load(response)
+                    result = json.load(response)
             except (OSError, http.client.HTTPException):
                 continue
+            if result.get("leader", True):  # A follower answers some requests too.
+                self.urls.sort(key=url.__ne__)
+                return result
         return None
 
     def request_migration(self, pair_id, target_partition_id):
