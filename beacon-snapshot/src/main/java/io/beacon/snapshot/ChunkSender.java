@@ -11,7 +11,15 @@ import org.agrona.DirectBuffer;
 /** Sends the chunks of a prefetcher on one connection, as fragments within a congestion window and a rate limit. */
 final class ChunkSender {
     /** Copying and writing this many bytes takes the environment's thread about 100 microseconds. */
-    private static final int MAX_BYTES_PER_POLL = 192 << 10;
+    private static final int MIN_POLL_LIMIT_BYTES = 192 << 10;
+
+    private static final int MAX_POLL_LIMIT_BYTES = 1536 << 10;
+
+    /**
+     * A saturated thread polls rarely, so the limit grows with the time between polls. The transfer that ends its
+     * overload then takes as long as on an idle thread. See journal/overload.md.
+     */
+    private static final double POLL_LIMIT_BYTES_PER_NANO = 0.5;
 
     private final Environment environment;
     private final Connection connection;
@@ -57,19 +65,22 @@ final class ChunkSender {
         long busyNanos = environment.getBusyNanos();
         pollIntervalNanos = Math.max(busyNanos - lastPollBusyNanos, pollIntervalNanos - pollIntervalNanos / 4);
         lastPollBusyNanos = busyNanos;
+        double scaledBytes = Math.min(pollIntervalNanos * POLL_LIMIT_BYTES_PER_NANO, MAX_POLL_LIMIT_BYTES);
+        int limitBytes = Math.max(MIN_POLL_LIMIT_BYTES, (int) scaledBytes);
         int sentBytes = 0;
-        while (sentBytes < MAX_BYTES_PER_POLL) {
+        while (sentBytes < limitBytes) {
             int length = sendFragment();
             if (length == 0) {
                 break;
             }
             sentBytes += length;
         }
-        if (sentBytes > 0) {
-            // The pollers after this one must not delay the fragments, or the delay would count as queueing.
+        if (sentBytes > 0 && limitBytes == MIN_POLL_LIMIT_BYTES) {
+            // The pollers after this one must not delay the fragments, or the delay would count as queueing. A
+            // saturated thread leaves the write to the end of the round, where another thread can make it.
             connection.flush();
         }
-        return sentBytes >= MAX_BYTES_PER_POLL;
+        return sentBytes >= limitBytes;
     }
 
     /** Ignores every frame other than a ChunkAck. */
