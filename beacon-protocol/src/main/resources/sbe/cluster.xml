@@ -240,7 +240,8 @@
     <field name="observedEpoch" id="2" type="int64"/>
   </sbe:message>
 
-  <!-- Coordinator to partition: keep a standby. Ignored if the partition holds the pair. -->
+  <!-- Coordinator to partition: keep a standby. A migration's source keeps its book after the handoff.
+       Otherwise ignored if the partition holds the pair. -->
   <sbe:message name="FollowPair" id="131">
     <field name="pairId" id="1" type="int32"/>
   </sbe:message>

@@ -30,8 +30,8 @@ final class Leader {
         catalogs = new CatalogKeeper(context, control, store, records, distributeCatalog);
         placements = new Placements(context, store, records);
         ownership = new OwnershipReconciler(context, control, placements);
-        migrations = new MigrationDriver(context, control, placements, ownership, store, records);
         standbys = new StandbyPlanner(context, control, ownership);
+        migrations = new MigrationDriver(context, control, placements, ownership, standbys, store, records);
         tradingStatuses = new TradingStatusChanges(context);
         cancellations = new AccountCancellations(context, control, catalogs);
         requests = new PendingRequests(clock);

@@ -35,6 +35,7 @@ final class MigrationDriver {
     private final ControlState control;
     private final Placements placements;
     private final OwnershipReconciler ownership;
+    private final StandbyPlanner standbys;
     private final MigrationLog log;
     private final MigrationPolicy policy;
     private final StoredRecord record;
@@ -49,12 +50,14 @@ final class MigrationDriver {
             ControlState control,
             Placements placements,
             OwnershipReconciler ownership,
+            StandbyPlanner standbys,
             CoordinatorStore store,
             Map<String, String> records) {
         this.context = context;
         this.control = control;
         this.placements = placements;
         this.ownership = ownership;
+        this.standbys = standbys;
         log = context.migrations;
         policy = new MigrationPolicy(context.settings.policy());
         record = new StoredRecord(store, KEY, () -> new MigrationRecord.History(log.getRecords()));
@@ -100,6 +103,7 @@ final class MigrationDriver {
         log.putRecord(migration);
         sentNanos.put(migration.migrationId(), context.clock.getNanos());
         context.instructions.sendMigrate(owner.partition, migration);
+        standbys.retainSourceIfNeeded(owner, targetPartitionId);
         storedChangeCount = log.getChangeCount();
         record.writeDocument();
         LOG.info(

@@ -76,6 +76,30 @@ final class StandbyPlanner {
         unprotected.forEach(this::orderStandby);
     }
 
+    /**
+     * Makes the source of a starting migration the pair's standby, if it needs one and has no other. A new standby would
+     * take seconds to load the checkpoint and replay the journal.
+     */
+    void retainSourceIfNeeded(PairCopy owner, int targetPartitionId) {
+        PartitionView source = owner.partition;
+        boolean hasStandby = owner.pair.copies.stream()
+                .anyMatch(copy -> copy.role == PairRole.STANDBY
+                        && copy.partition.getId() != targetPartitionId
+                        && !copy.partition.member.spare()
+                        && context.failures.isRunning(copy.partition));
+        long recoveryMillis = estimateRecoveryMillis(owner, context);
+        if (!hasStandby
+                && recoveryMillis > context.settings.recoveryTargetMillis()
+                && canHostStandby(source, owner.pair)) {
+            LOG.info(
+                    "retaining a migration's source as a standby: pairId={}, partitionId={}, estimatedRecoveryMillis={}",
+                    owner.pair.getId(),
+                    source.getId(),
+                    recoveryMillis);
+            context.instructions.sendFollow(source, owner.pair);
+        }
+    }
+
     /** Returns whether the pair keeps a standby. */
     private boolean keepOneStandby(PairView pair) {
         boolean needed = !clock.hasElapsed(neededNanos.getOrDefault(pair.getId(), RunClock.NEVER), RETENTION_MILLIS);
@@ -118,7 +142,7 @@ final class StandbyPlanner {
 
     private void orderStandby(PairCopy owner) {
         PartitionView host = context.view.partitions.stream()
-                .filter(partition -> owner.pair.findCopy(partition) == null && canHostStandby(partition))
+                .filter(partition -> owner.pair.findCopy(partition) == null && canHostStandby(partition, owner.pair))
                 .min(Comparator.comparing((PartitionView partition) ->
                                 partition.member.host().equals(owner.partition.member.host()))
                         .thenComparingLong(this::countStandbys)
@@ -135,7 +159,7 @@ final class StandbyPlanner {
         }
     }
 
-    private boolean canHostStandby(PartitionView partition) {
+    private boolean canHostStandby(PartitionView partition, PairView pair) {
         return context.failures.isReady(partition)
                 && !partition.member.spare()
                 && !control.drainingPartitionIds.contains(partition.getId())
@@ -145,7 +169,8 @@ final class StandbyPlanner {
                 && clock.hasElapsed(yieldedNanos.getOrDefault(partition.getId(), RunClock.NEVER), YIELD_MILLIS)
                 && countStandbys(partition) < context.settings.maxStandbyCountPerPartition()
                 && partition.getPairs(PairRole.OWNER).stream()
-                        .noneMatch(pair -> pair.surge.getState().isHot());
+                        .noneMatch(
+                                other -> other != pair && other.surge.getState().isHot());
     }
 
     private long countStandbys(PartitionView partition) {

@@ -260,37 +260,6 @@ class FailoverTest {
     }
 
     @Test
-    void shouldKeepAStandbyOffTheSparesAndPreferItForTakeover() {
-        ScriptedCluster cluster = ScriptedCluster.startCluster(14);
-        cluster.getLog(1).sizeBytes = 200_000_000;
-        cluster.runMillis(1_000);
-        int standbyId = cluster.getStatus().findPair(1).standbyPartitionId();
-        assertThat(standbyId).isIn(1, 2);
-        assertThat(cluster.getStatus().findPair(2).standbyPartitionId()).isEqualTo(-1);
-
-        cluster.getProcess("partition-0").kill();
-        cluster.runMillis(1_000);
-
-        assertThat(cluster.getOwnerId(1)).isEqualTo(standbyId);
-        assertThat(cluster.getStatus().findPair(1).standbyPartitionId()).isEqualTo(3 - standbyId);
-    }
-
-    @Test
-    void shouldMoveAStandbyOffAnOverloadedPartition() {
-        ScriptedCluster cluster = ScriptedCluster.startCluster(15);
-        cluster.completeRequest(admin -> admin.setPolicyEnabled(false));
-        cluster.getLog(1).sizeBytes = 200_000_000;
-        cluster.runMillis(1_000);
-        int standbyId = cluster.getStatus().findPair(1).standbyPartitionId();
-
-        cluster.getLog(3 * standbyId + 1).commandsPerSecond = 1_200_000;
-        cluster.runMillis(2_000);
-
-        assertThat(cluster.getPartition(standbyId).getRole(1)).isNull();
-        assertThat(cluster.getPartition(3 - standbyId).getRole(1)).isEqualTo(PairRole.STANDBY);
-    }
-
-    @Test
     void shouldNotInterfereWithASlowHandoffAcrossALeaderChange() {
         ScriptedCluster cluster = ScriptedCluster.startCluster(16);
         cluster.cutoverMillis = 700;

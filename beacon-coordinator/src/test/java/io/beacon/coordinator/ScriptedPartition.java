@@ -51,6 +51,7 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
         long epoch;
         long prepareEpochNanos;
         long endEpochNanos;
+        boolean retainsCopy;
         MigrationPhase phase = MigrationPhase.SNAPSHOT;
         AbortReason abortReason = AbortReason.NONE;
     }
@@ -106,6 +107,7 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
                 if (!copies.containsKey(pairId)) {
                     setRole(pairId, PairRole.STANDBY, cluster.getLog(pairId).epoch);
                 }
+                migrations.stream().filter(known -> known.pairId == pairId).forEach(known -> known.retainsCopy = true);
             }
             case ReleasePairDecoder.TEMPLATE_ID -> {
                 var request = Messages.wrapMessage(new ReleasePairDecoder(), buffer, offset);
@@ -249,7 +251,11 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
             }
             log.epoch = Epochs.getNextHandoffEpoch(migration.epoch);
             target.setRole(migration.pairId, PairRole.OWNER, log.epoch);
-            copies.remove(migration.pairId);
+            if (migration.retainsCopy) {
+                setRole(migration.pairId, PairRole.STANDBY, log.epoch);
+            } else {
+                copies.remove(migration.pairId);
+            }
             migration.phase = MigrationPhase.COMPLETED;
             migration.endEpochNanos = environment.getEpochNanos();
             // The target reports with its next heartbeat, so the coordinator sees the pair without an owner.

@@ -70,11 +70,14 @@ final class CoordinatorRequests {
     }
 
     private void followPair(FollowPairDecoder request) {
-        if (context.pairs.findPair(request.pairId()) == null) {
+        HostedPair pair = context.pairs.findPair(request.pairId());
+        if (pair == null) {
             FollowedPair follower = createFollower(request.pairId());
             if (follower != null) {
                 follower.loadCheckpoint();
             }
+        } else if (pair instanceof OwnedPair owned) {
+            owned.followAfterMigration();
         }
     }
 

@@ -179,6 +179,13 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         migration.start(targetAddress);
     }
 
+    /** Keeps the book as a standby once the running migration, if any, has completed. */
+    void followAfterMigration() {
+        if (migration != null) {
+            migration.retainCopy();
+        }
+    }
+
     void abortMigration(long migrationId, AbortReason reason) {
         if (migration != null && migration.getMigrationId() == migrationId && !sealed) {
             migration.abort(reason);

@@ -50,6 +50,7 @@ final class SourceMigration implements ConnectionHandler {
     private @Nullable CatchUp catchUp;
     private long targetIncarnation;
     private boolean freezePending;
+    private boolean retainsCopy;
     private long targetStepCount = -1;
     private long progressNanos;
 
@@ -68,6 +69,10 @@ final class SourceMigration implements ConnectionHandler {
 
     long getMigrationId() {
         return report.migrationId;
+    }
+
+    void retainCopy() {
+        retainsCopy = true;
     }
 
     /** Returns the first entry that must stay in memory for the handoff. */
@@ -102,7 +107,11 @@ final class SourceMigration implements ConnectionHandler {
             case HandoffConfirmedDecoder.TEMPLATE_ID -> {
                 report.enterPhase(MigrationPhase.COMPLETED);
                 close();
-                pair.release();
+                if (retainsCopy) {
+                    pair.becomeFollower();
+                } else {
+                    pair.release();
+                }
             }
             default -> {
                 if (sender != null) {
