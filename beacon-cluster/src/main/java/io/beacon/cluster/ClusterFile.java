@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A validated cluster file. Paths in it are relative to its directory. Invalid input throws ConfigurationException. */
 public final class ClusterFile {
@@ -45,6 +46,11 @@ public final class ClusterFile {
         this.sourceName = sourceName;
         document = YamlFiles.convertNode(content, ClusterDocument.class, sourceName);
         catalog = new CatalogParser(document, sourceName).parseCatalog();
+        rejectHomePath("data_directory", document.dataDirectory);
+        rejectHomePath("secret_file", document.secretFile);
+        rejectHomePath("tls.certificate_file", document.tls.certificateFile);
+        rejectHomePath("tls.key_file", document.tls.keyFile);
+        rejectHomePath("tls.ca_file", document.tls.caFile);
         requireKnownSections("settings", document.settings, SETTINGS_SECTIONS);
         requireKnownSections("processes", document.processes, PROCESS_SECTIONS);
         for (Role role : Role.values()) {
@@ -178,6 +184,13 @@ public final class ClusterFile {
         ProcessSettings common = applySection(
                 "processes", document.processes, ALL_PROCESSES_SECTION, ProcessSettings.createDefault(role));
         return applySection("processes", document.processes, role.getLabel(), common);
+    }
+
+    /** Only a shell expands "~"; here it would name a new directory beside the cluster file. */
+    private void rejectHomePath(String key, @Nullable String value) {
+        if (value != null && value.startsWith("~")) {
+            throw new ConfigurationException(sourceName, key, "~ is not expanded; write the full path of " + value);
+        }
     }
 
     private void requireProtection(Address address) {

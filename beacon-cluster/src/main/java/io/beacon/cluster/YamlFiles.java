@@ -30,8 +30,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.yaml.snakeyaml.error.Mark;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
 
@@ -41,7 +43,11 @@ import org.yaml.snakeyaml.error.MarkedYAMLException;
  */
 public final class YamlFiles {
     private static final String BYTE_ORDER_MARK = "\uFEFF";
-    private static final String NO_BREAK_SPACE = "\u00A0";
+
+    /** A no-break space where YAML expects white space: in the indentation, after an indicator, or at the end of a line. */
+    private static final Pattern MISPLACED_NO_BREAK_SPACE =
+            Pattern.compile("^(\\s*|[^#]*[:,-]\\s*)\u00A0|^[^#]*\u00A0\\s*(#|$)");
+
     private static final Set<Class<?>> INTEGER_TYPES = Set.of(int.class, long.class, Integer.class, Long.class);
     private static final PropertyNamingStrategies.SnakeCaseStrategy SNAKE_CASE =
             new PropertyNamingStrategies.SnakeCaseStrategy();
@@ -85,6 +91,7 @@ public final class YamlFiles {
     public static ObjectNode parseTree(String text, String sourceName) {
         JsonNode root;
         String content = text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
+        rejectNoBreakSpaces(content, sourceName);
         try {
             rejectAmbiguousScalars(content);
             root = MAPPER.readTree(content);
@@ -143,6 +150,17 @@ public final class YamlFiles {
         Files.writeString(file, MAPPER.writeValueAsString(content));
     }
 
+    /** YAML would make the character part of a key or a value, or report an error on another line. */
+    private static void rejectNoBreakSpaces(String content, String sourceName) {
+        List<String> lines = content.lines().toList();
+        for (int index = 0; index < lines.size(); index++) {
+            if (MISPLACED_NO_BREAK_SPACE.matcher(lines.get(index)).find()) {
+                throw new ConfigurationException(
+                        sourceName, "line " + (index + 1), "replace the no-break space (U+00A0) with a space");
+            }
+        }
+    }
+
     /** Jackson would read an alias as the anchor's name, and an integer with a leading zero as octal. */
     private static void rejectAmbiguousScalars(String content) throws IOException {
         try (YAMLParser parser = MAPPER.getFactory().createParser(content)) {
@@ -161,10 +179,8 @@ public final class YamlFiles {
 
     private static ConfigurationException describeSyntaxError(MarkedYAMLException error, String sourceName) {
         Mark mark = error.getContextMark() == null ? error.getProblemMark() : error.getContextMark();
-        String line = mark.get_snippet(0, Integer.MAX_VALUE).lines().findFirst().orElse("");
-        String cause =
-                line.contains(NO_BREAK_SPACE) ? "replace the no-break space (U+00A0) with a space" : error.getProblem();
-        return new ConfigurationException(sourceName, "line " + (mark.getLine() + 1), cause);
+
+        return new ConfigurationException(sourceName, "line " + (mark.getLine() + 1), error.getProblem());
     }
 
     private static JsonNode mergeValue(Object defaultValue, JsonNode override) {

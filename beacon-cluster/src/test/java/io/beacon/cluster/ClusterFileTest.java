@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterFileTest {
     public record Limits(int maxCount, double maxFraction) {}
@@ -81,6 +82,7 @@ class ClusterFileTest {
             gateways: [other.example]                    | secret_file: required because other.example is not a loopback
             host: 192.0.2.1                              | secret_file: required because 192.0.2.1 is not a loopback
             {host: 192.0.2.1, secret_file: secret}       | tls.enabled: required because 192.0.2.1 is not a loopback
+            data_directory: ~/beacon                     | data_directory: ~ is not expanded
             tls: {between_nodes: true}                   | tls.enabled: must be true
             tls: {certificate_file: server.pem}          | tls.enabled: must be true
             pairs: [{symbol: A}, {symbol: A}]            | pairs[1].symbol: another pair is called A
@@ -105,6 +107,20 @@ class ClusterFileTest {
         assertThatThrownBy(() -> readText(text).getSettings("feed", DEFAULTS))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageStartingWith(directory.resolve("cluster.yaml") + ": " + expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "host:\u00A0localhost",
+                "host: \u00A0localhost",
+                "host: localhost\u00A0",
+                "host: localhost\u00A0# comment",
+                "\u00A0host: localhost"
+            })
+    void shouldNameLineOfMisplacedNoBreakSpace(String line) {
+        assertThatThrownBy(() -> readText("# a comment:\u00A0\n" + line + "\ngateways: 1\n"))
+                .hasMessageEndingWith("line 2: replace the no-break space (U+00A0) with a space");
     }
 
     @Test

@@ -1,5 +1,9 @@
 package io.beacon.coordinator;
 
+import static io.beacon.cluster.SettingChecks.requireAtLeast;
+import static io.beacon.cluster.SettingChecks.requirePositive;
+import static io.beacon.cluster.SettingChecks.requireRange;
+
 import io.beacon.coordinator.policy.PolicySettings;
 
 /**
@@ -40,14 +44,17 @@ public record CoordinatorSettings(
                     + " max_heartbeat_timeout_millis: heartbeat_timeout_millis=" + heartbeatTimeoutMillis
                     + ", max_heartbeat_timeout_millis=" + maxHeartbeatTimeoutMillis);
         }
-        if (checkpointLoadBytesPerSecond <= 0 || replayEntriesPerSecond <= 0) {
-            throw new IllegalArgumentException("rates must be positive: checkpoint_load_bytes_per_second="
-                    + checkpointLoadBytesPerSecond + ", replay_entries_per_second=" + replayEntriesPerSecond);
-        }
-        if (migrationHistoryCount < 1 || migrationHistoryCount > 5_000) {
-            throw new IllegalArgumentException(
-                    "migration_history_count must be from 1 to 5000: migration_history_count=" + migrationHistoryCount);
-        }
+        requireAtLeast("reconnect_grace_millis", reconnectGraceMillis, 0);
+        requireAtLeast("placement_timeout_millis", placementTimeoutMillis, 0);
+        requirePositive("handoff_timeout_millis", handoffTimeoutMillis);
+        requirePositive("takeover_timeout_millis", takeoverTimeoutMillis);
+        requirePositive("commit_stall_timeout_millis", commitStallTimeoutMillis);
+        requireAtLeast("recovery_target_millis", recoveryTargetMillis, 0);
+        requirePositive("checkpoint_load_bytes_per_second", checkpointLoadBytesPerSecond);
+        requirePositive("replay_entries_per_second", replayEntriesPerSecond);
+        requireAtLeast("max_standby_count_per_partition", maxStandbyCountPerPartition, 0);
+        requireRange("migration_history_count", migrationHistoryCount, 1, 5_000);
+        requirePositive("zookeeper_session_timeout_millis", zookeeperSessionTimeoutMillis);
         if (!zookeeperRootPath.matches("(/[\\w-]+)+")) {
             throw new IllegalArgumentException(
                     "zookeeper_root_path must be a path such as /beacon: zookeeper_root_path=" + zookeeperRootPath);

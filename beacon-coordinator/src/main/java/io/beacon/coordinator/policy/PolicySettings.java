@@ -1,5 +1,8 @@
 package io.beacon.coordinator.policy;
 
+import static io.beacon.cluster.SettingChecks.requireAtLeast;
+import static io.beacon.cluster.SettingChecks.requirePositive;
+
 /**
  * The thresholds of docs/migration-policy.md.
  *
@@ -32,7 +35,7 @@ public record PolicySettings(
         int maxConcurrentMigrationCount) {
 
     public PolicySettings {
-        if (surgeFactor <= 2) {
+        if (!(surgeFactor > 2)) {
             throw new IllegalArgumentException("surge_factor must be above 2: surge_factor=" + surgeFactor);
         }
         if (!(overloadUtilization > 0 && overloadUtilization <= 1 && targetUtilization > 0 && targetUtilization <= 1)) {
@@ -50,11 +53,13 @@ public record PolicySettings(
                     + " hot_commands_per_second: min_hot_commands_per_second=" + minHotCommandsPerSecond
                     + ", hot_commands_per_second=" + hotCommandsPerSecond);
         }
-        if (confirmationMillis <= 0 || maxConcurrentMigrationCount <= 0) {
-            throw new IllegalArgumentException("confirmation_millis and max_concurrent_migration_count must be"
-                    + " positive: confirmation_millis=" + confirmationMillis + ", max_concurrent_migration_count="
-                    + maxConcurrentMigrationCount);
-        }
+        requirePositive("confirmation_millis", confirmationMillis);
+        requireAtLeast("overload_queue_delay_micros", overloadQueueDelayMicros, 0);
+        requireAtLeast("cool_down_millis", coolDownMillis, 0);
+        requireAtLeast("retry_delay_millis", retryDelayMillis, 0);
+        requireAtLeast("target_exclusion_millis", targetExclusionMillis, 0);
+        requireAtLeast("operator_abort_hold_millis", operatorAbortHoldMillis, 0);
+        requirePositive("max_concurrent_migration_count", maxConcurrentMigrationCount);
     }
 
     public static PolicySettings createDefault() {
