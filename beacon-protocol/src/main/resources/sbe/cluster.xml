@@ -71,9 +71,17 @@
     <field name="epoch" id="3" type="int64"/>
   </sbe:message>
 
-  <!-- Consumer to partition: send the outcomes after cursor that name gatewayId, or all outcomes if it is 0.
+  <!-- Partition to consumer, before the first Route and after each change. The payload is int32 values: revokedCount
+         revoked session identifiers, and then the disabled accounts. The highest catalogVersion wins. -->
+    <sbe:message name="AccessUpdate" id="109">
+        <field name="catalogVersion" id="1" type="int64"/>
+        <field name="revokedCount" id="2" type="int32"/>
+    </sbe:message>
+
+    <!-- Consumer to partition: send the outcomes after cursor that name gatewayId, or all outcomes if it is 0.
        Cursor -1 means the newest outcome. It replaces the earlier subscription of this connection to the pair. The
-       owner answers at once with an OutcomeBatch, which may be empty. -->
+       owner answers at once with an OutcomeBatch, which may be empty. While it reaches the journal, it sends a feed
+         another empty one twice a second. -->
   <sbe:message name="Subscribe" id="102">
     <field name="pairId" id="1" type="int32"/>
     <field name="subscriptionId" id="2" type="int32"/>
@@ -189,6 +197,8 @@
       <field name="restingOrderCount" id="16" type="int64"/>
       <field name="sizeBytes" id="17" type="int64"/>
       <field name="migrationId" id="18" type="int64"/>
+            <!-- Committed entries that the journal has lost, according to a takeover; normally 0. -->
+            <field name="lostEntryCount" id="30" type="int64"/>
     </group>
   </sbe:message>
 
@@ -234,10 +244,12 @@
   </sbe:message>
 
   <!-- Coordinator to partition: become the owner in a term above observedEpoch. Ignored while the partition is
-       taking over, owns the pair, or knows of an epoch above observedEpoch that it reports. -->
+       taking over, owns the pair, or knows of an epoch above observedEpoch that it reports. observedSequence is the
+         highest entry that any partition has reported as applied; the takeover adopts no shorter log. -->
   <sbe:message name="TakeOverPair" id="130">
     <field name="pairId" id="1" type="int32"/>
     <field name="observedEpoch" id="2" type="int64"/>
+        <field name="observedSequence" id="3" type="int64"/>
   </sbe:message>
 
   <!-- Coordinator to partition: keep a standby. A migration's source keeps its book after the handoff.
@@ -270,8 +282,15 @@
 
   <!-- Coordinator to owner; the payload is one TRADING_STATUS or CANCEL_ACCOUNT entry. -->
   <sbe:message name="SubmitEntry" id="135">
-    <field name="pairId" id="1" type="int32"/>
-  </sbe:message>
+        <field name="pairId" id="1" type="int32"/>
+        <field name="requestId" id="2" type="int64"/>
+    </sbe:message>
+
+    <!-- Owner to each coordinator: the entry of a SubmitEntry has committed and is applied. It may be lost. -->
+    <sbe:message name="EntryApplied" id="136">
+        <field name="pairId" id="1" type="int32"/>
+        <field name="requestId" id="2" type="int64"/>
+    </sbe:message>
 
   <!-- Source to target: the first message on the connection of a migration. The target refuses by closing it. -->
   <sbe:message name="MigrationOffer" id="140">

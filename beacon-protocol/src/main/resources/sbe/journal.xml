@@ -115,7 +115,8 @@
 
   <!-- Replica to reader or peer; the payload is entries. failed means that the target is absent or a file is
        unreadable. previousEpoch is the epoch of entry firstSequence - 1. Also in a failed result, the entries from
-       firstSequence to epochCommittedSequence, if any, are committed and have firstEpoch. -->
+       firstSequence to epochCommittedSequence, if any, are committed and have firstEpoch. lastSequence is the end of
+         the log, committed or not, or -1 from a learner. -->
   <sbe:message name="JournalReadResult" id="211">
     <field name="requestId" id="1" type="int64"/>
     <field name="firstSequence" id="2" type="int64"/>
@@ -124,6 +125,7 @@
     <field name="failed" id="5" type="BooleanType"/>
     <field name="firstEpoch" id="6" type="int64"/>
     <field name="epochCommittedSequence" id="7" type="int64"/>
+        <field name="lastSequence" id="8" type="int64"/>
   </sbe:message>
 
   <!-- Learner to peer: merge incarnationVector, sync, and answer with JournalRecoveryState. -->
@@ -131,11 +133,13 @@
     <field name="incarnationVector" id="1" type="int64"/>
   </sbe:message>
 
-  <!-- Peer to learner. requestVector repeats the vector of the request. -->
+  <!-- Peer to learner. requestVector repeats the vector of the request. incomplete means that the peer's disk was
+         empty or damaged and has not caught up since. -->
   <sbe:message name="JournalRecoveryState" id="221">
     <field name="requestVector" id="1" type="int64"/>
     <field name="incarnationVector" id="2" type="int64"/>
-    <group name="pairs" id="3" dimensionType="largeGroupSizeEncoding">
+    <field name="incomplete" id="10" type="BooleanType"/>
+        <group name="pairs" id="3" dimensionType="largeGroupSizeEncoding">
       <field name="pairId" id="4" type="int32"/>
       <field name="partitionId" id="5" type="int32"/>
       <field name="promisedEpoch" id="6" type="int64"/>

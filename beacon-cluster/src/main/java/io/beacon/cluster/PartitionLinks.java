@@ -2,6 +2,7 @@ package io.beacon.cluster;
 
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.AccessUpdateDecoder;
 import io.beacon.protocol.codec.CommandBatchEncoder;
 import io.beacon.protocol.codec.ConsumerHelloEncoder;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
@@ -41,16 +42,38 @@ public final class PartitionLinks {
     private final OutcomeBatchDecoder outcomeBatchDecoder = new OutcomeBatchDecoder();
     private final SubscriptionRejectedDecoder rejectionDecoder = new SubscriptionRejectedDecoder();
     private int lastSubscriptionId;
+    private AccessLists accessLists;
+    private boolean accessListsConfirmed;
+    private Runnable accessListener = () -> {};
 
     /** Subscriptions select the outcomes that name gatewayId, or all outcomes if it is 0. */
     public PartitionLinks(Environment environment, Catalog catalog, int gatewayId) {
         this.environment = environment;
         this.gatewayId = gatewayId;
+        accessLists = AccessLists.copyFromCatalog(catalog);
         updateCatalog(catalog);
+    }
+
+    /** Returns the newest lists of any catalog or partition. */
+    public AccessLists getAccessLists() {
+        return accessLists;
+    }
+
+    /** Returns whether a partition has had its turn to send newer lists than those that this node started with. */
+    public boolean areAccessListsConfirmed() {
+        return accessListsConfirmed;
+    }
+
+    /** The listener runs when a partition has sent newer lists. */
+    public void setAccessListener(Runnable listener) {
+        accessListener = listener;
     }
 
     /** Connects to each partition that is new or has a new address. */
     public void updateCatalog(Catalog catalog) {
+        if (catalog.version() >= accessLists.catalogVersion()) {
+            accessLists = AccessLists.copyFromCatalog(catalog);
+        }
         for (Member member : catalog.getMembers(Role.PARTITION)) {
             PartitionLink previous = linksByPartitionId.get(member.index());
             if (previous == null || !previous.address.equals(member.getInternalAddress())) {
@@ -163,6 +186,7 @@ public final class PartitionLinks {
         public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
             switch (Messages.getTemplateId(buffer, offset)) {
                 case OutcomeBatchDecoder.TEMPLATE_ID -> onOutcomeBatch(buffer, offset, length);
+                case AccessUpdateDecoder.TEMPLATE_ID -> onAccessUpdate(buffer, offset, length);
                 case RouteDecoder.TEMPLATE_ID -> onRoute(Messages.wrapMessage(routeDecoder, buffer, offset));
                 case SubscriptionRejectedDecoder.TEMPLATE_ID ->
                     onRejection(Messages.wrapMessage(rejectionDecoder, buffer, offset));
@@ -178,7 +202,17 @@ public final class PartitionLinks {
             }
         }
 
+        private void onAccessUpdate(DirectBuffer buffer, int offset, int length) {
+            AccessLists previous = accessLists;
+            accessLists = previous.applyUpdate(buffer, offset, length);
+            accessListsConfirmed = true;
+            if (!accessLists.hasSameContent(previous)) {
+                accessListener.run();
+            }
+        }
+
         private void onRoute(RouteDecoder route) {
+            accessListsConfirmed = true;
             boolean newer = storeRoute(route.pairId(), route.partitionId(), route.epoch());
             PairSubscription subscription = subscriptionsByPairId.get(route.pairId());
             if (subscription == null) {

@@ -143,8 +143,10 @@ class TransportSecurityTest {
         try (ServerSocket earlier = new ServerSocket(address.port(), 1, InetAddress.getByName(address.host()))) {
             connectClient(address, ConnectionKind.INTERNAL, PLAINTEXT_NODE);
             try (Socket connector = earlier.accept()) {
-                connector.getOutputStream().write(("BEACON-1" + "n".repeat(32)).getBytes(UTF_8));
-                recorded = connector.getInputStream().readNBytes(HELLO_LENGTH + PROOF_LENGTH);
+                recorded = new byte[HELLO_LENGTH + PROOF_LENGTH];
+                connector.getInputStream().readNBytes(recorded, 0, HELLO_LENGTH);
+                connector.getOutputStream().write(recorded, 0, HELLO_LENGTH);
+                connector.getInputStream().readNBytes(recorded, HELLO_LENGTH, PROOF_LENGTH);
                 connector.shutdownOutput();
                 assertThat(connector.getInputStream().readAllBytes()).isEmpty();
             }
@@ -157,6 +159,22 @@ class TransportSecurityTest {
             assertThat(input.readAllBytes()).isEqualTo(new byte[PROOF_LENGTH]);
         }
         assertThat(serverHandlerCount).hasValue(0);
+    }
+
+    @Test
+    void shouldRefuseNodeOfAnotherProtocolVersion() throws IOException {
+        byte[] oldHello = ("BEACON-1" + "n".repeat(32)).getBytes(UTF_8);
+        try (ServerSocket oldNode = new ServerSocket(address.port(), 1, InetAddress.getByName(address.host()))) {
+            Recorder recorder = connectClient(address, ConnectionKind.INTERNAL, PLAINTEXT_NODE);
+            try (Socket connector = oldNode.accept()) {
+                connector.getOutputStream().write(oldHello);
+
+                assertThat(recorder.failure.join()).contains("incompatible release", "peerProtocolVersion=1");
+                assertThat(connector.getInputStream().readAllBytes())
+                        .as("no proof")
+                        .hasSize(HELLO_LENGTH);
+            }
+        }
     }
 
     @Test

@@ -1,14 +1,11 @@
 package io.beacon.coordinator;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.beacon.cluster.Role;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Cancels a disabled account's orders on every trading pair, once the running gateways refuse the account. Each pair
@@ -16,19 +13,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class AccountCancellations {
     private static final int PASS_COUNT = 2;
-    /** SubmitEntry has no reply. It counts as applied after this many reports of the same owner without a backlog. */
-    private static final int CONFIRMATION_REPORT_COUNT = 10;
-
-    private static final long MAX_BACKLOG_NANOS = MILLISECONDS.toNanos(100);
-
-    private record Submission(
-            PairCopy owner, long epoch, long connectionNumber, long reportCount, long appliedSequence) {}
+    private static final long PASS_INTERVAL_MILLIS = 250;
+    private static final long REPEAT_MILLIS = 500;
+    private static final long NO_REQUEST = 0;
 
     private static final class PairProgress {
         int passCount;
-
-        @Nullable
-        Submission submission;
+        long requestId = NO_REQUEST;
+        long sentNanos = RunClock.NEVER;
     }
 
     private static final class Cancellation {
@@ -40,11 +32,15 @@ final class AccountCancellations {
     private final ControlState control;
     private final CatalogKeeper catalogs;
     private final Map<Integer, Cancellation> cancellations = new TreeMap<>();
+    private long lastRequestId;
 
     AccountCancellations(CoordinatorContext context, ControlState control, CatalogKeeper catalogs) {
         this.context = context;
         this.control = control;
         this.catalogs = catalogs;
+        // Owners confirm to every coordinator, so each leader needs identifiers of its own.
+        lastRequestId = context.clock.getEpochNanos();
+        context.unappliedRequestIds.clear();
         control.cancellingAccountIds.forEach(accountId -> cancellations.put(accountId, new Cancellation()));
     }
 
@@ -88,36 +84,29 @@ final class AccountCancellations {
             }
             cancellation.callbacks.forEach(Runnable::run);
         }
+        cancellation.pairs.values().forEach(progress -> context.unappliedRequestIds.remove(progress.requestId));
         control.cancellingAccountIds.remove(accountId);
         control.record.writeDocument();
         return true;
     }
 
     private void advancePair(int accountId, PairView pair, PairProgress progress) {
+        if (progress.requestId != NO_REQUEST && !context.unappliedRequestIds.contains(progress.requestId)) {
+            progress.requestId = NO_REQUEST;
+            progress.passCount++;
+        }
         PairCopy owner = context.failures.findOwner(pair);
-        if (owner == null || progress.passCount == PASS_COUNT) {
+        long delayMillis = progress.requestId == NO_REQUEST ? PASS_INTERVAL_MILLIS : REPEAT_MILLIS;
+        if (owner == null
+                || progress.passCount == PASS_COUNT
+                || !context.clock.hasElapsed(progress.sentNanos, delayMillis)) {
             return;
         }
-        Submission sent = progress.submission;
-        if (sent != null
-                && sent.owner() == owner
-                && sent.epoch() == owner.epoch
-                && sent.connectionNumber() == owner.partition.connectionNumber) {
-            if (owner.partition.reportCount - sent.reportCount() < CONFIRMATION_REPORT_COUNT) {
-                return;
-            }
-            if (owner.appliedSequence > sent.appliedSequence()
-                    && owner.commitStallNanos + owner.queueDelayNanos < MAX_BACKLOG_NANOS
-                    && ++progress.passCount == PASS_COUNT) {
-                return;
-            }
+        if (progress.requestId == NO_REQUEST) {
+            progress.requestId = ++lastRequestId;
+            context.unappliedRequestIds.add(progress.requestId);
         }
-        context.instructions.sendCancelAccount(owner, accountId);
-        progress.submission = new Submission(
-                owner,
-                owner.epoch,
-                owner.partition.connectionNumber,
-                owner.partition.reportCount,
-                owner.appliedSequence);
+        progress.sentNanos = context.clock.getNanos();
+        context.instructions.sendCancelAccount(owner, accountId, progress.requestId);
     }
 }

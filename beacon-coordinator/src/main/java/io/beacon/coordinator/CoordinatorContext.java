@@ -5,6 +5,7 @@ import io.beacon.cluster.Member;
 import io.beacon.runtime.Environment;
 import java.util.List;
 import java.util.function.Supplier;
+import org.agrona.collections.LongHashSet;
 
 /** The state that a coordinator keeps whether or not it is the leader. */
 final class CoordinatorContext {
@@ -19,6 +20,9 @@ final class CoordinatorContext {
     final MigrationLog migrations;
     final TrafficLog traffic;
     final Instructions instructions = new Instructions();
+    /** The submitted entries whose EntryApplied the leader awaits. */
+    final LongHashSet unappliedRequestIds = new LongHashSet();
+
     Supplier<List<String>> storeProblemSource = List::of;
 
     CoordinatorContext(Environment environment, Catalog fileCatalog, Member member, CoordinatorSettings settings) {

@@ -27,7 +27,10 @@ final class Instructions {
     private final MessageBuffer message = new MessageBuffer();
 
     void sendTakeOver(PartitionView partition, PairView pair) {
-        message.beginMessage(new TakeOverPairEncoder()).pairId(pair.getId()).observedEpoch(pair.highestEpoch);
+        message.beginMessage(new TakeOverPairEncoder())
+                .pairId(pair.getId())
+                .observedEpoch(pair.highestEpoch)
+                .observedSequence(pair.highestAppliedSequence);
         sendMessage(partition, NO_PAYLOAD);
     }
 
@@ -70,17 +73,19 @@ final class Instructions {
                 .wrap(entry, 0)
                 .entryType(EntryType.TRADING_STATUS)
                 .tradingStatus(status);
-        sendEntry(owner, entry);
+        sendEntry(owner, entry, 0);
     }
 
-    void sendCancelAccount(PairCopy owner, int accountId) {
+    void sendCancelAccount(PairCopy owner, int accountId, long requestId) {
         UnsafeBuffer entry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
         new EntryEncoder().wrap(entry, 0).entryType(EntryType.CANCEL_ACCOUNT).accountId(accountId);
-        sendEntry(owner, entry);
+        sendEntry(owner, entry, requestId);
     }
 
-    private void sendEntry(PairCopy owner, UnsafeBuffer entry) {
-        message.beginMessage(new SubmitEntryEncoder()).pairId(owner.pair.getId());
+    private void sendEntry(PairCopy owner, UnsafeBuffer entry, long requestId) {
+        message.beginMessage(new SubmitEntryEncoder())
+                .pairId(owner.pair.getId())
+                .requestId(requestId);
         sendMessage(owner.partition, entry);
     }
 

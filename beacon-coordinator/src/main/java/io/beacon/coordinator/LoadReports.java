@@ -97,9 +97,11 @@ final class LoadReports {
         copy.commitStallNanos = row.commitStallNanos();
         copy.restingOrderCount = row.restingOrderCount();
         copy.sizeBytes = row.sizeBytes();
+        copy.lostEntryCount = row.lostEntryCount();
 
         PairView pair = copy.pair;
         pair.highestEpoch = Math.max(pair.highestEpoch, copy.epoch);
+        pair.highestAppliedSequence = Math.max(pair.highestAppliedSequence, copy.appliedSequence);
         if (copy.role == PairRole.OWNER && copy.epoch == pair.highestEpoch) {
             pair.lastOwner = copy;
         }

@@ -8,6 +8,7 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.CatalogUpdateDecoder;
 import io.beacon.protocol.codec.CatalogUpdateEncoder;
+import io.beacon.protocol.codec.EntryAppliedDecoder;
 import io.beacon.protocol.codec.GatewayTrafficDecoder;
 import io.beacon.protocol.codec.MigrationStatusDecoder;
 import io.beacon.protocol.codec.NodeHeartbeatDecoder;
@@ -120,6 +121,9 @@ final class NodeConnections {
                                 node, Messages.wrapMessage(new UnreachablePartitionsDecoder(), buffer, offset));
                     }
                 }
+                case EntryAppliedDecoder.TEMPLATE_ID ->
+                    context.unappliedRequestIds.remove(Messages.wrapMessage(new EntryAppliedDecoder(), buffer, offset)
+                            .requestId());
                 case PingEncoder.TEMPLATE_ID -> pingOutstanding = false;
                 default -> {} // From a newer version.
             }

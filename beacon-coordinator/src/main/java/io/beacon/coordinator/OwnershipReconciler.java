@@ -105,7 +105,8 @@ final class OwnershipReconciler {
         PairCopy stuck = null;
         for (PairCopy copy : pair.copies) {
             if (copy.role == PairRole.TAKING_OVER && failures.isRunning(copy.partition)) {
-                if (!hasTimedOut(pair, recovery, copy.progressNanos)) {
+                // No other partition could find the entries that the journal has lost.
+                if (copy.lostEntryCount > 0 || !hasTimedOut(pair, recovery, copy.progressNanos)) {
                     return true;
                 }
                 stuck = stuck == null || copy.partition == recovery.target ? copy : stuck;

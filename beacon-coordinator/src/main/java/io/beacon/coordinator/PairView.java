@@ -18,6 +18,8 @@ final class PairView {
     PairDefinition definition;
     /** The highest epoch that was reported or stored. An owner with a lower one is stale. */
     long highestEpoch;
+    /** The highest entry that a partition has reported as applied, and that the journal must therefore hold. */
+    long highestAppliedSequence;
     /** The latest owner's last report, also after it has failed or dropped the pair. */
     @Nullable
     PairCopy lastOwner;

@@ -187,6 +187,10 @@ final class StatusBuilder {
                     : owner.partition.member.getName() + " cannot commit to journal group " + group;
         }
         PairCopy successor = failures.findRunningCopy(pair, PairRole.TAKING_OVER);
+        if (successor != null && successor.lostEntryCount > 0) {
+            return "journal group " + group + " has lost committed entries, which a checkpoint or a node has seen:"
+                    + " lostEntryCount=" + successor.lostEntryCount + "; see the runbook \"Two lost disks\"";
+        }
         if (successor != null) {
             return successor.partition.member.getName() + " is taking over";
         }

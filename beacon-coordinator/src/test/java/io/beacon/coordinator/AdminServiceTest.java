@@ -146,6 +146,22 @@ class AdminServiceTest {
     }
 
     @Test
+    void shouldNotReportCancellationThatABusyOwnerHasDiscarded() {
+        cluster.getPartition(0).discardsEntries = true;
+
+        cluster.getPartition(0).copies.keySet().forEach(pairId -> cluster.getLog(pairId).commandsPerSecond = 1_000);
+        var result = cluster.callAdmin(admin -> admin.setAccountDisabled(42, true));
+        cluster.runMillis(3_000);
+        assertThat(result).isNotDone();
+
+        cluster.getPartition(0).discardsEntries = false;
+        cluster.runMillis(1_500);
+
+        assertThat(result).isCompleted();
+        assertThat(cluster.getLog(1).cancelledAccountIds).contains(42);
+    }
+
+    @Test
     void shouldDisableAndEnableAnAccount() {
         cluster.completeRequest(admin -> admin.setAccountDisabled(42, true));
         assertThat(cluster.getLog(9).cancelledAccountIds).containsExactly(42, 42);

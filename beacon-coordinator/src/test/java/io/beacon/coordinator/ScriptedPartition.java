@@ -10,6 +10,7 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.AbortMigrationDecoder;
 import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.EntryAppliedEncoder;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.FollowPairDecoder;
@@ -61,6 +62,7 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
     boolean commitsStall;
     boolean takeoversStall;
     boolean refusesMigrations;
+    boolean discardsEntries;
     String notReadyReason;
 
     private final ScriptedCluster cluster;
@@ -171,7 +173,8 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
                     .commitStallNanos(copy.role == PairRole.OWNER ? nowNanos - copy.stallStartNanos : 0)
                     .restingOrderCount(0)
                     .sizeBytes(log.sizeBytes)
-                    .migrationId(0);
+                    .migrationId(0)
+                    .lostEntryCount(0);
         }
         client.broadcast(message.getBuffer(), message.getLength());
     }
@@ -196,15 +199,17 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
     }
 
     private void applyEntry(DirectBuffer buffer, int offset) {
-        int pairId =
-                Messages.wrapMessage(new SubmitEntryDecoder(), buffer, offset).pairId();
-        if (getRole(pairId) != PairRole.OWNER) {
+        SubmitEntryDecoder request = Messages.wrapMessage(new SubmitEntryDecoder(), buffer, offset);
+        int pairId = request.pairId();
+        if (getRole(pairId) != PairRole.OWNER || discardsEntries) {
             return;
         }
         ScriptedCluster.PairLog log = cluster.getLog(pairId);
         int entryOffset = Messages.getPayloadOffset(buffer, offset);
         EntryDecoder entry = new EntryDecoder().wrap(buffer, entryOffset);
         log.sequence++;
+        message.beginMessage(new EntryAppliedEncoder()).pairId(pairId).requestId(request.requestId());
+        client.broadcast(message.getBuffer(), message.getLength());
         if (entry.entryType() == EntryType.CANCEL_ACCOUNT) {
             log.cancelledAccountIds.add(entry.accountId());
         } else {

@@ -61,8 +61,6 @@ public final class BookFollower {
     private final OutcomeDecoder outcome = new OutcomeDecoder();
     private @Nullable Replay replay;
     private boolean scanned;
-    /** The end of the log when a replica first reported it, or -1. */
-    private long catchUpSequence = -1;
 
     private long replacedPrice;
     private long replacedQuantity;
@@ -84,9 +82,7 @@ public final class BookFollower {
             scanned = !replay.reader.visitNextOrders(SCAN_SLICE_ORDER_COUNT, listener::onQuantityChange);
             return true;
         }
-        if (catchUpSequence < 0) {
-            catchUpSequence = replay.replayer.getKnownCommittedSequence();
-        }
+
         return replay.replayer.replaySlice(Long.MAX_VALUE, SLICE_WORK_BUDGET, replay);
     }
 
@@ -95,9 +91,9 @@ public final class BookFollower {
         return scanned;
     }
 
-    /** Returns whether the follower has applied what was committed when it started to read the journal. */
-    public boolean isCaughtUp() {
-        return replay != null && catchUpSequence >= 0 && replay.state.getAppliedSequence() >= catchUpSequence;
+    /** Returns an age such that every entry that was committed longer ago has been reported, or Long.MAX_VALUE. */
+    public long computeStalenessNanos() {
+        return replay == null || !scanned ? Long.MAX_VALUE : replay.replayer.computeStalenessNanos();
     }
 
     public boolean isBetweenEntries() {

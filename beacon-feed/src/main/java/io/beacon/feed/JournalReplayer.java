@@ -70,6 +70,11 @@ final class JournalReplayer {
         return reader.getKnownCommittedSequence();
     }
 
+    /** See {@link LogReader#computeStalenessNanos}. */
+    long computeStalenessNanos() {
+        return reader.computeStalenessNanos(state.getAppliedSequence());
+    }
+
     /** Applies one slice of the entries up to lastEntrySequence. Returns false if none was available. */
     boolean replaySlice(long lastEntrySequence) {
         return replaySlice(lastEntrySequence, WORK_BUDGET);

@@ -17,6 +17,8 @@ final class PairStream implements PairSubscription.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(PairStream.class);
     private static final int READ_AHEAD_BLOCK_COUNT = 8;
 
+    private static final int MAX_SILENT_SECONDS = 2;
+
     private final PairDefinition pair;
     private final OutcomeStore store;
     private final Regenerator regenerator;
@@ -25,6 +27,7 @@ final class PairStream implements PairSubscription.Listener {
     private final BlockAppender appender;
     private PairSubscription subscription;
     private boolean cursorRejected;
+    private long silentSeconds;
 
     PairStream(PairDefinition pair, OutcomeStore store, Regenerator regenerator, PartitionLinks links) {
         this.pair = pair;
@@ -53,6 +56,15 @@ final class PairStream implements PairSubscription.Listener {
         return block;
     }
 
+    void onSecond() {
+        silentSeconds++;
+    }
+
+    /** Returns whether the owner's heartbeats have stopped, so that the pair may have later outcomes. */
+    boolean isStale() {
+        return silentSeconds > MAX_SILENT_SECONDS;
+    }
+
     void flushBlock() {
         appender.flushBlock();
     }
@@ -60,6 +72,7 @@ final class PairStream implements PairSubscription.Listener {
     @Override
     public void onOutcomes(int partitionId, long epoch, DirectBuffer buffer, int offset, int outcomeCount) {
         cursorRejected = false;
+        silentSeconds = 0;
         long firstSequence = subscription.getCursor() - outcomeCount + 1;
         if (firstSequence - 1 > index.getLastSequence()) {
             LOG.info(

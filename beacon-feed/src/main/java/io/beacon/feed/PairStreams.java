@@ -27,6 +27,14 @@ final class PairStreams {
         updateCatalog(catalog);
     }
 
+    PartitionLinks getLinks() {
+        return links;
+    }
+
+    void onSecond() {
+        streamsByPairId.values().forEach(PairStream::onSecond);
+    }
+
     Catalog getCatalog() {
         return catalog;
     }

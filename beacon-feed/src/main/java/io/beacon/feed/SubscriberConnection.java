@@ -111,7 +111,7 @@ final class SubscriberConnection implements ConnectionHandler {
         for (int i = 0; i < subscriptions.size(); i++) {
             Subscription subscription = subscriptions.get(nextSubscriptionIndex);
             PairStream stream = subscription.stream;
-            if (stream != null && subscription.nextSequence <= stream.getLastSequence()) {
+            if (stream != null && canReadOutcome(subscription, stream)) {
                 if (getConnection().getQueuedBytes() >= SEND_LIMIT_BYTES || sentBytes >= SEND_LIMIT_BYTES) {
                     // The next poll starts with this subscription, so that a busy pair cannot starve it.
                     hasMoreOutcomes = sentBytes > 0;
@@ -139,16 +139,34 @@ final class SubscriberConnection implements ConnectionHandler {
                     "neither read nor sent a message within timeoutSeconds=" + SILENCE_TIMEOUT_SECONDS);
         }
         for (int i = 0; i < subscriptions.size(); i++) {
-            if (subscriptions.get(i).stream == null) {
-                resolveStream(subscriptions.get(i));
+            Subscription subscription = subscriptions.get(i);
+            PairStream stream = subscription.stream;
+            if (stream == null) {
+                resolveStream(subscription);
+            } else if (stream.isStale() && !canReadOutcome(subscription, stream)) {
+                disconnect(
+                        DisconnectReason.UNAVAILABLE,
+                        true,
+                        "the feed hears no owner, so its stream may be stale: pairId=" + subscription.pairId);
             }
         }
     }
 
     void disconnectIfRevoked() {
-        if (identity != null && server.streams.getCatalog().revokedSessionIds().contains(identity.sessionId())) {
+        if (identity != null
+                && server.streams
+                        .getLinks()
+                        .getAccessLists()
+                        .revokedSessionIds()
+                        .contains(identity.sessionId())) {
             disconnect(DisconnectReason.KEY_REVOKED, false, "the key is revoked: sessionId=" + identity.sessionId());
         }
+    }
+
+    /** A feed that has just started may have missed the revocation of this key. */
+    private boolean canReadOutcome(Subscription subscription, PairStream stream) {
+        return subscription.nextSequence <= stream.getLastSequence()
+                && server.streams.getLinks().areAccessListsConfirmed();
     }
 
     private void answerHeartbeat(Connection connection) {

@@ -24,8 +24,11 @@ final class SubscriberServer {
         this.streams = streams;
         this.apiKeys = apiKeys;
         this.maxConnectionCount = maxConnectionCount;
-        environment.scheduleRepeating(
-                TimeUnit.SECONDS.toNanos(1), () -> connections.forEach(SubscriberConnection::onSecond));
+        streams.getLinks().setAccessListener(this::disconnectRevokedKeys);
+        environment.scheduleRepeating(TimeUnit.SECONDS.toNanos(1), () -> {
+            streams.onSecond();
+            connections.forEach(SubscriberConnection::onSecond);
+        });
     }
 
     ConnectionHandler createHandler() {

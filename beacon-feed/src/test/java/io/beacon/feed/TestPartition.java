@@ -24,6 +24,7 @@ import io.beacon.runtime.Environment;
 import io.beacon.snapshot.CheckpointClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -68,6 +69,11 @@ final class TestPartition implements LogWriter.Listener {
                     }
                 });
         environment.addPoller(this::poll);
+        environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(500), () -> {
+            if (subscriptionId != 0) {
+                sendBatch(0);
+            }
+        });
         environment.listen(member.getInternalAddress(), ConnectionKind.INTERNAL, () -> this::onFrame);
     }
 

@@ -1,7 +1,7 @@
 package io.beacon.gateway;
 
+import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
-import io.beacon.cluster.Catalog;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +15,11 @@ final class AccessControl {
         this.apiKeys = apiKeys;
     }
 
-    void updateCatalog(Catalog catalog) {
+    void updateLists(AccessLists lists) {
         revokedSessionIds.clear();
-        revokedSessionIds.addAll(catalog.revokedSessionIds());
+        revokedSessionIds.addAll(lists.revokedSessionIds());
         disabledAccountIds.clear();
-        disabledAccountIds.addAll(catalog.disabledAccountIds());
+        disabledAccountIds.addAll(lists.disabledAccountIds());
     }
 
     ApiKeys.@Nullable Identity authenticateKey(String apiKey) {

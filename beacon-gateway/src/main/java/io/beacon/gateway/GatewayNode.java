@@ -163,7 +163,7 @@ public final class GatewayNode {
         newestCatalog = catalog;
         resources.feedLinks().updateCatalog(catalog);
         router.updateCatalog(catalog);
-        sessionManager.updateCatalog(catalog);
+        sessionManager.applyAccessLists();
         binaryAdapter.updateCatalog(catalog);
     }
 
@@ -176,7 +176,8 @@ public final class GatewayNode {
 
     /**
      * Member and shard index make the identifier unique among live shards. The random bits distinguish a restarted
-     * shard from its predecessor, so that owners notice the predecessor's loss and cancel its sessions' orders.
+     * shard from its predecessor, so that owners notice the predecessor's loss and cancel its sessions' orders. If they
+     * repeat, an owner admits this shard only after that cancellation.
      */
     private static int createGatewayId(Environment environment, int memberIndex, int shardIndex) {
         if (memberIndex >= MAX_MEMBER_COUNT || shardIndex < 0 || shardIndex >= SHARD_INDEX_COUNT) {

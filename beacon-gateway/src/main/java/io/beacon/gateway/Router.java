@@ -46,6 +46,10 @@ final class Router {
         }
     }
 
+    PartitionLinks getPartitionLinks() {
+        return partitionLinks;
+    }
+
     PairChannel getRegistryChannel() {
         return registryChannel;
     }

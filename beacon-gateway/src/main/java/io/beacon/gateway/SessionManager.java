@@ -1,7 +1,6 @@
 package io.beacon.gateway;
 
 import io.beacon.cluster.ApiKeys;
-import io.beacon.cluster.Catalog;
 import io.beacon.protocol.codec.DisconnectReason;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,6 +23,7 @@ final class SessionManager {
         this.router = router;
         accessControl = new AccessControl(apiKeys);
         loginScheduler = new LoginScheduler(resources.settings());
+        router.getPartitionLinks().setAccessListener(this::applyAccessLists);
     }
 
     Session openSession(SessionTransport transport) {
@@ -53,8 +53,8 @@ final class SessionManager {
         return controlFields;
     }
 
-    void updateCatalog(Catalog catalog) {
-        accessControl.updateCatalog(catalog);
+    void applyAccessLists() {
+        accessControl.updateLists(router.getPartitionLinks().getAccessLists());
         resources.sessionTable().copySessions().forEach(Session::checkAccess);
     }
 

@@ -4,6 +4,7 @@ import static io.beacon.cluster.Catalog.JOURNAL_GROUP_SIZE;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
 /**
@@ -21,6 +22,8 @@ final class CommittedLogReader implements LogReader {
     private final Listener listener;
     /** What each replica last reported on its current connection, or -1. */
     private final long[] committedSequences = new long[JOURNAL_GROUP_SIZE];
+
+    private final LogFreshness freshness = new LogFreshness();
 
     private long nextSequence;
     private long knownCommittedSequence = -1;
@@ -62,6 +65,11 @@ final class CommittedLogReader implements LogReader {
     }
 
     @Override
+    public long computeStalenessNanos(long appliedSequence) {
+        return freshness.computeStalenessNanos(appliedSequence, channel.getNanos());
+    }
+
+    @Override
     public void close() {
         closed = true;
         channel.removeReader(readerId);
@@ -72,7 +80,7 @@ final class CommittedLogReader implements LogReader {
         if (changedIndex == replicaIndex) {
             outstandingRequestNumber = NO_REQUEST;
         }
-        channel.sendRead(changedIndex, readerId, NO_REQUEST, pairId, nextSequence, true);
+        pollReplica(changedIndex);
         requestEntries();
     }
 
@@ -92,13 +100,18 @@ final class CommittedLogReader implements LogReader {
         requestEntries();
     }
 
-    void onStatus(int sourceIndex, long committedSequence) {
+    void onStatus(int sourceIndex, int requestNumber, long committedSequence, long lastSequence) {
+        if (requestNumber < 0 && lastSequence >= 0) {
+            long nowNanos = channel.getNanos();
+            long ageMillis = (TimeUnit.NANOSECONDS.toMillis(nowNanos) - requestNumber) & Integer.MAX_VALUE;
+            freshness.recordLogEnd(sourceIndex, lastSequence, nowNanos - TimeUnit.MILLISECONDS.toNanos(ageMillis));
+        }
         committedSequences[sourceIndex] = committedSequence;
         knownCommittedSequence = Math.max(knownCommittedSequence, committedSequence);
     }
 
     void onFailure(int requestNumber) {
-        if (requestNumber != NO_REQUEST && requestNumber == outstandingRequestNumber) {
+        if (requestNumber == outstandingRequestNumber) {
             failureCount++;
             switchReplica();
             requestEntries();
@@ -109,7 +122,7 @@ final class CommittedLogReader implements LogReader {
         long sequence = nextSequence;
         int newCount = (int) Math.max(0, firstSequence + entryCount - sequence);
         nextSequence += newCount;
-        if (requestNumber != NO_REQUEST && requestNumber == outstandingRequestNumber) {
+        if (requestNumber == outstandingRequestNumber) {
             outstandingRequestNumber = NO_REQUEST;
             timeoutTicks = MIN_TIMEOUT_TICKS;
             failureCount = 0;
@@ -122,8 +135,14 @@ final class CommittedLogReader implements LogReader {
 
     private void pollReplicas() {
         for (int index = 0; index < JOURNAL_GROUP_SIZE; index++) {
-            channel.sendRead(index, readerId, NO_REQUEST, pairId, nextSequence, true);
+            pollReplica(index);
         }
+    }
+
+    /** The request number of a poll is negative, and its other 31 bits are the time in milliseconds. */
+    private void pollReplica(int index) {
+        int requestNumber = Integer.MIN_VALUE | (int) TimeUnit.NANOSECONDS.toMillis(channel.getNanos());
+        channel.sendRead(index, readerId, requestNumber, pairId, nextSequence, true);
     }
 
     /** After a failure on every replica, the next attempt waits for the timer. */

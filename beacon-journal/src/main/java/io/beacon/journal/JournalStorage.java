@@ -98,9 +98,21 @@ final class JournalStorage {
         return incomplete;
     }
 
-    void markComplete() {
-        incomplete = false;
-        preparer.deleteFile(JournalFiles.INCOMPLETE_MARKER_PATH);
+    /** Runs onComplete once that is durable: after a power loss, two remaining markers would look like two lost disks. */
+    void markComplete(Runnable onComplete) {
+        if (!incomplete) {
+            onComplete.run();
+            return;
+        }
+        BackgroundJobs.Job job = stepBytes -> {
+            files.disk().deleteFile(JournalFiles.INCOMPLETE_MARKER_PATH);
+            files.syncDirectory(JournalFiles.WAL_DIRECTORY);
+            return true;
+        };
+        archiveJobs.startJob(job, () -> true, () -> {
+            incomplete = false;
+            onComplete.run();
+        });
     }
 
     /** Returns the disk error that currently prevents acknowledgements, or null. */

@@ -15,5 +15,12 @@ public interface LogReader {
     /** Returns the highest sequence that a replica has reported as committed, or -1 until a replica has answered. */
     long getKnownCommittedSequence();
 
+    /**
+     * Returns an age such that a state at appliedSequence includes every entry that was committed longer ago, or
+     * Long.MAX_VALUE if none is known. It grows while the reader lags or reaches fewer than two voting replicas. Call it
+     * regularly.
+     */
+    long computeStalenessNanos(long appliedSequence);
+
     void close();
 }

@@ -24,6 +24,14 @@ public interface LogWriter {
          * higherEpoch equals the writer's epoch and ownerPartitionId may be -1.
          */
         void onFenced(long higherEpoch, int ownerPartitionId);
+
+        /** Returns the last entry that is known to have committed. A takeover adopts no shorter log. */
+        default long getRequiredSequence() {
+            return 0;
+        }
+
+        /** The best log ends before the required sequence, so more than one disk has lost data. The takeover retries. */
+        default void onEntriesLost(long lastSequence) {}
     }
 
     /** Copies entries to the end of the log. Each call sends a frame, so pass batches. Valid after onStart. */

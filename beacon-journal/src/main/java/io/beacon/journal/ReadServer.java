@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -42,6 +43,7 @@ final class ReadServer {
     /** Used only on archiveWorker. */
     private final ArchiveReader archiveReader;
 
+    private final BooleanSupplier isRecovered;
     private final LongConsumer onDamagedArchive;
     private final MessageBuffer message = new MessageBuffer();
     private final JournalReadResultEncoder resultEncoder = new JournalReadResultEncoder();
@@ -58,7 +60,9 @@ final class ReadServer {
             JournalStorage storage,
             JournalSettings settings,
             JournalFiles files,
+            BooleanSupplier isRecovered,
             LongConsumer onDamagedArchive) {
+        this.isRecovered = isRecovered;
         this.environment = environment;
         this.storage = storage;
         archiveWorker = environment.createWorker("journal-read");
@@ -176,6 +180,7 @@ final class ReadServer {
                 .previousEpoch(history.getEpoch(read.firstSequence() - 1))
                 .committedSequence(read.log().getCommittedSequence())
                 .failed(failed)
+                .lastSequence(isRecovered.getAsBoolean() ? read.log().getLastSequence() : -1)
                 .firstEpoch(history.getEpoch(read.firstSequence()))
                 .epochCommittedSequence(
                         history.getEpochEnd(read.firstSequence(), read.log().getCommittedSequence()));

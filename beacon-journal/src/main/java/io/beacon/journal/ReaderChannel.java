@@ -50,6 +50,10 @@ final class ReaderChannel implements ReplicaLinks.Listener {
         readersById.remove(readerId);
     }
 
+    long getNanos() {
+        return environment.getMonotonicNanos();
+    }
+
     boolean isConnected(int replicaIndex) {
         return links.isConnected(replicaIndex);
     }
@@ -82,7 +86,7 @@ final class ReaderChannel implements ReplicaLinks.Listener {
         JournalReadResultDecoder result = Messages.wrapMessage(resultDecoder, buffer, offset);
         CommittedLogReader reader = readersById.get((int) (result.requestId() >>> Integer.SIZE));
         if (reader != null) {
-            reader.onStatus(replicaIndex, result.committedSequence());
+            reader.onStatus(replicaIndex, (int) result.requestId(), result.committedSequence(), result.lastSequence());
             if (result.failed() == BooleanType.FALSE) {
                 reader.onEntries(
                         (int) result.requestId(),

@@ -3,6 +3,7 @@ package io.beacon.journal;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.JournalRecoverEncoder;
 import io.beacon.protocol.codec.JournalRecoveryStateDecoder;
 import io.beacon.protocol.codec.JournalRecoveryStateEncoder;
@@ -23,7 +24,9 @@ final class Recovery {
     private enum Phase {
         /** Learns the highest incarnation number that the peers know for this replica. */
         QUERYING,
-        /** Registers a higher one, and adopts the highest promise and log of all three replicas. */
+        /** No peer knows one, so this replica has never voted. It records that its empty disk has lost nothing. */
+        INITIALIZING,
+        /** Registers a higher incarnation number, and adopts the highest promise and log of all three replicas. */
         REGISTERING,
         /** Waits until what was adopted is durable. */
         SYNCING,
@@ -36,6 +39,8 @@ final class Recovery {
         private final Member member;
         private boolean lost;
         private boolean requestOutstanding;
+        /** Whether the peer's disk was empty or damaged, according to its newest answer. */
+        private boolean incomplete;
         /** The newest answer in the current phase. */
         private @Nullable List<PairSummary> answer;
 
@@ -86,6 +91,12 @@ final class Recovery {
     String getNotReadyReason() {
         if (isRecovered()) {
             return null;
+        }
+        Peer incompletePeer = findSecondIncompleteReplica();
+        if (incompletePeer != null) {
+            return "learner: the disks of " + self.getName() + " and " + incompletePeer.member.getName()
+                    + " were both empty or damaged, so committed entries may be lost; restore one of them, or see"
+                    + " `beacon journal declare-lost --accept-data-loss`";
         }
         List<String> awaitedNames = peers.stream()
                 .filter(Peer::isAwaited)
@@ -139,6 +150,7 @@ final class Recovery {
         JournalRecoveryStateEncoder.PairsEncoder pairs = answer.beginMessage(new JournalRecoveryStateEncoder())
                 .requestVector(requestVector)
                 .incarnationVector(vector)
+                .incomplete(storage.isIncomplete() ? BooleanType.TRUE : BooleanType.FALSE)
                 .pairsCount(logs.size());
         for (PairLog log : logs) {
             pairs.next()
@@ -158,6 +170,7 @@ final class Recovery {
         peer.requestOutstanding = false;
         // The answer counts only if the peer had registered the new incarnation when it took its state.
         if (isCollecting() && IncarnationVectors.getIncarnation(answer.requestVector(), replicaIndex) >= incarnation) {
+            peer.incomplete = answer.incomplete() == BooleanType.TRUE;
             List<PairSummary> summaries = new ArrayList<>();
             for (JournalRecoveryStateDecoder.PairsDecoder pair : answer.pairs()) {
                 summaries.add(new PairSummary(
@@ -174,14 +187,35 @@ final class Recovery {
         return phase == Phase.QUERYING || phase == Phase.REGISTERING;
     }
 
-    /** Asks again if a peer has truncated the log that was chosen from its answer. */
+    /**
+     * Returns a peer that has lost data as this replica has, or null. An entry may have been committed on just those
+     * two. Declaring a peer lost accepts that risk.
+     */
+    private @Nullable Peer findSecondIncompleteReplica() {
+        if (phase != Phase.REGISTERING || !storage.isIncomplete()) {
+            return null;
+        }
+        Peer incompletePeer = null;
+
+        for (Peer peer : peers) {
+            if (peer.answer == null) {
+                return null;
+            }
+            incompletePeer = peer.incomplete ? peer : incompletePeer;
+        }
+        return incompletePeer;
+    }
+
+    /** Asks again if a peer has truncated the log that was chosen from its answer, or may have caught up since. */
     private void sendRequests() {
         for (int index = 0; index < peers.size() && isCollecting(); index++) {
             int peerIndex = index;
             Peer peer = peers.get(peerIndex);
             if (!peer.requestOutstanding
                     && links.isConnected(peerIndex)
-                    && (peer.answer == null || catchUp.hasUnavailableTarget())) {
+                    && (peer.answer == null
+                            || catchUp.hasUnavailableTarget()
+                            || findSecondIncompleteReplica() != null)) {
                 peer.requestOutstanding = true;
                 long vector = storage.getState().getIncarnationVector();
                 replies.runWhenDurable(() -> {
@@ -196,17 +230,24 @@ final class Recovery {
         if (peers.stream().anyMatch(Peer::isAwaited)) {
             return;
         }
-        if (phase == Phase.QUERYING) {
-            long vector =
-                    IncarnationVectors.incrementIncarnation(storage.getState().getIncarnationVector(), replicaIndex);
-            storage.mergeVector(vector);
-            incarnation = IncarnationVectors.getIncarnation(vector, replicaIndex);
-            phase = Phase.REGISTERING;
-            peers.forEach(peer -> peer.answer = null);
-            sendRequests();
-        } else if (phase == Phase.REGISTERING) {
+        if (phase == Phase.QUERYING
+                && IncarnationVectors.getIncarnation(storage.getState().getIncarnationVector(), replicaIndex) == 0) {
+            phase = Phase.INITIALIZING;
+            storage.markComplete(this::registerIncarnation);
+        } else if (phase == Phase.QUERYING) {
+            registerIncarnation();
+        } else if (phase == Phase.REGISTERING && findSecondIncompleteReplica() == null) {
             adoptAnswers();
         }
+    }
+
+    private void registerIncarnation() {
+        long vector = IncarnationVectors.incrementIncarnation(storage.getState().getIncarnationVector(), replicaIndex);
+        storage.mergeVector(vector);
+        incarnation = IncarnationVectors.getIncarnation(vector, replicaIndex);
+        phase = Phase.REGISTERING;
+        peers.forEach(peer -> peer.answer = null);
+        sendRequests();
     }
 
     private void adoptAnswers() {
@@ -243,11 +284,10 @@ final class Recovery {
     private void finishIfCopied() {
         if (copyingPairCount == 0) {
             phase = Phase.SYNCING;
-            replies.runWhenDurable(() -> {
+            replies.runWhenDurable(() -> storage.markComplete(() -> {
                 phase = Phase.RECOVERED;
-                storage.markComplete();
                 LOG.info("{} votes from now on: incarnation={}", self.getName(), incarnation);
-            });
+            }));
         }
     }
 }

@@ -61,7 +61,8 @@ final class Replica {
         catchUp = new CatchUp(environment, storage, peers, settings);
         recovery = new Recovery(self, peerMembers, storage, replies, peers, catchUp);
         acceptor = new Acceptor(storage, replies, catchUp, recovery::isRecovered);
-        readServer = new ReadServer(environment, storage, settings, files, this::onDamagedArchive);
+        readServer =
+                new ReadServer(environment, storage, settings, files, recovery::isRecovered, this::onDamagedArchive);
         repair = new ArchiveRepair(environment, files, settings, storage, group, peers, readServer::onArchiveReplaced);
         environment.addPoller(this::pollWork);
         environment.scheduleRepeating(TIMER_NANOS, this::onTimer);

@@ -64,7 +64,7 @@ final class SegmentPreparer {
         }
     }
 
-    void deleteFile(String path) {
+    private void deleteFile(String path) {
         BackgroundJobs.Job job = stepBytes -> {
             files.disk().deleteFile(path);
             return true;

@@ -60,7 +60,8 @@ final class StorageLoader {
                 }
             } else if (result.damage() != null) {
                 files.disk().renameFile(path, path + damagedSuffix);
-            } else {
+            } else if (segmentId != segmentIds.get(0) || segmentId != archiveId + 1) {
+                // An unused segment stays if it is the only one left, because no segment at all means a lost disk.
                 files.disk().deleteFile(path);
             }
         }

@@ -132,6 +132,12 @@ final class Takeover implements LogWriter, WriterChannel.Endpoint {
 
     /** The writer replaces this object as the endpoint of the ownerId. */
     private void adoptLog(LogPosition end) {
+        if (end.sequence() < listener.getRequiredSequence()) {
+            stopTerm();
+            scheduleNextTerm(MAX_COMMIT_TIMEOUT_TICKS);
+            listener.onEntriesLost(end.sequence());
+            return;
+        }
         scheduleNextTerm(commitTimeoutTicks);
         commitTimeoutTicks = Math.min(2 * commitTimeoutTicks, MAX_COMMIT_TIMEOUT_TICKS);
         writer = new EpochWriter(channel, pairId, promise, end, 0, new WriterListener());

@@ -244,6 +244,41 @@ class ReplicationTest {
     }
 
     @Test
+    void shouldWaitForOperatorAfterTwoDisksAreLost() {
+        group.killReplica(2);
+        writer.commitEntries(50);
+        source.process.kill();
+        for (int index = 0; index < 2; index++) {
+            group.killReplica(index);
+            group.getDisk(index).wipe();
+        }
+        group.startStoppedReplicas();
+        group.world.runFor(5 * SECOND);
+
+        assertThat(group.getNotReadyReason(0)).contains("journal-0 and journal-1 were both empty or damaged");
+        assertThat(group.isReady(1)).isFalse();
+        assertThat(declareLost(1, 0, false).accepted()).isFalse();
+        assertThat(declareLost(1, 0, true).accepted()).isTrue();
+        group.waitUntilReady();
+    }
+
+    /** Each start deletes the unused segments, and no segment at all would look like a lost disk. */
+    @Test
+    void shouldNotMistakeInterruptedStartsForLostDisks() {
+        writer.commitEntries(50);
+        for (int round = 0; round < 300; round++) {
+            for (int index = 0; index < 3; index++) {
+                group.getHost(index).losePower();
+            }
+            group.startStoppedReplicas();
+            group.world.runFor(group.world.getRandom().nextLong(SECOND / 100));
+        }
+
+        group.waitUntilReady();
+        group.verifyLog(PAIR_ID);
+    }
+
+    @Test
     void shouldRefuseToDeclareBothPeersLost() {
         group.killReplica(1);
         group.killReplica(2);

@@ -14,11 +14,15 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointSchedule {
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final double MIN_INTERVAL_FACTOR = 0.6;
+    private static final double MAX_INTERVAL_FACTOR = 1.4;
+
     private final PartitionContext context;
     private final PairReplica replica;
     private final Supplier<Snapshot> freezeState;
     private Environment.@Nullable Cancellable runningStore;
     private long earliestStartNanos;
+    private boolean finalStorePlanned;
     /** Random, so that pairs with equal rates do not all store their checkpoints at once. */
     private double intervalFactor;
 
@@ -34,9 +38,9 @@ final class CheckpointSchedule {
     void storeIfDue() {
         PairState state = replica.state;
         long sequence = state.getAppliedSequence();
-        long intervalEntryCount = Math.max(context.settings.checkpointEntryCount(), 2 * state.getRestingOrderCount());
+
         if (runningStore != null
-                || sequence - replica.checkpointSequence < intervalEntryCount * intervalFactor
+                || !isDue(intervalFactor)
                 || context.getNanos() - earliestStartNanos < 0
                 || !state.isBetweenEntries()
                 || state.hasOpenSnapshot()) {
@@ -53,8 +57,45 @@ final class CheckpointSchedule {
         });
     }
 
+    /**
+     * Each migration cancels the running store, and its target waits before it starts one, so frequent migrations would
+     * prevent all checkpoints. The source therefore stores an overdue one after the handoff, when the book no longer
+     * serves orders there. Returns the checkpoint sequence from which the target counts its interval.
+     */
+    long planFinalStore() {
+        finalStorePlanned =
+                isDue(MAX_INTERVAL_FACTOR) && !context.finalStoresByPairId.containsKey(replica.definition.pairId());
+        return finalStorePlanned ? replica.state.getAppliedSequence() : replica.checkpointSequence;
+    }
+
+    /** Starts the store that {@link #planFinalStore} planned, if any. It continues after the pair is released. */
+    void startFinalStore() {
+        PairState state = replica.state;
+        int pairId = replica.definition.pairId();
+        if (finalStorePlanned && state.isBetweenEntries() && !state.hasOpenSnapshot()) {
+            context.finalStoresByPairId.put(
+                    pairId,
+                    context.checkpoints.storeCheckpoint(
+                            replica.definition, state.freeze(), stored -> context.finalStoresByPairId.remove(pairId)));
+        }
+    }
+
+    /** A pair that stayed here as a standby may return, and migrate again, before its final store has ended. */
+    void cancelFinalStore() {
+        Environment.Cancellable store = context.finalStoresByPairId.remove(replica.definition.pairId());
+        if (store != null) {
+            store.cancel();
+        }
+    }
+
+    private boolean isDue(double factor) {
+        PairState state = replica.state;
+        long intervalEntryCount = Math.max(context.settings.checkpointEntryCount(), 2 * state.getRestingOrderCount());
+        return state.getAppliedSequence() - replica.checkpointSequence >= intervalEntryCount * factor;
+    }
+
     private void chooseIntervalFactor() {
-        intervalFactor = context.environment.getRandom().nextDouble(0.6, 1.4);
+        intervalFactor = context.environment.getRandom().nextDouble(MIN_INTERVAL_FACTOR, MAX_INTERVAL_FACTOR);
     }
 
     void cancelStore() {

@@ -24,9 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class CoordinatorRequests {
     private final PartitionContext context;
     private final List<MigrationReport> migrations = new ArrayList<>();
+    private final SubmittedEntries submittedEntries;
 
     CoordinatorRequests(PartitionContext context) {
         this.context = context;
+        submittedEntries = new SubmittedEntries(context);
     }
 
     void onMessage(DirectBuffer buffer, int offset) {
@@ -41,13 +43,14 @@ final class CoordinatorRequests {
                 migratePair(Messages.wrapMessage(new MigratePairDecoder(), buffer, offset));
             case AbortMigrationDecoder.TEMPLATE_ID ->
                 abortMigration(Messages.wrapMessage(new AbortMigrationDecoder(), buffer, offset));
-            case SubmitEntryDecoder.TEMPLATE_ID -> submitEntry(buffer, offset);
+            case SubmitEntryDecoder.TEMPLATE_ID -> submittedEntries.submitEntry(buffer, offset);
             default -> {} // From a newer version.
         }
     }
 
-    /** Sends the status of running and recently ended migrations. */
-    void broadcastMigrations() {
+    /** Confirms applied entries, and sends the status of running and recently ended migrations. */
+    void broadcastResults() {
+        submittedEntries.confirmAppliedEntries();
         for (int index = migrations.size() - 1; index >= 0; index--) {
             if (migrations.get(index).isExpired()) {
                 migrations.remove(index);
@@ -65,6 +68,7 @@ final class CoordinatorRequests {
             pair = owned.becomeFollower();
         }
         if (pair instanceof FollowedPair follower && follower.getEpoch() <= request.observedEpoch()) {
+            follower.recordObservedSequence(request.observedSequence());
             follower.requestTakeover(request.observedEpoch());
         }
     }
@@ -115,16 +119,6 @@ final class CoordinatorRequests {
     private void abortMigration(AbortMigrationDecoder request) {
         if (context.pairs.findPair(request.pairId()) instanceof OwnedPair owned) {
             owned.abortMigration(request.migrationId(), request.reason());
-        }
-    }
-
-    private void submitEntry(DirectBuffer buffer, int offset) {
-        int pairId =
-                Messages.wrapMessage(new SubmitEntryDecoder(), buffer, offset).pairId();
-        if (context.pairs.findPair(pairId) instanceof OwnedPair owned
-                && owned.getRole() == PairRole.OWNER
-                && owned.sequencer.hasCapacity()) {
-            owned.sequencer.enqueueEntries(buffer, Messages.getPayloadOffset(buffer, offset), 1);
         }
     }
 

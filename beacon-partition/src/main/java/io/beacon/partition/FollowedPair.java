@@ -32,6 +32,7 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
     private @Nullable LogWriter writer;
     private @Nullable WriterEvents writerEvents;
     private long takeoverMinimumEpoch = NO_TAKEOVER;
+    private long observedSequence;
     private boolean readerPaused;
     private boolean caughtUp;
 
@@ -69,6 +70,16 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
             closeMigration();
             loadCheckpoint();
         }
+    }
+
+    /** Records that another partition has applied the entry at sequence, which a takeover must therefore find. */
+    void recordObservedSequence(long sequence) {
+        observedSequence = Math.max(observedSequence, sequence);
+    }
+
+    /** Returns how many committed entries the running takeover has not found in the journal. */
+    long getLostEntryCount() {
+        return writerEvents == null ? 0 : writerEvents.getLostEntryCount();
     }
 
     /** A delayed offer of an earlier migration must not displace the running one. */
@@ -111,7 +122,7 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
         RecordQueue entries = current.entries;
         entries.appendLaterRecords(tail);
         current.advanceCommittedSequence(committedSequence);
-        WriterEvents events = new WriterEvents(this);
+        WriterEvents events = new WriterEvents(this, getPairId(), committedSequence);
         LogWriter handoffWriter = context.getJournal(definition)
                 .continueAfterSeal(
                         getPairId(),
@@ -168,7 +179,8 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
     /** Returns true if the pair has become owned. */
     private boolean advanceTakeover(PairReplica current) {
         if (writer == null || writerEvents == null) {
-            writerEvents = new WriterEvents(this);
+            writerEvents =
+                    new WriterEvents(this, getPairId(), Math.max(observedSequence, current.getCommittedSequence()));
             writer = context.getJournal(definition)
                     .takeOver(
                             getPairId(),

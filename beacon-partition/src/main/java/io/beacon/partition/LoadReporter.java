@@ -39,7 +39,8 @@ final class LoadReporter {
                     .commitStallNanos(owned == null ? 0 : owned.getCommitStallNanos())
                     .restingOrderCount(replica == null ? 0 : replica.state.getRestingOrderCount())
                     .sizeBytes(replica == null ? 0 : replica.state.getSizeBytes())
-                    .migrationId(pair.getMigrationId());
+                    .migrationId(pair.getMigrationId())
+                    .lostEntryCount(pair instanceof FollowedPair follower ? follower.getLostEntryCount() : 0);
         }
         context.coordinators.broadcast(context.message.getBuffer(), context.message.getLength());
     }

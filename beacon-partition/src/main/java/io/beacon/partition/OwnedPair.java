@@ -27,6 +27,8 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     /** Idle cursors cost a message per pair and gateway shard. The interval must stay well below the outcome retention. */
     private static final int IDLE_CURSOR_TICK_COUNT = 4;
 
+    private static final int FEED_HEARTBEAT_TICK_COUNT = 20;
+
     private static final long NO_SAMPLE = Long.MAX_VALUE;
 
     final PairReplica replica;
@@ -35,9 +37,10 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     final AdmissionController admission;
     final CheckpointSchedule checkpoints;
     final OutcomeRegeneration regeneration;
+    final GatewayLossDetector gatewayLossDetector;
     private final PartitionContext context;
     private final LogWriter writer;
-    private final GatewayLossDetector gatewayLossDetector;
+
     private final IntakeMeter intake;
     private final CreditController credits;
     private final long epoch;
@@ -74,7 +77,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
                 publisher::countSenders, startNanos, replica.getWorkUnitCount(), replica.state.getAppliedSequence());
         checkpoints = new CheckpointSchedule(context, replica, this::freezeState);
         regeneration = new OutcomeRegeneration(context, replica, epoch);
-        gatewayLossDetector = new GatewayLossDetector(context, replica.state, publisher, sequencer);
+        gatewayLossDetector = new GatewayLossDetector(context, replica, publisher, sequencer);
         events.setReceiver(this);
     }
 
@@ -158,6 +161,11 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         admission.recordIntake(context.getNanos(), sequencer.getCommandCount());
         intake.addSample(context.getNanos(), sequencer.getCommandCount());
         publisher.publishOutcomes(++tickCount % IDLE_CURSOR_TICK_COUNT == 0);
+        // An owner that the journal does not answer may have been replaced.
+        if (tickCount % FEED_HEARTBEAT_TICK_COUNT == 0
+                && getCommitStallNanos() < FEED_HEARTBEAT_TICK_COUNT * PartitionNode.TICK_NANOS) {
+            publisher.sendFeedHeartbeats();
+        }
         regeneration.onTick();
         if (context.getNanos() - startNanos > RESUBSCRIPTION_NANOS && !regeneration.isRunning()) {
             replica.trimOutcomes(publisher.getRequiredSequence());

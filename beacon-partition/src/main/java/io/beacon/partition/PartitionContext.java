@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The services that all pairs of one partition process share. */
@@ -43,6 +44,9 @@ final class PartitionContext {
     final MemoryReserve memory;
     final Worker snapshotWorker;
     final CheckpointClient checkpoints;
+    /** The pairs that have left this partition and whose last checkpoint here is still being stored. */
+    final Int2ObjectHashMap<Environment.Cancellable> finalStoresByPairId = new Int2ObjectHashMap<>();
+
     final CoordinatorClient coordinators;
     final List<JournalProbe> journalProbes = new ArrayList<>();
 

@@ -1,5 +1,6 @@
 package io.beacon.partition;
 
+import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
@@ -99,11 +100,16 @@ public final class PartitionNode {
     }
 
     private void reportToCoordinators() {
-        requests.broadcastMigrations();
+        requests.broadcastResults();
         loadReporter.broadcastLoad();
     }
 
     private final class CoordinatorEvents implements CoordinatorClient.Listener {
+        @Override
+        public void onCatalog(Catalog catalog) {
+            context.routes.announceAccessLists(AccessLists.copyFromCatalog(catalog));
+        }
+
         @Override
         public void onMessage(DirectBuffer buffer, int offset, int length) {
             requests.onMessage(buffer, offset);

@@ -77,7 +77,7 @@ final class PeerHandler implements ConnectionHandler {
 
     private void onSubscribe(Connection connection, SubscribeDecoder request) {
         OwnedPair owner = findOwner(request.pairId(), request.epoch());
-        if (owner != null) {
+        if (owner != null && owner.gatewayLossDetector.admitSubscription(request.gatewayId(), request.cursor())) {
             owner.regeneration.removeRequest(connection);
             owner.publisher.addSubscription(
                     connection, request.subscriptionId(), request.gatewayId(), request.cursor());

@@ -97,6 +97,25 @@ final class Publisher {
         }
     }
 
+    void rejectGatewaySubscriptions(int gatewayId) {
+        for (int index = subscriptions.size() - 1; index >= 0; index--) {
+            if (subscriptions.get(index).gatewayId == gatewayId) {
+                rejectSubscription(subscriptions.get(index), SubscriptionRejection.WRONG_EPOCH);
+            }
+        }
+    }
+
+    /** Lets a feed tell an idle pair from an owner that it no longer hears. */
+    void sendFeedHeartbeats() {
+        for (int index = 0; index < subscriptions.size(); index++) {
+            Subscription subscription = subscriptions.get(index);
+            if (subscription.gatewayId == Records.NO_GATEWAY_ID
+                    && subscription.connection.getQueuedBytes() <= MAX_QUEUED_BYTES) {
+                sendBatch(subscription, context.outcomeScratch, 0, 0);
+            }
+        }
+    }
+
     boolean isSubscribed(int gatewayId) {
         for (int index = 0; index < subscriptions.size(); index++) {
             if (subscriptions.get(index).gatewayId == gatewayId) {

@@ -1,5 +1,6 @@
 package io.beacon.partition;
 
+import io.beacon.cluster.AccessLists;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.RouteEncoder;
@@ -9,6 +10,7 @@ import io.beacon.runtime.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Remembers the newest route of each pair that this partition has held, and tells gateways and feeds about it. */
 final class RouteAnnouncer {
@@ -22,8 +24,20 @@ final class RouteAnnouncer {
     private final RouteEncoder routeEncoder = new RouteEncoder();
     private final SubscriptionRejectedEncoder rejectionEncoder = new SubscriptionRejectedEncoder();
 
+    private @Nullable AccessLists accessLists;
+
     void addConsumer(Connection connection) {
         consumers.add(connection);
+        if (accessLists != null) {
+            accessLists.sendUpdate(connection, message);
+        }
+    }
+
+    void announceAccessLists(AccessLists lists) {
+        if (accessLists == null || !accessLists.hasSameContent(lists)) {
+            consumers.forEach(consumer -> lists.sendUpdate(consumer, message));
+        }
+        accessLists = lists;
     }
 
     void removeConsumer(Connection connection) {

@@ -93,7 +93,7 @@ final class SourceMigration implements ConnectionHandler {
                 .pairId(report.pairId)
                 .epoch(pair.getEpoch())
                 .sizeBytes(pair.replica.state.getSizeBytes())
-                .checkpointSequence(pair.replica.checkpointSequence);
+                .checkpointSequence(pair.checkpoints.planFinalStore());
         context.sendMessage(opened);
     }
 
@@ -107,6 +107,7 @@ final class SourceMigration implements ConnectionHandler {
             case HandoffConfirmedDecoder.TEMPLATE_ID -> {
                 report.enterPhase(MigrationPhase.COMPLETED);
                 close();
+                pair.checkpoints.startFinalStore();
                 if (retainsCopy) {
                     pair.becomeFollower();
                 } else {
@@ -170,7 +171,9 @@ final class SourceMigration implements ConnectionHandler {
         if (sender != null) {
             // A slice includes the page copies that the open snapshot causes.
             report.snapshotMaxPauseNanos = Math.max(report.snapshotMaxPauseNanos, pauseNanos);
-        } else if (freezePending && !pair.replica.state.hasOpenSnapshot()) {
+        } else if (freezePending && pair.replica.state.hasOpenSnapshot()) {
+            pair.checkpoints.cancelFinalStore();
+        } else if (freezePending) {
             progressNanos = context.getNanos(); // Waiting for the end of a large command is not the target's failure.
             pair.replica.runBetweenEntries(() -> startSnapshot(target));
         }

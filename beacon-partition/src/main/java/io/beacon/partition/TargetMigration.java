@@ -212,6 +212,10 @@ final class TargetMigration implements ConnectionHandler {
         int payloadOffset = Messages.getPayloadOffset(buffer, offset);
         RecordQueue tail = new RecordQueue(context.entryPool, handoffDecoder.firstSequence());
         tail.appendRecords(buffer, payloadOffset, Sequencer.getEntryCount(offset + length - payloadOffset));
+        PairReplica replica = pair.getReplica();
+        if (replica != null) {
+            replica.checkpointSequence = Math.max(replica.checkpointSequence, checkpointSequence);
+        }
         if (JournalClient.endsWithSeal(tail, Epochs.getNextHandoffEpoch(sourceEpoch), context.incarnation)
                 && pair.acceptHandoff(sourceEpoch, handoffDecoder.committedSequence(), tail, confirmation)) {
             end();

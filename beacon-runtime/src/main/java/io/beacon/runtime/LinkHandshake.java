@@ -9,13 +9,21 @@ import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /**
- * One end of the mutual authentication of an internal connection. Each end sends MAGIC, a nonce and a proof. The
+ * One end of the mutual authentication of an internal connection. Each end sends MAGIC, its protocol version, a nonce
+ * and a proof. The
  * listener sends its proof only after it has verified the connector's, and zeros if that was invalid.
  */
 final class LinkHandshake {
-    private static final byte[] MAGIC = "BEACON-1".getBytes(US_ASCII);
+    /**
+     * Increment it with any change of the messages between nodes that the previous release would misread. It is sent as
+     * one byte, counted from the digit 0.
+     */
+    static final int PROTOCOL_VERSION = 2;
+
+    private static final byte[] MAGIC = "BEACON-".getBytes(US_ASCII);
+    private static final int NONCE_OFFSET = MAGIC.length + 1;
     private static final int NONCE_LENGTH = 32;
-    private static final int HELLO_LENGTH = MAGIC.length + NONCE_LENGTH;
+    private static final int HELLO_LENGTH = NONCE_OFFSET + NONCE_LENGTH;
 
     private final LinkKey key;
     private final Address listenAddress;
@@ -36,7 +44,8 @@ final class LinkHandshake {
 
     void sendHello() {
         byte[] hello = Arrays.copyOf(MAGIC, HELLO_LENGTH);
-        System.arraycopy(ownNonce, 0, hello, MAGIC.length, NONCE_LENGTH);
+        hello[MAGIC.length] = '0' + PROTOCOL_VERSION;
+        System.arraycopy(ownNonce, 0, hello, NONCE_OFFSET, NONCE_LENGTH);
         output.accept(hello);
     }
 
@@ -57,6 +66,9 @@ final class LinkHandshake {
                             ? "the peer uses TLS and this node does not; check tls.between_nodes"
                             : "the peer did not start link authentication; this port is for nodes, not for clients");
         }
+        if (receivedLength >= NONCE_OFFSET) {
+            verifyVersion(Byte.toUnsignedInt(received[MAGIC.length]) - '0');
+        }
         if (connector && previousLength < HELLO_LENGTH && receivedLength >= HELLO_LENGTH) {
             output.accept(createProof(true));
         }
@@ -64,6 +76,14 @@ final class LinkHandshake {
             verifyProof();
         }
         return usedLength;
+    }
+
+    private static void verifyVersion(int peerVersion) throws GeneralSecurityException {
+        if (peerVersion != PROTOCOL_VERSION) {
+            throw new GeneralSecurityException("the peer runs an incompatible release: protocolVersion="
+                    + PROTOCOL_VERSION + ", peerProtocolVersion=" + peerVersion
+                    + "; stop all nodes and start them from one release");
+        }
     }
 
     private void verifyProof() throws GeneralSecurityException {
@@ -79,7 +99,7 @@ final class LinkHandshake {
     }
 
     private byte[] createProof(boolean byConnector) {
-        byte[] peerNonce = Arrays.copyOfRange(received, MAGIC.length, HELLO_LENGTH);
+        byte[] peerNonce = Arrays.copyOfRange(received, NONCE_OFFSET, HELLO_LENGTH);
         return key.createProof(
                 byConnector, connector ? ownNonce : peerNonce, connector ? peerNonce : ownNonce, listenAddress);
     }

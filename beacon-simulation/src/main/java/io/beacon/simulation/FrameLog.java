@@ -2,11 +2,13 @@ package io.beacon.simulation;
 
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.AbortMigrationDecoder;
+import io.beacon.protocol.codec.AccessUpdateDecoder;
 import io.beacon.protocol.codec.CancelOrderDecoder;
 import io.beacon.protocol.codec.CheckpointListDecoder;
 import io.beacon.protocol.codec.CheckpointStoredDecoder;
 import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.DisconnectDecoder;
+import io.beacon.protocol.codec.EntryAppliedDecoder;
 import io.beacon.protocol.codec.ExecutionReportDecoder;
 import io.beacon.protocol.codec.FollowPairDecoder;
 import io.beacon.protocol.codec.HandoffConfirmedDecoder;
@@ -91,6 +93,8 @@ final class FrameLog implements FrameObserver {
                 new MigratePairDecoder(),
                 new AbortMigrationDecoder(),
                 new SubmitEntryDecoder(),
+                new EntryAppliedDecoder(),
+                new AccessUpdateDecoder(),
                 new MigrationOfferDecoder(),
                 new MigrationAcceptedDecoder(),
                 new MigrationProbeDecoder(),

@@ -114,8 +114,15 @@ public final class MarketDataServer {
         boolean hasMore = false;
         long levelCount = 0;
         for (int index = 0; index < books.size(); index++) {
-            hasMore |= books.get(index).poll();
-            levelCount += books.get(index).getLevelCount();
+            PublishedBook book = books.get(index);
+            hasMore |= book.poll();
+            levelCount += book.getLevelCount();
+            if (book.checkStale() && book.subscriberCount > 0) {
+                endSubscriptions(
+                        book,
+                        "the feed cannot confirm that its book is within max_staleness_millis="
+                                + settings.maxStalenessMillis() + " of the journal");
+            }
         }
         if (levelCount > settings.maxLevelCount()) {
             dropLargestBook();
@@ -132,9 +139,12 @@ public final class MarketDataServer {
                 settings.maxLevelCount());
         book.close();
         books.remove(book);
-        MessageException cause = new MessageException(
-                ErrorCode.UNAVAILABLE, null, "the feed's books are above max_level_count=" + settings.maxLevelCount());
-        connections.forEach(connection -> connection.onBookDropped(cause));
+        endSubscriptions(book, "the feed's books are above max_level_count=" + settings.maxLevelCount());
+    }
+
+    private void endSubscriptions(PublishedBook book, String description) {
+        MessageException cause = new MessageException(ErrorCode.UNAVAILABLE, null, description);
+        connections.forEach(connection -> connection.endSubscriptions(book, cause));
     }
 
     private void onSecond() {

@@ -1,5 +1,6 @@
 package io.beacon.websocket;
 
+import static io.beacon.cluster.SettingChecks.requireAtLeast;
 import static io.beacon.cluster.SettingChecks.requirePositive;
 
 /**
@@ -11,6 +12,7 @@ import static io.beacon.cluster.SettingChecks.requirePositive;
  * @param maxSubscriberCount open connections
  * @param timeoutSeconds how long a connection may have no subscription, or read nothing
  * @param bookExpirySeconds how long a book without subscribers is maintained
+ * @param maxStalenessMillis how far a book may trail the journal before its subscriptions end
  */
 public record MarketDataSettings(
         int publishIntervalMicros,
@@ -18,7 +20,8 @@ public record MarketDataSettings(
         int maxLevelCount,
         int maxSubscriberCount,
         int timeoutSeconds,
-        int bookExpirySeconds) {
+        int bookExpirySeconds,
+        int maxStalenessMillis) {
     public MarketDataSettings {
         requirePositive("publish_interval_micros", publishIntervalMicros);
         requirePositive("retained_bytes", retainedBytes);
@@ -26,9 +29,10 @@ public record MarketDataSettings(
         requirePositive("max_subscriber_count", maxSubscriberCount);
         requirePositive("timeout_seconds", timeoutSeconds);
         requirePositive("book_expiry_seconds", bookExpirySeconds);
+        requireAtLeast("max_staleness_millis", maxStalenessMillis, 200);
     }
 
     public static MarketDataSettings createDefault() {
-        return new MarketDataSettings(5000, 64L << 20, 2_500_000, 4096, 10, 60);
+        return new MarketDataSettings(5000, 64L << 20, 2_500_000, 4096, 10, 60, 2000);
     }
 }

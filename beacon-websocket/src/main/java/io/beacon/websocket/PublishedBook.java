@@ -38,6 +38,10 @@ final class PublishedBook implements BookFollower.Listener {
     private final List<Trade> trades = new ArrayList<>();
     private long nextPublishNanos;
     private boolean timerScheduled;
+    private boolean current;
+    /** Until the book is first current, or until this time, its subscriptions wait instead of ending. */
+    private long loadDeadlineNanos;
+
     private boolean closed;
 
     PublishedBook(MarketDataServer server, PairTable.Pair pair) {
@@ -48,10 +52,22 @@ final class PublishedBook implements BookFollower.Listener {
         tradeLog = new MessageLog(server.retention);
         follower = new BookFollower(server.followerResources, pair.definition(), this);
         nextPublishNanos = server.environment.getMonotonicNanos();
+        loadDeadlineNanos = nextPublishNanos + TimeUnit.SECONDS.toNanos(server.settings.timeoutSeconds());
     }
 
     boolean isReady() {
-        return follower.isCaughtUp();
+        return current;
+    }
+
+    /** Compares the book with the journal. Returns true if it trails too far to keep its subscriptions. */
+    boolean checkStale() {
+        long nowNanos = server.environment.getMonotonicNanos();
+        current =
+                follower.computeStalenessNanos() <= TimeUnit.MILLISECONDS.toNanos(server.settings.maxStalenessMillis());
+        if (current) {
+            loadDeadlineNanos = nowNanos;
+        }
+        return !current && nowNanos - loadDeadlineNanos >= 0;
     }
 
     boolean isClosed() {

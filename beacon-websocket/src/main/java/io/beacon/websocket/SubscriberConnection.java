@@ -128,10 +128,10 @@ final class SubscriberConnection implements WebSocketStream.Listener {
         return sentBytes;
     }
 
-    /** Ends the subscriptions to a book that the server has dropped. */
-    void onBookDropped(MessageException cause) {
+    void endSubscriptions(PublishedBook book, MessageException cause) {
         for (Subscription subscription : List.copyOf(subscriptions)) {
-            if (subscription.book.isClosed()) {
+            if (subscription.book == book) {
+                book.subscriberCount--;
                 subscriptions.remove(subscription);
                 beginAnswer("refused", subscription.book.pair, subscription.getChannel())
                         .writeError(cause)

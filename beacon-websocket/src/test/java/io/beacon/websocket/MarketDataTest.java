@@ -101,6 +101,36 @@ class MarketDataTest {
         assertThat(view.updatesDuringSnapshotCount).isPositive();
     }
 
+    /** In the second case the feed still reaches one replica, which has been left behind. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldEndSubscriptionsOfAFeedThatIsCutOffFromTheJournal(boolean withReplica) {
+        SimulatedVenue venue = new SimulatedVenue(12);
+        JsonClient trader = venue.logIn(1);
+        JsonClient subscriber = venue.connectClient(Role.FEED, 1);
+        subscriber.sendText(SUBSCRIBE);
+        subscriber.expectMessage("{'type':'subscribed'}");
+        subscriber.expectMessage("{'type':'snapshot'}");
+        venue.runForMillis(5000);
+        assertThat(subscriber.messages).isEmpty();
+
+        venue.world.getNetwork().cut("feed-1", "journal-1");
+        venue.world.getNetwork().cut("feed-1", "journal-2");
+        venue.world.getNetwork().cut(withReplica ? "partition-0" : "feed-1", "journal-0");
+        trader.sendOrder("BTC-USD", "sell", 1, "100", "1");
+        venue.runForMillis(2200);
+        assertThat(subscriber.messages).hasSize(1);
+        subscriber.expectMessage("{'type':'refused','channel':'book','code':'unavailable','retryable':true}");
+        subscriber.sendText(SUBSCRIBE);
+        subscriber.expectMessage("{'type':'refused','code':'unavailable'}");
+
+        venue.world.getNetwork().healAll();
+        venue.runForMillis(3000);
+        subscriber.sendText(SUBSCRIBE);
+        subscriber.expectMessage("{'type':'subscribed'}");
+        subscriber.expectMessage("{'type':'snapshot','asks':[['100.00','1.00000000']]}");
+    }
+
     @Test
     void shouldPublishALevelTotalAbove64Bits() {
         SimulatedVenue venue = new SimulatedVenue(8);

@@ -23,7 +23,7 @@ final class FeedRole implements NodeRole {
     @Override
     public void start(NodeContext context) {
         AtomicReference<Catalog> newestCatalog = new AtomicReference<>(context.getCatalog());
-        context.startEnvironment("market-data", environment -> new MarketDataServer(
+        context.startRestartingEnvironment("market-data", environment -> new MarketDataServer(
                         environment,
                         () -> Objects.requireNonNull(newestCatalog.get()),
                         context.getMember(),

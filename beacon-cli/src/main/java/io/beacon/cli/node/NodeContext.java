@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,8 @@ public final class NodeContext {
             Metric.createGauge("node_info", "Always 1; the labels identify the node.", "member", "role");
     private static final Metric DISK_SPACE =
             Metric.createGauge("disk_bytes", "The file system of the node's data directory.", "state");
+
+    private static final long RESTART_DELAY_MILLIS = 1000;
 
     private final NodeMonitor monitor = new NodeMonitor();
     private final ClusterFile file;
@@ -95,7 +98,7 @@ public final class NodeContext {
         }
     }
 
-    /** Blocks until a supervised thread has stopped. A node never continues with some of its threads. */
+    /** Blocks until a supervised thread has stopped. The node does not continue without it. */
     public IllegalStateException awaitFailure() {
         return new IllegalStateException(failureMessage.join());
     }
@@ -135,17 +138,42 @@ public final class NodeContext {
 
     /** Starts a supervised event loop on the member's disk, and runs main on it. */
     void startEnvironment(String threadName, Consumer<NettyEnvironment> main) {
+        supervise(threadName, launchEnvironment(threadName, main).getTermination());
+    }
+
+    /**
+     * Starts an event loop whose state is all recomputable, and that the rest of the node does not depend on. After an
+     * exception it is replaced, unless main itself has failed.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // The action cannot fail.
+    void startRestartingEnvironment(String threadName, Consumer<NettyEnvironment> main) {
+        AtomicBoolean started = new AtomicBoolean();
+        CompletableFuture<Void> termination = launchEnvironment(threadName, main.andThen(unused -> started.set(true)))
+                .getTermination();
+        termination.whenComplete((ignored, failure) -> {
+            if (failure != null && started.get()) {
+                LOG.error("restarting a failed thread: thread={}, delayMillis={}", threadName, RESTART_DELAY_MILLIS);
+                CompletableFuture.delayedExecutor(RESTART_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+                        .execute(() -> startRestartingEnvironment(threadName, main));
+            } else {
+                supervise(threadName, termination);
+            }
+        });
+    }
+
+    private NettyEnvironment launchEnvironment(String threadName, Consumer<NettyEnvironment> main) {
         NettyEnvironment environment = NettyEnvironment.start(threadName, disk);
         environment.setSecurity(security);
         ProcessSettings settings = file.getProcessSettings(member.role());
         environment.setSpinNanos(TimeUnit.MICROSECONDS.toNanos(settings.spinMicros()));
         environment.setBatchNanos(TimeUnit.MICROSECONDS.toNanos(settings.batchMicros()));
-        supervise(threadName, environment.getTermination());
+
         environment.execute(() -> {
             hooks.environmentInitializer().accept(environment);
             main.accept(environment);
         });
         monitor.addEnvironment(threadName, environment);
+        return environment;
     }
 
     /** Ends the process when termination completes. */

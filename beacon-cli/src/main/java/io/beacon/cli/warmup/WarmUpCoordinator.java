@@ -38,6 +38,7 @@ final class WarmUpCoordinator implements ConnectionHandler {
         if (!assigned[partitionId]) {
             assigned[partitionId] = true;
             message.beginMessage(new TakeOverPairEncoder())
+                    .observedSequence(0)
                     .pairId(MOVED_PAIR_ID + partitionId)
                     .observedEpoch(Epochs.NONE);
             connection.send(message.getBuffer(), message.getLength());

@@ -1,0 +1,56 @@
+package io.beacon.cluster;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.AccessUpdateDecoder;
+import io.beacon.protocol.codec.AccessUpdateEncoder;
+import io.beacon.runtime.Connection;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The part of a catalog that denies access. Partitions pass it on, so that a gateway or feed that can serve a client
+ * enforces it even if it reaches no coordinator.
+ */
+public record AccessLists(long catalogVersion, List<Integer> revokedSessionIds, List<Integer> disabledAccountIds) {
+    public static AccessLists copyFromCatalog(Catalog catalog) {
+        return new AccessLists(catalog.version(), catalog.revokedSessionIds(), catalog.disabledAccountIds());
+    }
+
+    public boolean hasSameContent(AccessLists other) {
+        return revokedSessionIds.equals(other.revokedSessionIds) && disabledAccountIds.equals(other.disabledAccountIds);
+    }
+
+    public void sendUpdate(Connection connection, MessageBuffer message) {
+        ByteBuffer payload = ByteBuffer.allocate((revokedSessionIds.size() + disabledAccountIds.size()) * Integer.BYTES)
+                .order(LITTLE_ENDIAN);
+        revokedSessionIds.forEach(payload::putInt);
+        disabledAccountIds.forEach(payload::putInt);
+        message.beginMessage(new AccessUpdateEncoder())
+                .catalogVersion(catalogVersion)
+                .revokedCount(revokedSessionIds.size());
+        connection.send(
+                message.getBuffer(), message.getLength(), new UnsafeBuffer(payload.array()), 0, payload.capacity());
+    }
+
+    /** Returns the lists of an AccessUpdate frame if they are newer than these, and otherwise these. */
+    AccessLists applyUpdate(DirectBuffer buffer, int offset, int length) {
+        AccessUpdateDecoder update = Messages.wrapMessage(new AccessUpdateDecoder(), buffer, offset);
+        if (update.catalogVersion() <= catalogVersion) {
+            return this;
+        }
+        int payloadOffset = Messages.getPayloadOffset(buffer, offset);
+        List<Integer> ids = IntStream.range(0, (offset + length - payloadOffset) / Integer.BYTES)
+                .mapToObj(index -> buffer.getInt(payloadOffset + index * Integer.BYTES, LITTLE_ENDIAN))
+                .toList();
+        return new AccessLists(
+                update.catalogVersion(),
+                ids.subList(0, update.revokedCount()),
+                ids.subList(update.revokedCount(), ids.size()));
+    }
+}
