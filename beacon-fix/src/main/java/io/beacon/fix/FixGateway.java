@@ -3,6 +3,7 @@ package io.beacon.fix;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.PairIndex;
 import io.beacon.gateway.GatewayNode;
 import io.beacon.gateway.GatewaySettings;
 import io.beacon.journal.JournalClient;
@@ -42,7 +43,7 @@ public final class FixGateway {
         }
     }
 
-    private record Backend(GatewayNode node, JournalClient journal, Instruments instruments) {}
+    private record Backend(GatewayNode node, JournalClient journal, PairIndex pairs) {}
 
     /** Session logs never move, so their group must not depend on the number of groups. */
     private static final int JOURNAL_GROUP = 0;
@@ -83,7 +84,7 @@ public final class FixGateway {
                     context.incarnation());
             node.startWithoutBinaryPort();
             backend = new Backend(
-                    node, new JournalClient(environment, catalog, JOURNAL_GROUP), new Instruments(node::getCatalog));
+                    node, new JournalClient(environment, catalog, JOURNAL_GROUP), new PairIndex(node::getCatalog));
             acceptor.movePollerLast();
         }
         return backend;
@@ -117,7 +118,7 @@ public final class FixGateway {
         @Override
         public FixApplication createApplication(FixSession session, InboundMessage logon) {
             Backend started = getOrStartBackend();
-            return new TradingSession(session, logon, started.node(), started.instruments(), context.settings());
+            return new TradingSession(session, logon, started.node(), started.pairs(), context.settings());
         }
     }
 }

@@ -2,6 +2,8 @@ package io.beacon.fix;
 
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
+import io.beacon.cluster.DecimalPair;
+import io.beacon.cluster.PairIndex;
 import io.beacon.protocol.codec.ExecutionReportEncoder;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
@@ -49,15 +51,15 @@ final class ReportEncoder implements TradingState.Listener {
     private static final String NO_ORDER_ID = "NONE";
 
     private final FixSession session;
-    private final Instruments instruments;
+    private final PairIndex pairs;
     private final TradingState state;
     private final boolean outcomesIncluded;
     private int sourceTag;
     private String sourceValue = "";
 
-    ReportEncoder(FixSession session, Instruments instruments, TradingState state, boolean outcomesIncluded) {
+    ReportEncoder(FixSession session, PairIndex pairs, TradingState state, boolean outcomesIncluded) {
         this.session = session;
-        this.instruments = instruments;
+        this.pairs = pairs;
         this.state = state;
         this.outcomesIncluded = outcomesIncluded;
     }
@@ -100,9 +102,9 @@ final class ReportEncoder implements TradingState.Listener {
             setIfPresent(report, OrigClOrdID.FIELD, request.origClOrdId);
         }
         if (execType == ExecType.TRADE) {
-            Instruments.Instrument instrument = instruments.getByPairId(order.pairId);
-            report.setString(LastPx.FIELD, instrument.tick().formatCount(outcome.price()));
-            report.setString(LastQty.FIELD, instrument.lot().formatCount(outcome.quantity()));
+            DecimalPair pair = pairs.getPair(order.pairId);
+            report.setString(LastPx.FIELD, pair.tick().formatCount(outcome.price()));
+            report.setString(LastQty.FIELD, pair.lot().formatCount(outcome.quantity()));
             report.setInt(
                     LastLiquidityInd.FIELD,
                     outcome.placement() == Placement.RESTING
@@ -204,9 +206,9 @@ final class ReportEncoder implements TradingState.Listener {
     }
 
     private Message createOrderReport(Order order, char execType, String execId) {
-        Instruments.Instrument instrument = instruments.getByPairId(order.pairId);
+        DecimalPair pair = pairs.getPair(order.pairId);
         Message report = createExecutionReport(formatOrderId(order), execId, execType, order.status, order.clOrdId);
-        report.setString(Symbol.FIELD, instrument.symbol());
+        report.setString(Symbol.FIELD, pair.getSymbol());
         report.setChar(Side.FIELD, order.side == io.beacon.protocol.codec.Side.BUY ? Side.BUY : Side.SELL);
         report.setChar(OrdType.FIELD, order.orderType == OrderType.MARKET ? OrdType.MARKET : OrdType.LIMIT);
         report.setChar(
@@ -220,14 +222,13 @@ final class ReportEncoder implements TradingState.Listener {
             report.setString(ExecInst.FIELD, "6");
         }
         if (order.price != 0) {
-            report.setString(Price.FIELD, instrument.tick().formatCount(order.price));
+            report.setString(Price.FIELD, pair.tick().formatCount(order.price));
         }
-        report.setString(OrderQty.FIELD, instrument.lot().formatCount(order.quantity));
+        report.setString(OrderQty.FIELD, pair.lot().formatCount(order.quantity));
         report.setString(
-                LeavesQty.FIELD,
-                instrument.lot().formatCount(order.isClosed() ? 0 : order.quantity - order.filledQuantity));
-        report.setString(CumQty.FIELD, instrument.lot().formatCount(order.filledQuantity));
-        report.setString(AvgPx.FIELD, instrument.tick().formatAverage(order.observedNotional, order.observedQuantity));
+                LeavesQty.FIELD, pair.lot().formatCount(order.isClosed() ? 0 : order.quantity - order.filledQuantity));
+        report.setString(CumQty.FIELD, pair.lot().formatCount(order.filledQuantity));
+        report.setString(AvgPx.FIELD, pair.tick().formatAverage(order.observedNotional, order.observedQuantity));
         return report;
     }
 

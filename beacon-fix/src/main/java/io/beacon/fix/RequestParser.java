@@ -1,6 +1,8 @@
 package io.beacon.fix;
 
+import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.DecimalUnit;
+import io.beacon.cluster.PairIndex;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
@@ -64,13 +66,13 @@ final class RequestParser {
     };
 
     private final int sessionId;
-    private final Instruments instruments;
+    private final PairIndex pairs;
     private final FixSettings settings;
     private final TradingState state;
 
-    RequestParser(int sessionId, Instruments instruments, FixSettings settings, TradingState state) {
+    RequestParser(int sessionId, PairIndex pairs, FixSettings settings, TradingState state) {
         this.sessionId = sessionId;
-        this.instruments = instruments;
+        this.pairs = pairs;
         this.settings = settings;
         this.state = state;
     }
@@ -181,7 +183,7 @@ final class RequestParser {
         if (order == null || order.isClosed() || order.pairId == 0) {
             throw new InvalidRequestException(Failure.UNKNOWN_ORDER, "OrigClOrdID (41) names no open order");
         }
-        if (parseSymbol(request).pairId() != order.pairId || parseSide(request) != order.side) {
+        if (parseSymbol(request).getPairId() != order.pairId || parseSide(request) != order.side) {
             throw new InvalidRequestException("ORDER_MISMATCH", "Symbol (55) or Side (54) differs from the order's");
         }
         request.clientOrderId = order.clientOrderId;
@@ -201,11 +203,11 @@ final class RequestParser {
                     "MassCancelRequestType (530) must be 1 with a Symbol (55), or 7 without one");
         }
         List<Request> requests = new ArrayList<>();
-        for (Instruments.Instrument instrument : instruments.listInstruments()) {
+        for (DecimalPair pair : pairs.listPairs()) {
             Request part = createRequest(message);
             part.reservesClOrdId = requests.isEmpty();
-            part.symbol = instrument.symbol();
-            part.pairId = instrument.pairId();
+            part.symbol = pair.getSymbol();
+            part.pairId = pair.getPairId();
             part.side = request.side;
             requests.add(part);
         }
@@ -213,7 +215,7 @@ final class RequestParser {
     }
 
     private void parsePriceAndQuantity(Request request, InboundMessage message) throws InvalidRequestException {
-        Instruments.Instrument instrument = parseSymbol(request);
+        DecimalPair pair = parseSymbol(request);
         for (int tag : UNSUPPORTED_TAGS) {
             if (message.isSetField(tag)) {
                 throw new InvalidRequestException(
@@ -221,20 +223,20 @@ final class RequestParser {
                         QuickFixSessions.getDictionary().getFieldName(tag) + " (" + tag + ") is not supported");
             }
         }
-        request.quantity = parseDecimal(message, OrderQty.FIELD, instrument.lot(), Failure.INVALID_QUANTITY);
+        request.quantity = parseDecimal(message, OrderQty.FIELD, pair.lot(), Failure.INVALID_QUANTITY);
         // The matcher rejects a market order with a price other than 0.
         if (request.orderType != OrderType.MARKET || message.isSetField(Price.FIELD)) {
-            request.price = parseDecimal(message, Price.FIELD, instrument.tick(), "INVALID_PRICE");
+            request.price = parseDecimal(message, Price.FIELD, pair.tick(), "INVALID_PRICE");
         }
     }
 
-    private Instruments.Instrument parseSymbol(Request request) throws InvalidRequestException {
-        Instruments.Instrument instrument = instruments.findBySymbol(request.symbol);
-        if (instrument == null) {
+    private DecimalPair parseSymbol(Request request) throws InvalidRequestException {
+        DecimalPair pair = pairs.findPair(request.symbol);
+        if (pair == null) {
             throw new InvalidRequestException(Failure.UNKNOWN_SYMBOL, "Symbol (55) names no pair");
         }
-        request.pairId = instrument.pairId();
-        return instrument;
+        request.pairId = pair.getPairId();
+        return pair;
     }
 
     private static long parseDecimal(InboundMessage message, int tag, DecimalUnit unit, String code)

@@ -3,6 +3,7 @@ package io.beacon.fix;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.util.Objects.requireNonNull;
 
+import io.beacon.cluster.PairIndex;
 import io.beacon.gateway.CommandFields;
 import io.beacon.gateway.GatewayNode;
 import io.beacon.gateway.PairCursor;
@@ -48,17 +49,16 @@ final class TradingSession implements FixApplication, SessionTransport {
     /** Commands of this login that the core has and has not answered. */
     private int submittedCount;
 
-    TradingSession(
-            FixSession session, InboundMessage logon, GatewayNode node, Instruments instruments, FixSettings settings) {
+    TradingSession(FixSession session, InboundMessage logon, GatewayNode node, PairIndex pairs, FixSettings settings) {
         this.session = session;
         this.node = node;
         apiKey = logon.getValue(Password.FIELD);
         cancelOnDisconnect = logon.getValue(CustomTags.CANCEL_ON_DISCONNECT).equals("Y");
         state = new TradingState(settings.retainedIdCount());
-        parser = new RequestParser(session.getSessionId(), instruments, settings, state);
+        parser = new RequestParser(session.getSessionId(), pairs, settings, state);
         reports = new ReportEncoder(
                 session,
-                instruments,
+                pairs,
                 state,
                 logon.getValue(CustomTags.INCLUDE_OUTCOMES).equals("Y"));
     }

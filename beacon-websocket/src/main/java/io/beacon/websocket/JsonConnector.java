@@ -2,6 +2,8 @@ package io.beacon.websocket;
 
 import io.beacon.client.ClientContext;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.DecimalPair;
+import io.beacon.cluster.PairIndex;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.RequestSequences;
@@ -34,14 +36,14 @@ public final class JsonConnector implements ClientContext.Connector {
     private final JsonOutput output = new JsonOutput();
     private final MessageBuffer frame = new MessageBuffer();
     private final RefusalEncoder refusal = new RefusalEncoder();
-    private final PairTable pairs;
+    private final PairIndex pairs;
     private final RequestEncoder requests;
     private final ReportDecoder reports;
 
     /** catalog must have every pair that the sessions use. */
     public JsonConnector(Environment environment, Catalog catalog) {
         this.environment = environment;
-        pairs = new PairTable(() -> catalog);
+        pairs = new PairIndex(() -> catalog);
         requests = new RequestEncoder(output, pairs);
         reports = new ReportDecoder(input, pairs);
     }
@@ -192,7 +194,7 @@ public final class JsonConnector implements ClientContext.Connector {
                     .maxUnresolvedCount((int) input.getInteger(Field.MAX_UNRESOLVED_COUNT, Integer.MAX_VALUE))
                     .cursorsCount(cursors.size());
             for (Map.Entry<String, Long> cursor : cursors.entrySet()) {
-                PairTable.Pair pair = pairs.findPair(cursor.getKey());
+                DecimalPair pair = pairs.findPair(cursor.getKey());
                 if (pair == null) {
                     throw MessageException.createForField(ErrorCode.UNKNOWN_PAIR, Field.CURSORS, "has an unknown pair");
                 }

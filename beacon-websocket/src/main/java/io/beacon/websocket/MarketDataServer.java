@@ -1,8 +1,10 @@
 package io.beacon.websocket;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.PairIndex;
 import io.beacon.feed.BookFollower;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
@@ -27,7 +29,7 @@ public final class MarketDataServer {
     final MarketDataSettings settings;
     final JsonInput input = new JsonInput();
     final JsonOutput output = new JsonOutput();
-    final PairTable pairs;
+    final PairIndex pairs;
     final MessageLog.Retention retention;
     final BookFollower.Resources followerResources;
 
@@ -46,7 +48,7 @@ public final class MarketDataServer {
         this.catalogSource = catalogSource;
         this.member = member;
         this.settings = settings;
-        pairs = new PairTable(catalogSource);
+        pairs = new PairIndex(catalogSource);
         retention = new MessageLog.Retention(settings.retainedBytes());
         followerResources = new BookFollower.Resources(environment, catalogSource.get());
     }
@@ -77,7 +79,7 @@ public final class MarketDataServer {
         return catalogSource.get().getFeeds(pair.pairId()).stream().anyMatch(feed -> feed.index() == member.index());
     }
 
-    PublishedBook openBook(PairTable.Pair pair) throws MessageException {
+    PublishedBook openBook(DecimalPair pair) throws MessageException {
         for (PublishedBook book : books) {
             if (book.pair.getPairId() == pair.getPairId()) {
                 return book;

@@ -1,5 +1,6 @@
 package io.beacon.websocket;
 
+import io.beacon.cluster.DecimalPair;
 import io.beacon.feed.BookFollower;
 import io.beacon.protocol.codec.Side;
 import java.math.BigInteger;
@@ -22,7 +23,7 @@ final class PublishedBook implements BookFollower.Listener {
 
     private static final int MAX_OUTCOMES_PER_POLL = 8192;
 
-    final PairTable.Pair pair;
+    final DecimalPair pair;
     final MessageLog updateLog;
     final MessageLog tradeLog;
     int subscriberCount;
@@ -44,7 +45,7 @@ final class PublishedBook implements BookFollower.Listener {
 
     private boolean closed;
 
-    PublishedBook(MarketDataServer server, PairTable.Pair pair) {
+    PublishedBook(MarketDataServer server, DecimalPair pair) {
         this.server = server;
         this.pair = pair;
         output = server.output;

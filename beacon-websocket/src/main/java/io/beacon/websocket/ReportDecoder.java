@@ -1,5 +1,7 @@
 package io.beacon.websocket;
 
+import io.beacon.cluster.DecimalPair;
+import io.beacon.cluster.PairIndex;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.RequestSequences;
@@ -16,10 +18,10 @@ import io.beacon.protocol.codec.Side;
 /** The inverse of {@link ReportEncoder}: converts a parsed report to the ExecutionReport of the binary protocol. */
 final class ReportDecoder {
     private final JsonInput input;
-    private final PairTable pairs;
+    private final PairIndex pairs;
     private final ExecutionReportEncoder report = new ExecutionReportEncoder();
 
-    ReportDecoder(JsonInput input, PairTable pairs) {
+    ReportDecoder(JsonInput input, PairIndex pairs) {
         this.input = input;
         this.pairs = pairs;
     }
@@ -37,7 +39,7 @@ final class ReportDecoder {
 
     void decodeReport(OutcomeType type, int sessionId, int accountId, MessageBuffer destination)
             throws MessageException {
-        PairTable.Pair pair = pairs.getPair(input);
+        DecimalPair pair = PairMessages.decodePair(input, pairs);
         OutcomeEncoder outcome = destination
                 .beginMessage(report)
                 .pairId(pair.getPairId())

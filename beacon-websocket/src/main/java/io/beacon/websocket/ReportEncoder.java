@@ -1,5 +1,6 @@
 package io.beacon.websocket;
 
+import io.beacon.cluster.DecimalPair;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryType;
@@ -32,7 +33,7 @@ final class ReportEncoder {
         };
     }
 
-    JsonOutput writeReport(PairTable.Pair pair, int partitionId, long epoch, DirectBuffer buffer, int offset) {
+    JsonOutput writeReport(DecimalPair pair, int partitionId, long epoch, DirectBuffer buffer, int offset) {
         OutcomeType type = outcome.wrap(buffer, offset).outcomeType();
         boolean ack = type == OutcomeType.ACCEPTED || type == OutcomeType.REJECTED;
         output.beginMessage(Labels.OUTCOME_TYPES.getLabel(type.value()).getValue());
@@ -86,7 +87,7 @@ final class ReportEncoder {
                 .writeInteger(Field.GENERATION, RequestSequences.getGeneration(requestSequence));
     }
 
-    private void writeOrderFields(PairTable.Pair pair, OutcomeType type, boolean ack) {
+    private void writeOrderFields(DecimalPair pair, OutcomeType type, boolean ack) {
         if (outcome.sideRaw() != 0) {
             output.writeLabel(Field.SIDE, Labels.SIDES.getLabel(outcome.sideRaw()));
         }

@@ -17,6 +17,8 @@ import static io.beacon.websocket.Field.SYMBOL;
 import static io.beacon.websocket.Field.TYPE;
 import static io.beacon.websocket.Field.UNRESOLVED_COUNT;
 
+import io.beacon.cluster.DecimalPair;
+import io.beacon.cluster.PairIndex;
 import io.beacon.gateway.CommandFields;
 import io.beacon.gateway.LoginRequest;
 import io.beacon.gateway.PairCursor;
@@ -46,10 +48,10 @@ final class RequestDecoder {
             CURSORS);
 
     private final JsonInput input;
-    private final PairTable pairs;
+    private final PairIndex pairs;
     private final CommandFields fields = new CommandFields();
 
-    RequestDecoder(JsonInput input, PairTable pairs) {
+    RequestDecoder(JsonInput input, PairIndex pairs) {
         this.input = input;
         this.pairs = pairs;
     }
@@ -60,7 +62,7 @@ final class RequestDecoder {
         long firstRequestId = input.getOptionalInteger(FIRST_UNRESOLVED_REQUEST_ID, RequestSequences.MAX_COUNTER);
         List<PairCursor> cursors = new ArrayList<>();
         for (Map.Entry<String, Long> cursor : input.getCursors().entrySet()) {
-            PairTable.Pair pair = pairs.findPair(cursor.getKey());
+            DecimalPair pair = pairs.findPair(cursor.getKey());
             if (pair == null) {
                 throw MessageException.createForField(
                         ErrorCode.UNKNOWN_PAIR, CURSORS, "has a symbol that this gateway does not know");
@@ -107,14 +109,14 @@ final class RequestDecoder {
         return fields.reset(EntryType.CANCEL, requestSequence, NO_PAIR_ID);
     }
 
-    private PairTable.Pair beginCommand(EntryType type, long requestSequence, long typeFields) throws MessageException {
+    private DecimalPair beginCommand(EntryType type, long requestSequence, long typeFields) throws MessageException {
         input.requireOnlyFields(COMMAND_FIELDS | typeFields);
-        PairTable.Pair pair = pairs.getPair(input);
+        DecimalPair pair = PairMessages.decodePair(input, pairs);
         fields.reset(type, requestSequence, pair.getPairId());
         return pair;
     }
 
-    private void decodeNewOrder(PairTable.Pair pair) throws MessageException {
+    private void decodeNewOrder(DecimalPair pair) throws MessageException {
         OrderType orderType = input.getConstant(ORDER_TYPE, Labels.ORDER_TYPES, OrderType.GOOD_TILL_CANCELLED);
         fields.side = input.getConstant(SIDE, Labels.SIDES).value();
         fields.orderType = orderType.value();
@@ -128,7 +130,7 @@ final class RequestDecoder {
         fields.quantity = input.getDecimal(QUANTITY, pair.lot());
     }
 
-    private void decodeReplace(PairTable.Pair pair) throws MessageException {
+    private void decodeReplace(DecimalPair pair) throws MessageException {
         fields.clientOrderId = input.getIdentifier(CLIENT_ORDER_ID);
         fields.relatedId = input.getOptionalIdentifier(NEW_CLIENT_ORDER_ID);
         fields.price = input.getDecimal(PRICE, pair.tick());

@@ -1,5 +1,7 @@
 package io.beacon.websocket;
 
+import io.beacon.cluster.DecimalPair;
+import io.beacon.cluster.PairIndex;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.CancelOrderDecoder;
@@ -15,14 +17,14 @@ import org.agrona.DirectBuffer;
 /** The inverse of {@link RequestDecoder}: writes a client's frame of the binary protocol as JSON. */
 final class RequestEncoder {
     private final JsonOutput output;
-    private final PairTable pairs;
+    private final PairIndex pairs;
     private final NewOrderDecoder newOrder = new NewOrderDecoder();
     private final CancelOrderDecoder cancel = new CancelOrderDecoder();
     private final ReplaceOrderDecoder replace = new ReplaceOrderDecoder();
     private final MassCancelDecoder massCancel = new MassCancelDecoder();
     private final ListOrdersDecoder listOrders = new ListOrdersDecoder();
 
-    RequestEncoder(JsonOutput output, PairTable pairs) {
+    RequestEncoder(JsonOutput output, PairIndex pairs) {
         this.output = output;
         this.pairs = pairs;
     }
@@ -74,8 +76,8 @@ final class RequestEncoder {
         }
     }
 
-    private PairTable.Pair beginCommand(String type, long requestSequence, int pairId) {
-        PairTable.Pair pair = pairs.getPair(pairId);
+    private DecimalPair beginCommand(String type, long requestSequence, int pairId) {
+        DecimalPair pair = pairs.getPair(pairId);
         output.beginMessage(type)
                 .writeInteger(Field.REQUEST_ID, RequestSequences.getCounter(requestSequence))
                 .writeString(Field.SYMBOL, pair.getSymbol());
@@ -83,7 +85,7 @@ final class RequestEncoder {
     }
 
     private void writeNewOrder(NewOrderDecoder order) {
-        PairTable.Pair pair = beginCommand("new_order", order.requestSequence(), order.pairId());
+        DecimalPair pair = beginCommand("new_order", order.requestSequence(), order.pairId());
         output.writeLabel(Field.SIDE, Labels.SIDES.getLabel(order.sideRaw()))
                 .writeLabel(Field.ORDER_TYPE, Labels.ORDER_TYPES.getLabel(order.orderTypeRaw()))
                 .writeLabel(
@@ -95,7 +97,7 @@ final class RequestEncoder {
     }
 
     private void writeReplace(ReplaceOrderDecoder order) {
-        PairTable.Pair pair = beginCommand("replace", order.requestSequence(), order.pairId());
+        DecimalPair pair = beginCommand("replace", order.requestSequence(), order.pairId());
         output.writeIdentifier(Field.CLIENT_ORDER_ID, order.clientOrderId())
                 .writeIdentifier(Field.NEW_CLIENT_ORDER_ID, order.newClientOrderId())
                 .writeString(Field.PRICE, pair.tick().formatCount(order.price()))

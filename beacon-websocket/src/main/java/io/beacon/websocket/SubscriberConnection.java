@@ -1,5 +1,6 @@
 package io.beacon.websocket;
 
+import io.beacon.cluster.DecimalPair;
 import io.beacon.gateway.RateLimiter;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +70,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
                 case "heartbeat" -> output.beginMessage("heartbeat").sendMessage(stream);
                 case "list_pairs" -> {
                     checkLimits(pairListLimiter, MAX_PAIR_LISTS_PER_SECOND);
-                    server.pairs.sendPairList(output, stream, server::isPairServed);
+                    PairMessages.sendPairList(output, stream, server.pairs, server::isPairServed);
                 }
                 default ->
                     throw MessageException.createForField(
@@ -170,7 +171,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
     private void changeSubscription(boolean subscribe) {
         try {
             input.requireOnlyFields(SUBSCRIPTION_FIELDS);
-            PairTable.Pair pair = server.pairs.getPair(input);
+            DecimalPair pair = PairMessages.decodePair(input, server.pairs);
             String channel = input.getString(Field.CHANNEL);
             if (!channel.equals("book") && !channel.equals("trades")) {
                 throw MessageException.createForField(ErrorCode.INVALID_FIELD, Field.CHANNEL, "must be book or trades");
@@ -201,13 +202,13 @@ final class SubscriberConnection implements WebSocketStream.Listener {
         }
     }
 
-    private JsonOutput beginAnswer(String type, PairTable.Pair pair, String channel) {
+    private JsonOutput beginAnswer(String type, DecimalPair pair, String channel) {
         return output.beginMessage(type)
                 .writeString(Field.SYMBOL, pair.getSymbol())
                 .writeString(Field.CHANNEL, channel);
     }
 
-    private void removeSubscription(PairTable.Pair pair, String channel) {
+    private void removeSubscription(DecimalPair pair, String channel) {
         for (int index = 0; index < subscriptions.size(); index++) {
             Subscription subscription = subscriptions.get(index);
             if (subscription.book.pair.getPairId() == pair.getPairId()

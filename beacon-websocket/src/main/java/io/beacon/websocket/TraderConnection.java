@@ -171,7 +171,7 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
             throw new MessageException(
                     ErrorCode.RATE_LIMIT, null, "more than " + MAX_PAIR_LISTS_PER_SECOND + " list_pairs per second");
         }
-        adapter.pairs.sendPairList(output, stream, pair -> true);
+        PairMessages.sendPairList(output, stream, adapter.pairs, pair -> true);
         session.recordOutput();
     }
 

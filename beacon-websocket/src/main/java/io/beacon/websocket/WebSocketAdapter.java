@@ -1,5 +1,6 @@
 package io.beacon.websocket;
 
+import io.beacon.cluster.PairIndex;
 import io.beacon.gateway.GatewayNode;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ConnectionKind;
@@ -15,7 +16,7 @@ public final class WebSocketAdapter {
     final WebSocketSettings settings;
     final JsonInput input = new JsonInput();
     final JsonOutput output = new JsonOutput();
-    final PairTable pairs;
+    final PairIndex pairs;
     final RequestDecoder decoder;
     final ReportEncoder encoder;
 
@@ -23,7 +24,7 @@ public final class WebSocketAdapter {
         this.environment = environment;
         this.shard = shard;
         this.settings = settings;
-        pairs = new PairTable(shard::getCatalog);
+        pairs = new PairIndex(shard::getCatalog);
         decoder = new RequestDecoder(input, pairs);
         encoder = new ReportEncoder(output);
     }

@@ -1,0 +1,39 @@
+package io.beacon.websocket;
+
+import io.beacon.cluster.DecimalPair;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.PairIndex;
+import java.util.function.Predicate;
+
+/** The symbol field and the pair list, which the trading and market data endpoints share. */
+final class PairMessages {
+    private PairMessages() {}
+
+    /** Returns the pair that the message's symbol names. */
+    static DecimalPair decodePair(JsonInput message, PairIndex pairs) throws MessageException {
+        DecimalPair pair = pairs.findPair(message.getString(Field.SYMBOL));
+        if (pair == null) {
+            throw MessageException.createForField(ErrorCode.UNKNOWN_PAIR, Field.SYMBOL, "is not a known pair");
+        }
+        return pair;
+    }
+
+    static void sendPairList(
+            JsonOutput output, WebSocketStream stream, PairIndex pairs, Predicate<PairDefinition> filter) {
+        output.beginMessage("pairs").beginArray(Field.PAIRS);
+        for (DecimalPair pair : pairs.listPairs()) {
+            PairDefinition definition = pair.definition();
+            if (filter.test(definition)) {
+                output.beginObject()
+                        .writeString(Field.SYMBOL, definition.symbol())
+                        .writeString(Field.TICK_SIZE, pair.tick().formatCount(1))
+                        .writeString(Field.LOT_SIZE, pair.lot().formatCount(1))
+                        .writeString(Field.MAX_PRICE, pair.tick().formatCount(definition.maxPrice()))
+                        .writeString(Field.MIN_QUANTITY, pair.lot().formatCount(definition.minQuantity()))
+                        .writeString(Field.MAX_QUANTITY, pair.lot().formatCount(definition.maxQuantity()))
+                        .endObject();
+            }
+        }
+        output.endArray().sendMessage(stream);
+    }
+}
