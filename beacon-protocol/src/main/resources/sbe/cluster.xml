@@ -265,6 +265,13 @@
     <field name="observedEpoch" id="2" type="int64"/>
   </sbe:message>
 
+  <!-- Coordinator to a pair's owner and standby: for the next second, the standby stores the checkpoints.
+       checkpointSequence is the newest that either has reported. -->
+  <sbe:message name="DelegateCheckpoints" id="139">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="checkpointSequence" id="2" type="int64"/>
+  </sbe:message>
+
   <!-- Coordinator to source. A repeat of the same migrationId is ignored. -->
   <sbe:message name="MigratePair" id="133">
     <field name="migrationId" id="1" type="int64"/>
@@ -320,6 +327,8 @@
     <field name="appliedSequence" id="2" type="int64"/>
     <field name="probeSequence" id="3" type="int64"/>
     <field name="probeHash" id="4" type="int64"/>
+    <!-- The newest entry that the target knows to be committed. Later ones are in transit, not in its backlog. -->
+    <field name="committedSequence" id="5" type="int64"/>
   </sbe:message>
 
   <!-- Source to target: the state hashes differ, so the copy must not be kept as a standby. -->

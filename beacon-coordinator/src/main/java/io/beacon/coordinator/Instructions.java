@@ -5,6 +5,7 @@ import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.AbortMigrationEncoder;
 import io.beacon.protocol.codec.AbortReason;
+import io.beacon.protocol.codec.DelegateCheckpointsEncoder;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.FollowPairEncoder;
@@ -37,6 +38,14 @@ final class Instructions {
     void sendFollow(PartitionView partition, PairView pair) {
         message.beginMessage(new FollowPairEncoder()).pairId(pair.getId());
         sendMessage(partition, NO_PAYLOAD);
+    }
+
+    void sendCheckpointDelegation(PairCopy owner, PairCopy standby) {
+        message.beginMessage(new DelegateCheckpointsEncoder())
+                .pairId(owner.pair.getId())
+                .checkpointSequence(Math.max(owner.checkpointSequence, standby.checkpointSequence));
+        sendMessage(owner.partition, NO_PAYLOAD);
+        sendMessage(standby.partition, NO_PAYLOAD);
     }
 
     /** Returns false, and sends nothing, if the copy was released within the repeat interval. */

@@ -66,7 +66,7 @@ final class StandbyPlanner {
             if (recoveryMillis > context.settings.recoveryTargetMillis() / 2) {
                 neededNanos.put(pair.getId(), clock.getNanos());
             }
-            if (!keepOneStandby(pair)
+            if (!keepOneStandby(pair, owner)
                     && recoveryMillis > context.settings.recoveryTargetMillis()
                     && !orders.containsKey(pair.getId())) {
                 unprotected.add(owner);
@@ -100,8 +100,8 @@ final class StandbyPlanner {
         }
     }
 
-    /** Returns whether the pair keeps a standby. */
-    private boolean keepOneStandby(PairView pair) {
+    /** Returns whether the pair keeps a standby. Once it has caught up, that standby stores the checkpoints. */
+    private boolean keepOneStandby(PairView pair, PairCopy owner) {
         boolean needed = !clock.hasElapsed(neededNanos.getOrDefault(pair.getId(), RunClock.NEVER), RETENTION_MILLIS);
         boolean kept = false;
         List<PairCopy> standbys = pair.copies.stream()
@@ -113,6 +113,9 @@ final class StandbyPlanner {
             if (cause == null) {
                 kept = true;
                 orders.remove(pair.getId());
+                if (standby.role == PairRole.STANDBY) {
+                    context.instructions.sendCheckpointDelegation(owner, standby);
+                }
             } else if (clock.hasElapsed(standby.roleNanos, MIN_AGE_MILLIS)
                     && context.instructions.sendRelease(standby, clock)) {
                 LOG.info(

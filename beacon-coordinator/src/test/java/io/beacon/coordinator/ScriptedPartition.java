@@ -10,6 +10,7 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.AbortMigrationDecoder;
 import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.DelegateCheckpointsDecoder;
 import io.beacon.protocol.codec.EntryAppliedEncoder;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
@@ -128,6 +129,7 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
                         .forEach(known -> abortMigration(known, request.reason()));
             }
             case SubmitEntryDecoder.TEMPLATE_ID -> applyEntry(buffer, offset);
+            case DelegateCheckpointsDecoder.TEMPLATE_ID -> {} // Scripted pairs store no checkpoints.
             default -> throw new AssertionError("unexpected templateId=" + Messages.getTemplateId(buffer, offset));
         }
     }

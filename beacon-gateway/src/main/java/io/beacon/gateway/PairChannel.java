@@ -135,10 +135,12 @@ final class PairChannel implements PairSubscription.Listener {
         GatewaySettings settings = resources.settings();
         long nowNanos = resources.clock().getNanos();
         RefusalReason reason = subscription.isActive() ? RefusalReason.OVERLOADED : RefusalReason.PAIR_UNAVAILABLE;
+        // Reduced credits show that the queue is an overload, and not a short outage that waiting would hide.
+        long overloadIntervalNanos = MILLISECONDS.toNanos(
+                hasReducedCredits() ? settings.maxQueueDelayMillis() : settings.overloadIntervalMillis());
         for (int remainingCount = waitingSessions.size(); remainingCount > 0; remainingCount--) {
             SessionPair sessionPair = waitingSessions.removeFirst();
-            boolean overloading =
-                    nowNanos - sessionPair.backlogStartNanos > MILLISECONDS.toNanos(settings.overloadIntervalMillis());
+            boolean overloading = nowNanos - sessionPair.backlogStartNanos > overloadIntervalNanos;
             long maxDelayNanos = MILLISECONDS.toNanos(
                     overloading ? settings.overloadQueueDelayMillis() : settings.maxQueueDelayMillis());
             SlotQueue orders = sessionPair.refusableCommands;
@@ -220,9 +222,11 @@ final class PairChannel implements PairSubscription.Listener {
 
     /** While the owner reduces the credits, a session has one scan at a time, so others wait for at most that one. */
     private boolean isDeferred(SessionPair sessionPair, Slot slot) {
-        return sessionPair.forwardedScanCount > 0
-                && subscription.getCreditLimit() < Records.DEFAULT_CREDIT_LIMIT
-                && slot.isScan();
+        return sessionPair.forwardedScanCount > 0 && hasReducedCredits() && slot.isScan();
+    }
+
+    private boolean hasReducedCredits() {
+        return subscription.getCreditLimit() < Records.DEFAULT_CREDIT_LIMIT;
     }
 
     private void forwardEntry(SessionPair sessionPair, Slot slot, boolean usesReservedCredit) {

@@ -27,6 +27,10 @@ final class CatchUp {
     private static final int BUDGET_GROWTH_DIVISOR = 50;
 
     private static final long MAX_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** From a commit to the target's report: the commit notice, a read and the report, with a margin. */
+    private static final int TRANSIT_ROUND_TRIP_COUNT = 3;
+
     private static final long LARGE_ENTRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final PartitionContext context;
@@ -36,6 +40,7 @@ final class CatchUp {
     private final CatchUpThrottle throttle;
     private final MigrationProbeEncoder probeEncoder = new MigrationProbeEncoder();
     private long targetSequence;
+    private long transitCount;
     private long targetStepCount;
     private long targetEntryStartNanos;
     private long probeSequence;
@@ -43,6 +48,7 @@ final class CatchUp {
     private long answerNanos;
     private boolean answered;
     private boolean answerHasHash;
+    private boolean answerHasBacklog;
     private long answerHash;
     private long smallestLag = Long.MAX_VALUE;
     private long progressNanos;
@@ -77,7 +83,10 @@ final class CatchUp {
         }
         targetStepCount = progress.stepCount();
         targetSequence = progress.appliedSequence();
+        long committedSequence = progress.committedSequence();
+        transitCount = committedSequence < 0 ? 0 : pair.sequencer.getLastSequence() - committedSequence;
         if (!answered && targetSequence >= probeSequence) {
+            answerHasBacklog = committedSequence > targetSequence;
             answered = true;
             answerNanos = nowNanos;
             answerHasHash = progress.probeSequence() == probeSequence;
@@ -107,16 +116,24 @@ final class CatchUp {
             return Verdict.HASH_MISMATCH;
         }
         long drainNanos = answerNanos - Math.max(replica.getProbeNanos(), probeSentNanos);
-        long budgetNanos = TimeUnit.MICROSECONDS.toNanos(context.settings.cutoverBudgetMicros())
-                + Math.min((nowNanos - report.getPhaseStartNanos()) / BUDGET_GROWTH_DIVISOR, MAX_BUDGET_NANOS);
         long firstTailSequence = getFirstTailSequence();
         boolean tailAvailable =
                 firstTailSequence <= targetSequence + 1 && firstTailSequence >= replica.entries.getFirstSequence();
-        if (answerHasHash && drainNanos <= budgetNanos && tailAvailable) {
+        if (answerHasHash && drainNanos <= computeBudgetNanos(nowNanos) && tailAvailable) {
             return Verdict.CUT_OVER;
         }
         sendProbe();
         return Verdict.CONTINUE;
+    }
+
+    /**
+     * The target applies a backlog of one commit latency while its first append commits. Without a backlog, its answer
+     * trails only by the transit time, which a cutover does not wait for: the handoff carries those entries.
+     */
+    private long computeBudgetNanos(long nowNanos) {
+        return TimeUnit.MICROSECONDS.toNanos(context.settings.cutoverBudgetMicros())
+                + (answerHasBacklog ? 1 : TRANSIT_ROUND_TRIP_COUNT) * pair.sequencer.commitLatency.getAverageNanos()
+                + Math.min((nowNanos - report.getPhaseStartNanos()) / BUDGET_GROWTH_DIVISOR, MAX_BUDGET_NANOS);
     }
 
     private void adjustThrottle(long nowNanos) {
@@ -126,7 +143,7 @@ final class CatchUp {
             smallestLag = report.lagEntryCount;
             progressNanos = nowNanos;
         }
-        long limitPerSecond = throttle.updateLimit(nowNanos, sourceSequence, targetSequence);
+        long limitPerSecond = throttle.updateLimit(nowNanos, sourceSequence, targetSequence, transitCount);
         report.replayPerSecond = throttle.getReplayPerSecond();
         if (limitPerSecond != report.throttlePerSecond) {
             if (report.throttlePerSecond == 0 || limitPerSecond == 0) {

@@ -65,14 +65,18 @@ final class CatchUpThrottle {
         storePositions(nowNanos, sourceSequence, targetSequence);
     }
 
-    /** Returns the limit on sequenced entries per second, or 0 for none. */
-    long updateLimit(long nowNanos, long sourceSequence, long targetSequence) {
+    /**
+     * Returns the limit on sequenced entries per second, or 0 for none.
+     *
+     * @param transitCount the sequenced entries that the target cannot read yet; they are not its backlog
+     */
+    long updateLimit(long nowNanos, long sourceSequence, long targetSequence, long transitCount) {
         if (nowNanos - timesNanos[getIndex(0)] < WINDOW_NANOS) {
             return limitPerSecond;
         }
         windowCount++;
         storePositions(nowNanos, sourceSequence, targetSequence);
-        long lag = sourceSequence - targetSequence;
+        long lag = sourceSequence - targetSequence - transitCount;
         if (limitPerSecond > 0 && lag < replayPerSecond * FINAL_BACKLOG_SECONDS) {
             // Following the measured rate here would lower the limit, and with it that rate, in every window.
             limitPerSecond = isStalled()

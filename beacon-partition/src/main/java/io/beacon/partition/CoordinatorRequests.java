@@ -6,6 +6,7 @@ import io.beacon.cluster.Role;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.AbortMigrationDecoder;
 import io.beacon.protocol.codec.AbortReason;
+import io.beacon.protocol.codec.DelegateCheckpointsDecoder;
 import io.beacon.protocol.codec.FollowPairDecoder;
 import io.beacon.protocol.codec.MigratePairDecoder;
 import io.beacon.protocol.codec.PairRole;
@@ -39,6 +40,8 @@ final class CoordinatorRequests {
                 followPair(Messages.wrapMessage(new FollowPairDecoder(), buffer, offset));
             case ReleasePairDecoder.TEMPLATE_ID ->
                 releasePair(Messages.wrapMessage(new ReleasePairDecoder(), buffer, offset));
+            case DelegateCheckpointsDecoder.TEMPLATE_ID ->
+                delegateCheckpoints(Messages.wrapMessage(new DelegateCheckpointsDecoder(), buffer, offset));
             case MigratePairDecoder.TEMPLATE_ID ->
                 migratePair(Messages.wrapMessage(new MigratePairDecoder(), buffer, offset));
             case AbortMigrationDecoder.TEMPLATE_ID ->
@@ -92,6 +95,15 @@ final class CoordinatorRequests {
         }
         if (pair instanceof FollowedPair || pair.getEpoch() < request.observedEpoch()) {
             pair.release();
+        }
+    }
+
+    private void delegateCheckpoints(DelegateCheckpointsDecoder request) {
+        HostedPair pair = context.pairs.findPair(request.pairId());
+        PairReplica replica = pair == null ? null : pair.getReplica();
+        if (replica != null) {
+            replica.checkpoints.recordCheckpoint(request.checkpointSequence());
+            replica.checkpoints.renewDelegation();
         }
     }
 

@@ -49,7 +49,7 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
             checkpointLoad = context.checkpoints.loadCheckpoint(definition, Long.MAX_VALUE, state -> {
                 checkpointLoad = null;
                 PairReplica loaded = new PairReplica(context, definition, state);
-                loaded.checkpointSequence = state.getAppliedSequence();
+                loaded.checkpoints.recordCheckpoint(state.getAppliedSequence());
                 followReplica(loaded);
             });
         }
@@ -92,6 +92,8 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
         closeMigration();
         if (!caughtUp) {
             dropState();
+        } else if (replica != null) {
+            replica.checkpoints.cancelStore();
         }
         migration = attached;
         context.pairs.markChanged();
@@ -221,7 +223,9 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
 
     @Override
     public void onTick() {
-        // A follower has no periodic work; a migration has its own timer.
+        if (replica != null && getRole() == PairRole.STANDBY) {
+            replica.checkpoints.storeAsStandby();
+        }
     }
 
     @Override
@@ -265,7 +269,15 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
 
     @Override
     public long getReserveBytes() {
-        return migration == null ? 0 : migration.getReserveBytes();
+        if (migration != null) {
+            return migration.getReserveBytes();
+        }
+        return replica != null && replica.checkpoints.isDelegated() ? replica.getSnapshotReserveBytes() : 0;
+    }
+
+    /** Returns -1 until a journal replica has answered. */
+    long getKnownCommittedSequence() {
+        return reader == null ? -1 : reader.getKnownCommittedSequence();
     }
 
     /** Returns the epoch of the last entry read from the journal. */

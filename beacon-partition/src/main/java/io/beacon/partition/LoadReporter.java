@@ -32,7 +32,7 @@ final class LoadReporter {
                                     : replica.state.getTradingStatus().value())
                     .epoch(pair.getEpoch())
                     .appliedSequence(replica == null ? 0 : replica.state.getAppliedSequence())
-                    .checkpointSequence(replica == null ? 0 : replica.checkpointSequence)
+                    .checkpointSequence(replica == null ? 0 : replica.checkpoints.getNewestSequence())
                     .commandCount(owned == null ? 0 : owned.sequencer.getCommandCount())
                     .busyNanos(replica == null ? 0 : replica.getBusyNanos())
                     .queueDelayNanos(owned == null ? 0 : owned.takeQueueDelayNanos())

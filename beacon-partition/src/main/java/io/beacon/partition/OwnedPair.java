@@ -35,7 +35,6 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     final Sequencer sequencer;
     final Publisher publisher;
     final AdmissionController admission;
-    final CheckpointSchedule checkpoints;
     final OutcomeRegeneration regeneration;
     final GatewayLossDetector gatewayLossDetector;
     private final PartitionContext context;
@@ -74,8 +73,12 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         publisher = new Publisher(context, replica, epoch);
         admission = new AdmissionController(startNanos);
         credits = new CreditController(
-                publisher::countSenders, startNanos, replica.getWorkUnitCount(), replica.state.getAppliedSequence());
-        checkpoints = new CheckpointSchedule(context, replica, this::freezeState);
+                publisher::countSenders,
+                sequencer.commitLatency,
+                startNanos,
+                replica.getWorkUnitCount(),
+                replica.state.getAppliedSequence());
+        replica.checkpoints.postponeStore();
         regeneration = new OutcomeRegeneration(context, replica, epoch);
         gatewayLossDetector = new GatewayLossDetector(context, replica, publisher, sequencer);
         events.setReceiver(this);
@@ -117,10 +120,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     @Override
     public void onCommit(long committedSequence) {
         replica.advanceCommittedSequence(committedSequence);
-        long commitLatencyNanos = sequencer.onCommit();
-        if (commitLatencyNanos > 0) {
-            credits.recordCommitLatency(commitLatencyNanos);
-        }
+        sequencer.onCommit();
         if (sampledSequence == NO_SAMPLE) {
             sampledSequence = committedSequence;
             sampledCommitNanos = context.getNanos();
@@ -172,7 +172,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         }
         gatewayLossDetector.checkGateways();
         if (migration == null) {
-            checkpoints.storeIfDue();
+            replica.checkpoints.storeAsOwner(this::freezeState);
         }
     }
 
@@ -283,7 +283,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
 
     @Override
     public long getReserveBytes() {
-        return replica.state.hasOpenSnapshot() ? 0 : replica.state.getSizeBytes();
+        return replica.getSnapshotReserveBytes();
     }
 
     long getIntakePerSecond() {
@@ -304,13 +304,13 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     }
 
     private void updateCreditLimit() {
-        long nowNanos = context.getNanos();
+        long appliedSequence = replica.state.getAppliedSequence();
         credits.recordRound(
-                nowNanos,
+                context.getNanos(),
                 replica.getWorkUnitCount(),
-                replica.state.getAppliedSequence(),
-                replica.hasUnappliedEntries());
-        publisher.setCreditLimit(credits.computeCreditLimit(nowNanos));
+                appliedSequence,
+                replica.getCommittedSequence() - appliedSequence);
+        publisher.setCreditLimit(credits.computeCreditLimit());
         publisher.setRefusalPermille(admission.getRefusalPermille());
     }
 
@@ -329,7 +329,6 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
             migration.abort(AbortReason.SOURCE_FENCED);
         }
         writer.close();
-        checkpoints.cancelStore();
         regeneration.close();
         publisher.rejectAllSubscriptions();
     }

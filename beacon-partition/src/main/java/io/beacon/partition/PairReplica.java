@@ -22,8 +22,7 @@ final class PairReplica {
     final PairState state;
     final RecordQueue entries;
     final RecordQueue outcomes;
-    /** The newest checkpoint that this partition has loaded or stored, or that the previous owner named. */
-    long checkpointSequence;
+    final CheckpointSchedule checkpoints;
 
     private final PartitionContext context;
     private long committedSequence;
@@ -43,6 +42,7 @@ final class PairReplica {
         committedSequence = state.getAppliedSequence();
         entries = new RecordQueue(context.entryPool, committedSequence + 1);
         outcomes = new RecordQueue(context.outcomePool, state.getOutcomeSequence() + 1);
+        checkpoints = new CheckpointSchedule(context, definition, state);
     }
 
     static long getTimestampNanos(RecordQueue records, long sequence) {
@@ -148,7 +148,13 @@ final class PairReplica {
         }
     }
 
+    /** Returns the free memory that copy-on-write may need for the next snapshot. */
+    long getSnapshotReserveBytes() {
+        return state.hasOpenSnapshot() ? 0 : state.getSizeBytes();
+    }
+
     void release() {
+        checkpoints.cancelStore();
         entries.reset(0);
         outcomes.reset(0);
         state.close();

@@ -32,7 +32,9 @@ final class PartitionMetrics {
                 sink.addValue(COMMANDS, (double) owned.sequencer.getCommandCount(), pair.getPairId());
                 sink.addValue(COMMIT_STALL, owned.getCommitStallNanos() / 1e9, pair.getPairId());
                 sink.addValue(
-                        CHECKPOINT_LAG, (double) (appliedSequence - replica.checkpointSequence), pair.getPairId());
+                        CHECKPOINT_LAG,
+                        (double) (appliedSequence - replica.checkpoints.getNewestSequence()),
+                        pair.getPairId());
             }
         }
     }

@@ -11,6 +11,7 @@ import org.agrona.DirectBuffer;
  * sequenced when they are handed to the log writer: one append per round.
  */
 final class Sequencer {
+    final CommitLatencyMeter commitLatency = new CommitLatencyMeter();
     private final PartitionContext context;
     private final PairReplica replica;
     private final RecordQueue entries;
@@ -74,14 +75,12 @@ final class Sequencer {
         appendThrough(entries.getNextSequence() - 1);
     }
 
-    /** Returns the time from append to commit if this commit includes the timed append, and otherwise 0. */
-    long onCommit() {
+    void onCommit() {
         commitWaitStartNanos = context.getNanos();
-        if (timedSequence == 0 || replica.getCommittedSequence() < timedSequence) {
-            return 0;
+        if (timedSequence != 0 && replica.getCommittedSequence() >= timedSequence) {
+            timedSequence = 0;
+            commitLatency.addSample(commitWaitStartNanos - timedAppendNanos);
         }
-        timedSequence = 0;
-        return commitWaitStartNanos - timedAppendNanos;
     }
 
     long getLastSequence() {

@@ -62,7 +62,7 @@ final class SourceMigration implements ConnectionHandler {
 
     void start(Address targetAddress) {
         enterPhase(MigrationPhase.PREPARE);
-        pair.checkpoints.cancelStore();
+        pair.replica.checkpoints.cancelStore();
         timer = context.environment.scheduleRepeating(TIMER_INTERVAL_NANOS, this::checkTimeout);
         context.environment.connect(targetAddress, ConnectionKind.INTERNAL, this);
     }
@@ -93,7 +93,7 @@ final class SourceMigration implements ConnectionHandler {
                 .pairId(report.pairId)
                 .epoch(pair.getEpoch())
                 .sizeBytes(pair.replica.state.getSizeBytes())
-                .checkpointSequence(pair.checkpoints.planFinalStore());
+                .checkpointSequence(pair.replica.checkpoints.planFinalStore());
         context.sendMessage(opened);
     }
 
@@ -107,7 +107,7 @@ final class SourceMigration implements ConnectionHandler {
             case HandoffConfirmedDecoder.TEMPLATE_ID -> {
                 report.enterPhase(MigrationPhase.COMPLETED);
                 close();
-                pair.checkpoints.startFinalStore();
+                pair.replica.checkpoints.startFinalStore();
                 if (retainsCopy) {
                     pair.becomeFollower();
                 } else {
@@ -172,7 +172,7 @@ final class SourceMigration implements ConnectionHandler {
             // A slice includes the page copies that the open snapshot causes.
             report.snapshotMaxPauseNanos = Math.max(report.snapshotMaxPauseNanos, pauseNanos);
         } else if (freezePending && pair.replica.state.hasOpenSnapshot()) {
-            pair.checkpoints.cancelFinalStore();
+            pair.replica.checkpoints.cancelFinalStore();
         } else if (freezePending) {
             progressNanos = context.getNanos(); // Waiting for the end of a large command is not the target's failure.
             pair.replica.runBetweenEntries(() -> startSnapshot(target));

@@ -163,7 +163,7 @@ final class TargetMigration implements ConnectionHandler {
                 receiver.close();
                 receiver = null;
                 PairReplica replica = new PairReplica(context, pair.definition, state);
-                replica.checkpointSequence = checkpointSequence;
+                replica.checkpoints.recordCheckpoint(checkpointSequence);
                 pair.followReplica(replica);
                 probeJournal();
                 sendProgress();
@@ -203,7 +203,8 @@ final class TargetMigration implements ConnectionHandler {
                 .stepCount(replica == null ? stepCount : replica.getWorkUnitCount())
                 .appliedSequence(replica == null ? -1 : replica.state.getAppliedSequence())
                 .probeSequence(replica == null || !canAppend() ? -1 : replica.getReachedProbeSequence())
-                .probeHash(replica == null ? 0 : replica.getProbeHash());
+                .probeHash(replica == null ? 0 : replica.getProbeHash())
+                .committedSequence(pair.getKnownCommittedSequence());
         context.sendMessage(connection);
     }
 
@@ -214,7 +215,7 @@ final class TargetMigration implements ConnectionHandler {
         tail.appendRecords(buffer, payloadOffset, Sequencer.getEntryCount(offset + length - payloadOffset));
         PairReplica replica = pair.getReplica();
         if (replica != null) {
-            replica.checkpointSequence = Math.max(replica.checkpointSequence, checkpointSequence);
+            replica.checkpoints.recordCheckpoint(checkpointSequence);
         }
         if (JournalClient.endsWithSeal(tail, Epochs.getNextHandoffEpoch(sourceEpoch), context.incarnation)
                 && pair.acceptHandoff(sourceEpoch, handoffDecoder.committedSequence(), tail, confirmation)) {

@@ -58,7 +58,7 @@ class CatchUpThrottleTest {
         long nowNanos = 0;
         while (targetSequence < sourceSequence && nowNanos < 20 * CATCH_UP_NANOS) {
             nowNanos += STEP_NANOS;
-            long limit = throttle.updateLimit(nowNanos, sourceSequence, targetSequence);
+            long limit = throttle.updateLimit(nowNanos, sourceSequence, targetSequence, 0);
             lowestLimit = limit > 0 ? Math.min(lowestLimit, limit) : lowestLimit;
             sourceSequence += (limit > 0 ? Math.min(limit, demandPerSecond) : demandPerSecond) / 1000;
             targetSequence = Math.min(sourceSequence, targetSequence + replayPerSecond / 1000);

@@ -5,59 +5,70 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CreditControllerTest {
     private static final int SENDER_COUNT = 40;
+    private static final int ENTRIES_PER_ROUND = 1000;
 
-    private final CreditController credits = new CreditController(() -> SENDER_COUNT, 0, 0, 0);
+    private final CommitLatencyMeter commitLatency = new CommitLatencyMeter();
+    private final CreditController credits = new CreditController(() -> SENDER_COUNT, commitLatency, 0, 0, 0);
     private long nowNanos;
     private long workUnitCount;
     private long appliedSequence;
 
     @Test
     void shouldRaiseTheLimitOnlyWhileCommitsAreConsistentlySlow() {
-        credits.recordCommitLatency(500_000_000);
-        assertThat(credits.computeCreditLimit(nowNanos)).isEqualTo(DEFAULT_CREDIT_LIMIT);
+        commitLatency.addSample(500_000_000);
+        assertThat(credits.computeCreditLimit()).isEqualTo(DEFAULT_CREDIT_LIMIT);
 
-        IntStream.range(0, 100).forEach(index -> credits.recordCommitLatency(20_000_000));
-        assertThat(credits.computeCreditLimit(nowNanos)).isEqualTo(4 * DEFAULT_CREDIT_LIMIT);
+        IntStream.range(0, 100).forEach(index -> commitLatency.addSample(20_000_000));
+        assertThat(credits.computeCreditLimit()).isEqualTo(4 * DEFAULT_CREDIT_LIMIT);
 
-        IntStream.range(0, 100).forEach(index -> credits.recordCommitLatency(500_000));
-        assertThat(credits.computeCreditLimit(nowNanos)).isEqualTo(DEFAULT_CREDIT_LIMIT);
+        IntStream.range(0, 100).forEach(index -> commitLatency.addSample(500_000));
+        assertThat(credits.computeCreditLimit()).isEqualTo(DEFAULT_CREDIT_LIMIT);
     }
 
     @Test
     void shouldKeepTheDefaultThroughAShortBacklog() {
-        runRounds(20, 1024, 2048, true);
+        runRounds(20, ENTRIES_PER_ROUND, 2000, 100_000);
 
-        assertThat(credits.computeCreditLimit(nowNanos)).isEqualTo(DEFAULT_CREDIT_LIMIT);
+        assertThat(credits.computeCreditLimit()).isEqualTo(DEFAULT_CREDIT_LIMIT);
     }
 
-    @Test
-    void shouldBoundTheTotalOfAllShardsWhileThePairIsSaturated() {
-        runRounds(30, 1024, 2048, true);
-        assertThat(credits.computeCreditLimit(nowNanos)).isEqualTo(16_384 / SENDER_COUNT);
+    /** Few busy shards must get large windows, and many must get small ones. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 8, 20})
+    void shouldKeepAFewMillisecondsOfBacklogWhileThePairIsSaturated(int busyShardCount) {
+        int inTransitCount = 3 * ENTRIES_PER_ROUND;
+        for (int round = 0; round < 200; round++) {
+            runRounds(1, ENTRIES_PER_ROUND, 2000, busyShardCount * credits.computeCreditLimit() - inTransitCount);
+        }
 
-        runRounds(1, 1024, 2048, false);
-        assertThat(credits.computeCreditLimit(nowNanos)).isEqualTo(DEFAULT_CREDIT_LIMIT);
+        assertThat(busyShardCount * credits.computeCreditLimit() - inTransitCount)
+                .isBetween(3 * ENTRIES_PER_ROUND, 5 * ENTRIES_PER_ROUND);
+
+        runRounds(20, ENTRIES_PER_ROUND, 2000, 0);
+        assertThat(credits.computeCreditLimit()).isEqualTo(DEFAULT_CREDIT_LIMIT);
     }
 
     @Test
     void shouldReduceCreditsForExpensiveCommandsUntilCheapOnesFollow() {
-        runRounds(10, 1, 50_000, false);
-        assertThat(credits.computeCreditLimit(nowNanos)).isEqualTo(256);
+        runRounds(10, 1, 50_000, 0);
+        assertThat(credits.computeCreditLimit()).isEqualTo(256);
 
-        runRounds(80, 64, 64, false);
-        assertThat(credits.computeCreditLimit(nowNanos)).isEqualTo(DEFAULT_CREDIT_LIMIT);
+        runRounds(80, 64, 64, 0);
+        assertThat(credits.computeCreditLimit()).isEqualTo(DEFAULT_CREDIT_LIMIT);
     }
 
     /** Each round takes 1 ms. */
-    private void runRounds(int roundCount, int entriesPerRound, int workUnitsPerRound, boolean hasBacklog) {
+    private void runRounds(int roundCount, int entriesPerRound, int workUnitsPerRound, int backlogCount) {
         for (int round = 0; round < roundCount; round++) {
             nowNanos += 1_000_000;
             appliedSequence += entriesPerRound;
             workUnitCount += workUnitsPerRound;
-            credits.recordRound(nowNanos, workUnitCount, appliedSequence, hasBacklog);
+            credits.recordRound(nowNanos, workUnitCount, appliedSequence, backlogCount);
         }
     }
 }

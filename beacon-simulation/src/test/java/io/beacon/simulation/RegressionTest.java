@@ -12,6 +12,8 @@ import io.beacon.cluster.PartitionLinks;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.feed.FeedSettings;
+import io.beacon.journal.JournalClientSettings;
+import io.beacon.journal.JournalSettings;
 import io.beacon.partition.PartitionSettings;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
@@ -100,6 +102,33 @@ class RegressionTest {
 
         assertThat(migration.isCompleted()).isTrue();
         assertThat(migration.getDurationNanos()).isGreaterThan(500 * MILLISECOND);
+        run.verifyRecovery();
+    }
+
+    /** The entries in transit looked like a lag that never shrinks, and a round trip exceeded the cutover budget. */
+    @Test
+    void shouldNotThrottleOrAbandonFastTargetOnSlowNetwork() {
+        ClusterPlan plan = ClusterPlan.createFixed();
+        // With the small settings, a reader gets only 16 archived entries per round trip.
+        ScriptedRun run = new ScriptedRun(
+                1,
+                new ClusterPlan(
+                        plan.catalog(),
+                        plan.partition(),
+                        JournalSettings.createDefault(),
+                        JournalClientSettings.createDefault(),
+                        plan.checkpoint(),
+                        plan.gateway(),
+                        plan.feed(),
+                        plan.coordinator()));
+        run.world.getNetwork().setLatencyNanos(15 * MILLISECOND, 15 * MILLISECOND);
+        run.simulation.workload.startSending(400);
+        run.world.runFor(SECOND);
+
+        MigrationRecord migration = run.waitUntilFinished(run.startMigration());
+
+        assertThat(migration.isCompleted()).isTrue();
+        assertThat(migration.progress().throttled()).isFalse();
         run.verifyRecovery();
     }
 
