@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -13,7 +15,9 @@ public final class FreePorts {
     public static final String LOOPBACK_HOST = "127.0.0.1";
 
     private static final int MIN_PORT = 12_000;
-    private static final int MAX_PORT = 32_768;
+    private static final int DEFAULT_MAX_PORT = 32_768;
+    private static final int MIN_RANGE_PORT_COUNT = 2_000;
+    private static final int MAX_PORT = findMaxPort();
     private static final int MAX_ATTEMPT_COUNT = 200;
 
     /** Successive ranges of one process are adjacent, so they do not overlap even before they are bound. */
@@ -47,6 +51,20 @@ public final class FreePorts {
             return true;
         } catch (IOException e) {
             return false;
+        }
+    }
+
+    /** Returns the first ephemeral port, unless that leaves too few ports above MIN_PORT. */
+    private static int findMaxPort() {
+        try {
+            String range = Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range"))
+                    .get(0);
+            int firstEphemeralPort = Integer.parseInt(range.split("\\s", 2)[0]);
+            return firstEphemeralPort < MIN_PORT + MIN_RANGE_PORT_COUNT
+                    ? DEFAULT_MAX_PORT
+                    : Math.min(firstEphemeralPort, DEFAULT_MAX_PORT);
+        } catch (IOException notLinux) {
+            return DEFAULT_MAX_PORT;
         }
     }
 }
