@@ -35,6 +35,9 @@ final class BlockStream {
 
     private static final int INCOMPRESSIBLE_SKIP_COUNT = 15;
 
+    /** Covers the blocks that arrive before the first is answered. */
+    private static final int MAX_UNANSWERED_COUNT = 4;
+
     /** The buffers that the streams of one thread share. Input and output are separate, because a handler may send. */
     static final class Codec {
         private final LZ4Compressor compressor = LZ4Factory.fastestInstance().fastCompressor();
@@ -57,6 +60,7 @@ final class BlockStream {
     private int skippedBlockCount;
     private int peerClockOffsetMicros;
     private boolean echoPending;
+    private int unansweredCount;
 
     /** contentReader receives the content of the blocks that arrive. */
     BlockStream(Codec codec, WritePacer pacer, FrameWriter writer, FrameReader contentReader) {
@@ -69,6 +73,15 @@ final class BlockStream {
     /** Returns the bytes that are in no block yet. */
     int getPendingLength() {
         return contentLength;
+    }
+
+    /** Returns whether a block has arrived that no earlier call has counted as answered. */
+    boolean tryAnswerBlock() {
+        if (unansweredCount == 0) {
+            return false;
+        }
+        unansweredCount--;
+        return true;
     }
 
     void appendPrefix(int prefix) {
@@ -134,6 +147,7 @@ final class BlockStream {
         }
         peerClockOffsetMicros = block.getInt(offset + CLOCK_OFFSET, LITTLE_ENDIAN) - nowMicros;
         echoPending = true;
+        unansweredCount = Math.min(unansweredCount + 1, MAX_UNANSWERED_COUNT);
         contentReader.readBytes(codec.input, inputLength);
         return true;
     }

@@ -340,9 +340,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         return outputBlocks == null ? 0 : outputBlocks.getPendingLength();
     }
 
-    /** Complete blocks are bulk data, which gains nothing by waiting. */
+    /**
+     * Complete blocks are bulk data, which gains nothing by waiting. The accepting end may also answer each block at
+     * once, because the peer's pacer has limited their number.
+     */
     private void requestPacedWrite() {
-        if (writer.getQueuedBytes() > 0) {
+        if (dirty
+                || writer.getQueuedBytes() > 0
+                || (pacer == network.acceptedPacer && getBlocks().tryAnswerBlock())) {
             requestFlush();
         } else if (!awaitingPacer) {
             awaitingPacer = true;

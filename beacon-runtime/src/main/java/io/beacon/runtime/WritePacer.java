@@ -11,6 +11,9 @@ import java.util.concurrent.TimeUnit;
 final class WritePacer {
     private static final int WRITES_PER_ROUND_TRIP = 32;
 
+    /** What a batch of writes costs in addition to their count, so that even a few links get at most 2 per round trip. */
+    private static final int BATCH_WRITE_COUNT = 16;
+
     /** A shorter wait is not worth a timer. It is carried over to the next one. */
     private static final long MIN_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
@@ -69,7 +72,7 @@ final class WritePacer {
             }
             return;
         }
-        long costNanos = waitingWrites.size() * roundTripNanos / WRITES_PER_ROUND_TRIP;
+        long costNanos = (BATCH_WRITE_COUNT + waitingWrites.size()) * roundTripNanos / WRITES_PER_ROUND_TRIP;
         nextWriteNanos = nowNanos + Math.min(delayNanos + costNanos, MAX_DELAY_NANOS);
         for (Runnable write = waitingWrites.poll(); write != null; write = waitingWrites.poll()) {
             write.run();

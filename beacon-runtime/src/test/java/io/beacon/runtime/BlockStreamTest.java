@@ -61,6 +61,24 @@ class BlockStreamTest implements FrameReader.Listener {
     }
 
     @Test
+    void shouldAllowOneAnswerPerReceivedBlockUpToALimit() {
+        byte[] wire = encodeFrames(List.of(new byte[10]));
+        FrameReader reader = new FrameReader(ConnectionKind.INTERNAL, this);
+        for (int blockCount : new int[] {0, 1, 3, 100}) {
+            for (int index = 0; index < blockCount; index++) {
+                reader.readBytes(new UnsafeBuffer(wire), wire.length);
+            }
+
+            int answerCount = 0;
+            while (stream.tryAnswerBlock()) {
+                answerCount++;
+            }
+
+            assertThat(answerCount).isEqualTo(Math.min(blockCount, 4));
+        }
+    }
+
+    @Test
     void shouldRejectMalformedBlocks() {
         pacer.setMinRoundTripNanos(1_000_000);
         byte[] wire = encodeFrames(List.of(new byte[10_000]));
