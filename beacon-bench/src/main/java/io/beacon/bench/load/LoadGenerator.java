@@ -50,7 +50,8 @@ public final class LoadGenerator implements LoadSource {
         int recorderCount = 1 + (int) (plan.getPeakPerSecond() / processCount / COMMANDS_PER_SECOND_PER_RECORDER);
         for (int index = 0; index < recorderCount; index++) {
             List<Integer> pairIds = new ArrayList<>();
-            int firstPairIndex = index * processCount + placement.processIndex();
+            // In descending order, because process 0 has the most active session, which trades the first pair.
+            int firstPairIndex = (index + 1) * processCount - 1 - placement.processIndex();
             for (int pairIndex = firstPairIndex;
                     pairIndex < plan.getPairs().size();
                     pairIndex += recorderCount * processCount) {
