@@ -2,15 +2,15 @@ description: >-
   60 minutes on one machine. Every two minutes one of three pairs surges, so the policy moves each out and back ten
   times. The report's resources and time_series show whether memory and latency stay flat.
 
-# About 140M commands: 15 GB of history and samples, and less than that for three journals and two feeds together.
+# About 145M commands: 15 GB of history and samples, and about as much for three journals and two feeds together.
 cluster:
   pairs: 40
   partitions: 4
   spares: 2
   gateways: 2
   settings:
-    # 2 GiB instead of 8, so that the run also shows the feeds deleting old segments.
-    feed: {max_segment_count: 16}
+    # 512 MiB instead of 8 GiB, so that a reduced run also shows the feeds deleting old segments.
+    feed: {max_segment_count: 4}
 
 duration_seconds: 3600
 warmup_seconds: 10
