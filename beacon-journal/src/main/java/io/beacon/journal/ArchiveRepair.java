@@ -66,7 +66,7 @@ final class ArchiveRepair {
         this.group = group;
         this.peers = peers;
         this.onReplaced = onReplaced;
-        jobs = new BackgroundJobs(environment, "journal-repair", settings);
+        jobs = new BackgroundJobs(environment, "journal-repair", settings, () -> false);
         environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(settings.scrubIntervalMillis()), () -> {
             if (suspectIds.isEmpty() && storage.getNewestArchiveId() > 0) {
                 scrubbedId = scrubbedId > 1 ? scrubbedId - 1 : storage.getNewestArchiveId();

@@ -25,17 +25,19 @@ final class BackgroundJobs {
     static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final Logger LOG = LoggerFactory.getLogger(BackgroundJobs.class);
 
-    /** With steps of one size, slow syncs would limit the throughput of the journal. */
-    private static final int OVERDUE_STEP_FACTOR = 8;
+    /** With steps of one size, slow syncs would limit the journal's throughput. A large step delays appends by 2 ms. */
+    private static final int LARGE_STEP_FACTOR = 8;
 
     private final Environment environment;
     private final int pacedStepBytes;
     private final String name;
     private final Worker worker;
     private final long pauseNanos;
+    private final BooleanSupplier needsLargeSteps;
     private @Nullable String failureMessage;
 
-    BackgroundJobs(Environment environment, String name, JournalSettings settings) {
+    BackgroundJobs(Environment environment, String name, JournalSettings settings, BooleanSupplier needsLargeSteps) {
+        this.needsLargeSteps = needsLargeSteps;
         this.environment = environment;
         this.name = name;
         pacedStepBytes = settings.backgroundStepBytes();
@@ -49,10 +51,10 @@ final class BackgroundJobs {
         return failureMessage;
     }
 
-    /** While isOverdue holds, steps are larger and the pauses are omitted. */
+    /** While isOverdue holds, the pauses are omitted. */
     void startJob(Job job, BooleanSupplier isOverdue, Runnable onComplete) {
         boolean[] complete = {false};
-        int stepBytes = isOverdue.getAsBoolean() ? OVERDUE_STEP_FACTOR * pacedStepBytes : pacedStepBytes;
+        int stepBytes = needsLargeSteps.getAsBoolean() ? LARGE_STEP_FACTOR * pacedStepBytes : pacedStepBytes;
         worker.submit(() -> complete[0] = job.runStep(stepBytes), failure -> {
             Runnable nextStep = () -> startJob(job, isOverdue, onComplete);
             if (failure != null) {

@@ -50,7 +50,7 @@ public final class JournalNode {
             loaded.set(new StorageLoader(files, settings, startTime).loadState());
             return true;
         };
-        loadJobs = new BackgroundJobs(environment, "journal-load", settings);
+        loadJobs = new BackgroundJobs(environment, "journal-load", settings, () -> true);
         loadJobs.startJob(loadJob, () -> true, () -> {
             replica = new Replica(environment, member, group, settings, files, Objects.requireNonNull(loaded.get()));
         });

@@ -72,8 +72,9 @@ final class JournalStorage {
         newestArchiveId = loaded.newestArchiveId();
         incomplete = loaded.incomplete();
         walWorker = environment.createWorker("journal-wal");
-        archiveJobs = new BackgroundJobs(environment, "journal-archive", settings);
-        preparer = new SegmentPreparer(environment, files, settings, newestArchiveId + 1);
+        archiveJobs = new BackgroundJobs(environment, "journal-archive", settings, this::isNearLimit);
+        preparer = new SegmentPreparer(
+                environment, files, settings, newestArchiveId + 1, () -> segment == null || isNearLimit());
         loaded.reusableSegmentIds().forEach(preparer::releaseSegment);
         preparer.prepareSegment(() -> true, this::activateSegment);
     }
@@ -203,6 +204,10 @@ final class JournalStorage {
     /** Until its successor is prepared, a full segment grows instead of delaying appends. */
     private boolean shouldCloseSegment() {
         return nextSegment != null && (closeRequested || isSegmentFilledTo(15));
+    }
+
+    private boolean isNearLimit() {
+        return closedBytes + position >= settings.maxUnarchivedBytes() / 2;
     }
 
     private boolean isSegmentFilledTo(int sixteenths) {

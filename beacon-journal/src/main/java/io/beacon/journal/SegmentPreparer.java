@@ -28,11 +28,16 @@ final class SegmentPreparer {
     private long nextSegmentId;
     private int nextSizeBytes;
 
-    SegmentPreparer(Environment environment, JournalFiles files, JournalSettings settings, long firstSegmentId) {
+    SegmentPreparer(
+            Environment environment,
+            JournalFiles files,
+            JournalSettings settings,
+            long firstSegmentId,
+            BooleanSupplier needsLargeSteps) {
         this.environment = environment;
         this.files = files;
         this.settings = settings;
-        jobs = new BackgroundJobs(environment, "journal-prepare", settings);
+        jobs = new BackgroundJobs(environment, "journal-prepare", settings, needsLargeSteps);
         nextSegmentId = firstSegmentId;
         // Unequal sizes make the replicas of a group close and archive their segments at different times.
         int scale = JOURNAL_GROUP_SIZE + files.memberIndex() % JOURNAL_GROUP_SIZE;

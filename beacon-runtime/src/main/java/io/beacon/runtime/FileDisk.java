@@ -9,13 +9,16 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A directory of the file system, locked so that no other node uses it. The lock ends with the process. Names that
@@ -28,6 +31,9 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     private final Path root;
     private final FileChannel lockFile;
+    private final BlockReclaimer reclaimer = new BlockReclaimer();
+    /** The current name of each open file, added before it is opened. Such a file keeps its content when deleted. */
+    private final Set<AtomicReference<Path>> openPaths = ConcurrentHashMap.newKeySet();
 
     private FileDisk(Path root, FileChannel lockFile) {
         this.root = root;
@@ -61,7 +67,14 @@ public final class FileDisk implements Disk, AutoCloseable {
     public DiskFile openFile(String path) throws IOException {
         Path file = resolvePath(path);
         createDirectories(file.resolve("..").normalize());
-        return new OpenFile(FileChannel.open(file, CREATE, READ, WRITE));
+        AtomicReference<Path> openPath = new AtomicReference<>(file);
+        openPaths.add(openPath);
+        try {
+            return new OpenFile(FileChannel.open(file, CREATE, READ, WRITE), () -> openPaths.remove(openPath));
+        } catch (IOException e) {
+            openPaths.remove(openPath);
+            throw e;
+        }
     }
 
     @Override
@@ -81,12 +94,26 @@ public final class FileDisk implements Disk, AutoCloseable {
     public void renameFile(String sourcePath, String targetPath) throws IOException {
         Path target = resolvePath(targetPath);
         createDirectories(target.resolve("..").normalize());
-        Files.move(resolvePath(sourcePath), target, StandardCopyOption.ATOMIC_MOVE);
+        Path source = resolvePath(sourcePath);
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        openPaths.forEach(openPath -> openPath.updateAndGet(name -> name.equals(source) ? target : name));
     }
 
     @Override
     public void deleteFile(String path) throws IOException {
-        Files.deleteIfExists(resolvePath(path));
+        Path file = resolvePath(path);
+        FileChannel channel = openIfReclaimable(file);
+        boolean reclaimable = false;
+        try {
+            reclaimable =
+                    Files.deleteIfExists(file) && openPaths.stream().noneMatch(openPath -> file.equals(openPath.get()));
+        } finally {
+            if (channel != null && reclaimable) {
+                reclaimer.reclaimFile(channel, file.resolve("..").normalize());
+            } else if (channel != null) {
+                channel.close();
+            }
+        }
     }
 
     @Override
@@ -104,6 +131,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void close() {
+        reclaimer.close();
         if (lockFile.isOpen()) {
             try {
                 lockFile.close();
@@ -123,6 +151,17 @@ public final class FileDisk implements Disk, AutoCloseable {
         return resolved;
     }
 
+    /** Opens a large file, unless a link or a second name, such as a backup's, would share its truncation. */
+    private static @Nullable FileChannel openIfReclaimable(Path file) {
+        try {
+            boolean reclaimable = Files.size(file) > BlockReclaimer.STEP_BYTES
+                    && Files.getAttribute(file, "unix:nlink").equals(1);
+            return reclaimable ? FileChannel.open(file, WRITE, LinkOption.NOFOLLOW_LINKS) : null;
+        } catch (IOException | UnsupportedOperationException e) {
+            return null; // It is deleted in one step.
+        }
+    }
+
     private static void createDirectories(Path directory) throws IOException {
         Path parent = directory.getParent();
         if (parent != null && !Files.isDirectory(directory)) {
@@ -132,13 +171,13 @@ public final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
-    private static void forceDirectory(Path directory) throws IOException {
+    static void forceDirectory(Path directory) throws IOException {
         try (FileChannel channel = FileChannel.open(directory, READ)) {
             channel.force(true);
         }
     }
 
-    private record OpenFile(FileChannel channel) implements DiskFile {
+    private record OpenFile(FileChannel channel, Runnable onClose) implements DiskFile {
         @Override
         public int read(ByteBuffer destination, long position) throws IOException {
             int totalLength = 0;
@@ -177,6 +216,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
         @Override
         public void close() throws IOException {
+            onClose.run();
             channel.close();
         }
     }
