@@ -145,6 +145,7 @@ final class LoadReports {
                     (double) ownBusyNanos / intervalNanos,
                     2 * ownCommandCount >= commandCount,
                     overloaded && commandCount > ownCommandCount,
+                    partition.overload.isSampleSaturated() && commandCount > ownCommandCount,
                     marketActive));
             if (copy.pair.surge.isTrading() && copy.pair.definition.isTradingPair()) {
                 tradingNanos = clock.getNanos();

@@ -1,5 +1,6 @@
 package io.beacon.coordinator;
 
+import io.beacon.protocol.codec.PairRole;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -46,18 +47,31 @@ final class TakeoverTargets {
     PartitionView chooseTarget(
             PairView pair, @Nullable PartitionView excluded, Function<PairView, @Nullable PartitionView> findAssignee) {
         Map<Integer, Double> rates = new HashMap<>();
+        Map<Integer, Integer> takeoverCounts = new HashMap<>();
         for (PairView other : context.view.pairs) {
             PartitionView assignee = other == pair ? null : findAssignee.apply(other);
             if (assignee != null) {
                 rates.merge(assignee.getId(), other.surge.getRate() + PAIR_OVERHEAD_PER_SECOND, Double::sum);
+                PairCopy copy = other.findCopy(assignee);
+                takeoverCounts.merge(
+                        assignee.getId(), copy != null && copy.role == PairRole.OWNER ? 0 : 1, Integer::sum);
             }
         }
         return context.view.partitions.stream()
                 .filter(partition -> partition != excluded && context.failures.isReady(partition))
                 .min(Comparator.comparingLong(this::getSuspectedNanos)
                         .thenComparing(partition -> getRank(pair, partition, !rates.containsKey(partition.getId())))
+                        .thenComparing(partition -> isContended(partition, pair))
+                        // One thread loads all pairs of a partition, so spreading them shortens the recovery.
+                        .thenComparingInt(partition ->
+                                pair.surge.getState().isHot() ? 0 : takeoverCounts.getOrDefault(partition.getId(), 0))
                         .thenComparingDouble(partition -> rates.getOrDefault(partition.getId(), 0.0)))
                 .orElse(null);
+    }
+
+    private boolean isContended(PartitionView partition, PairView pair) {
+        return partition.overload.getUtilization() + pair.surge.getLoad()
+                > context.settings.policy().contentionUtilization();
     }
 
     private long getSuspectedNanos(PartitionView partition) {

@@ -52,6 +52,19 @@ class FailoverTest {
     }
 
     @Test
+    void shouldSpreadAFailedPartitionsPairsAlthoughOnePartitionHasALowerRate() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(22);
+        cluster.getLog(1).commandsPerSecond = 11_000;
+        cluster.getLog(2).commandsPerSecond = 11_000;
+        cluster.runMillis(1_000);
+
+        cluster.getProcess("partition-1").kill();
+        cluster.runMillis(1_000);
+
+        assertThat(cluster.getOwnerIds(4, 5, 6)).containsExactlyInAnyOrder(0, 2, 2);
+    }
+
+    @Test
     void shouldTakeEveryPairOverAfterAWholeClusterRestart() {
         ScriptedCluster cluster = ScriptedCluster.startCluster(3);
         long epoch = cluster.getLog(1).epoch;

@@ -74,6 +74,11 @@ public final class OverloadDetector {
         return sampleUtilization;
     }
 
+    /** Returns whether the last sample was near capacity. Credits can keep the queue delay low even then. */
+    public boolean isSampleSaturated() {
+        return sampleUtilization >= settings.targetUtilization();
+    }
+
     /** Returns how long the current overload has lasted, up to 1.5 s. */
     public long getOverloadNanos() {
         return overloadNanos;

@@ -63,6 +63,6 @@ public record PolicySettings(
     }
 
     public static PolicySettings createDefault() {
-        return new PolicySettings(4, 5_000, 100_000, 170, 0.85, 5_000, 0.8, 0.6, 10_000, 250, 10_000, 60_000, 8);
+        return new PolicySettings(4, 5_000, 100_000, 170, 0.85, 3_000, 0.8, 0.6, 10_000, 250, 10_000, 60_000, 8);
     }
 }

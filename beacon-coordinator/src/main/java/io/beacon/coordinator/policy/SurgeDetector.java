@@ -26,6 +26,7 @@ public final class SurgeDetector {
      * @param busyFraction the part of the interval that the partition spent on this pair's commands
      * @param dominant whether the pair had at least half of the partition's commands
      * @param overloadsOthers whether the partition is overloaded and has commands for other pairs
+     * @param saturated whether the partition is near its capacity and has commands for other pairs
      * @param marketActive whether any pair of the cluster is trading
      */
     public record Sample(
@@ -37,6 +38,7 @@ public final class SurgeDetector {
             double busyFraction,
             boolean dominant,
             boolean overloadsOthers,
+            boolean saturated,
             boolean marketActive) {}
 
     /** One late report must not confirm a surge or an overload by itself. */
@@ -179,8 +181,8 @@ public final class SurgeDetector {
             return causesOverload ? stepNanos / BULK_CONFIRMATION_FACTOR : -2 * stepNanos;
         }
         boolean aboveThreshold = sampleRate >= getThresholdRate();
-        if (aboveThreshold && causesOverload) {
-            // Other pairs are already waiting. Two reports remain the minimum.
+        if (aboveThreshold && sample.saturated() && (sample.dominant() || sample.load() >= DOMINANT_LOAD)) {
+            // Other pairs are about to wait. Two reports remain the minimum.
             return Math.max(stepNanos, Math.min(SATURATION_CONFIRMATION_FACTOR * stepNanos, confirmationNanos / 2));
         }
         return causesOverload || aboveThreshold ? stepNanos : -2 * stepNanos;

@@ -141,6 +141,7 @@ class SurgeDetectorTest {
                     load,
                     dominant,
                     overloadsOthers,
+                    overloadsOthers,
                     marketActive));
             if (firstHotMillis < 0 && detector.getState().isHot()) {
                 firstHotMillis = nowMillis;
