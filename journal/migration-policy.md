@@ -125,3 +125,13 @@ The cost is more migrations, which take 7 to 190 ms each in that run.
 by an equal threshold time in an earlier record, but each coordinator measures that time itself. After every change of
 leader, the next move was therefore reported as the first, with the age of the surge. The leader now stores that time
 and compares by order. `shouldNotReportTheAgeOfASurgeAsADetectionTimeUnderANewLeader` fails without the change.
+
+## A step to saturation
+
+| `choke` | Seed | Detection, ms |
+|---|---|---|
+| Triple credit for a report with a queue delay of 5 ms | 307894948 | 197 |
+| Triple credit for a report at 80% utilization | 316350914 | 101 |
+
+The first variant never applied: credits now hold a saturated partition's queue delay near 4 ms. For the same reason an
+overload now starts at 3 ms. The cost is that a burst of 75 ms that saturates a shared partition moves its pair.
