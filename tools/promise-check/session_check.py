@@ -55,6 +55,8 @@ class SessionCheck:
         self.is_login_pending = True
 
     def accept_login(self):
+        if self.login_end_times:
+            self.add_wait(self.login_end_times[-1])
         self.is_login_pending, self.is_logged_in = False, True
         self.count_event("logins")
 
@@ -85,11 +87,15 @@ class SessionCheck:
             self.unresolved = deque(submission for submission in self.unresolved if submission.key != key)
             return
         submission = self.unresolved.popleft()
-        wait_start = max(submission.send_time, self.progress_time)
-        if self.current_time - wait_start >= MIN_STALL_SECONDS:
-            self.stalls.append((wait_start, self.current_time))
+        self.add_wait(submission.send_time)
         self.progress_time = self.current_time
-        self.latencies.append((submission, self.current_time - submission.send_time))
+        if not self.login_end_times or submission.send_time >= self.login_end_times[-1]:
+            self.latencies.append((submission, self.current_time - submission.send_time))
+
+    def add_wait(self, start_time):
+        start_time = max(start_time, self.progress_time)
+        if self.current_time - start_time >= MIN_STALL_SECONDS:
+            self.stalls.append((start_time, self.current_time))
 
     def report_unresolved(self):
         while self.unresolved:

@@ -2,13 +2,29 @@
 import unittest
 
 import timing
+from binary_check import BinarySessionCheck
+from example_history import END_TIME, PAIR, STREAM, describe_session
+from findings import Findings
+from recording import CLOSED, RETURNED, Manifest
 from session_check import Submission
+from stream_check import Streams
+from test_binary_check import create_command, create_login_accepted, create_refusal
 
 
 class TimingTest(unittest.TestCase):
+    def test_stalls_include_resumes_and_exclude_absences(self):
+        streams = Streams(Findings())
+        streams.check_streams([1])
+        check = BinarySessionCheck(describe_session(1), Manifest([PAIR], [], END_TIME), streams, streams.findings)
+        login, closed, returned = create_login_accepted(), (CLOSED, 0, b""), (RETURNED, 0, b"")
+        records = {1: login, 2: create_command(STREAM[2]), 4: create_refusal(STREAM[2].request_sequence),
+                   5: closed, 8: login, 9: closed, 15: returned, 15.1: login}
+        check.check_records((direction, unix_time, payload) for unix_time, (direction, _, payload) in records.items())
+        self.assertEqual([(2, 4), (5, 8)], check.stalls)
+
     def test_overlapping_waits_form_one_stall(self):
-        self.assertEqual([dict(start_time=1, seconds=4, session_count=2, session="b"),
-                          dict(start_time=9, seconds=1, session_count=1, session="a")],
+        self.assertEqual([dict(start_time=1, seconds=4, wait_count=2, session="b"),
+                          dict(start_time=9, seconds=1, wait_count=1, session="a")],
                          timing.merge_stalls([(9, 10, "a"), (1, 3, "a"), (2, 6, "b")]))
 
     def test_cutover_window_has_only_commands_of_its_pair(self):

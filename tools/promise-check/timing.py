@@ -11,9 +11,9 @@ def merge_stalls(stalls):
     merged, merged_end = [], -math.inf
     for start, end, name in sorted(stalls):
         if start > merged_end:
-            merged.append(dict(start_time=round(start, 1), seconds=0, session_count=0))
+            merged.append(dict(start_time=round(start, 1), seconds=0, wait_count=0))
         merged_end = max(merged_end, end)
-        merged[-1]["session_count"] += 1
+        merged[-1]["wait_count"] += 1
         if end - start > merged[-1]["seconds"]:
             merged[-1].update(seconds=round(end - start, 1), session=name)
     return merged
