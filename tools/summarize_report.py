@@ -39,10 +39,11 @@ def print_migrations(migrations):
         print("migrations:", dict(Counter(migration["abort_reason"] for migration in migrations)), "median/max",
               *(f"{key}={format_range(completed, key)}" for key in ("detection_ms", "duration_ms", "cutover_p99_ms")))
     elif migrations:
-        print("migration: second, orders, intake/s, detection, duration, pause, cutover p99 (ms)")
+        print("migration: second, orders, intake/s, detection, duration, pause, cutover p99, first answer p99 (ms)")
         for migration in migrations:
             print(format_fields(migration, "pair", "start_seconds", "resting_order_count", "intake_per_second",
-                                "detection_ms", "duration_ms", "snapshot_max_pause_ms", "cutover_p99_ms"),
+                                "detection_ms", "duration_ms", "snapshot_max_pause_ms", "cutover_p99_ms",
+                                "cutover_answer_p99_ms"),
                   *(flag for flag in ("throttled", "target_was_standby") if migration[flag]),
                   "" if migration["completed"] else "aborted: " + migration["abort_reason"])
 

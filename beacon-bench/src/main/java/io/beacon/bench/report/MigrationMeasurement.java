@@ -16,7 +16,7 @@ final class MigrationMeasurement {
     private final ObservedMigration observed;
     private final MigrationRecord record;
     private final RunRecord run;
-    private LatencyDistribution cutoverLatencies = new LatencyDistribution();
+    private SampleStatistics.PairWindow cutover = new SampleStatistics.PairWindow(0, 0);
     private @Nullable Double sealToEpochStartMillis;
 
     /** Registers the cutover window with statistics, which has not received samples yet. */
@@ -36,7 +36,7 @@ final class MigrationMeasurement {
                 long sealNanos = changes.get(index).timestampEpochNanos() - run.originEpochNanos();
                 long startNanos = changes.get(index + 1).timestampEpochNanos() - run.originEpochNanos();
                 sealToEpochStartMillis = (startNanos - sealNanos) / 1e6;
-                cutoverLatencies = statistics.addPairWindow(
+                cutover = statistics.addPairWindow(
                         pairIndex, sealNanos / 1000 - MICROS_BEFORE_SEAL, startNanos / 1000 + MICROS_AFTER_EPOCH_START);
             }
         }
@@ -68,8 +68,9 @@ final class MigrationMeasurement {
                 record.getDetectionNanos() == 0 ? null : record.getDetectionNanos() / 1e6,
                 phaseStarts.get("end"),
                 progress.snapshotMaxPauseNanos() / 1e6,
-                cutoverLatencies.getPercentileMillis(99),
-                cutoverLatencies.getPercentileMillis(100),
+                cutover.latencies().getPercentileMillis(99),
+                cutover.latencies().getPercentileMillis(100),
+                cutover.answerDelays().getPercentileMillis(99),
                 sealToEpochStartMillis,
                 run.convertToSeconds(getStartEpochNanos()),
                 phaseStarts,

@@ -74,6 +74,7 @@ public record Report(
             double snapshotMaxPauseMs,
             @Nullable Double cutoverP99Ms,
             @Nullable Double cutoverMaxMs,
+            @Nullable Double cutoverAnswerP99Ms,
             @Nullable Double sealToEpochStartMs,
             double startSeconds,
             Map<String, Double> phaseStartMs,

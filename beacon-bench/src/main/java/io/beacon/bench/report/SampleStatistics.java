@@ -26,7 +26,13 @@ final class SampleStatistics {
         }
     }
 
-    private record PairWindow(long startMicros, long endMicros, LatencyDistribution latencies) {}
+    /** answerDelays end at a command's first ack or refusal; latencies include its retries. */
+    record PairWindow(
+            long startMicros, long endMicros, LatencyDistribution latencies, LatencyDistribution answerDelays) {
+        PairWindow(long startMicros, long endMicros) {
+            this(startMicros, endMicros, new LatencyDistribution(), new LatencyDistribution());
+        }
+    }
 
     final Group all;
     final Map<Population, Group> groups = new EnumMap<>(Population.class);
@@ -61,11 +67,11 @@ final class SampleStatistics {
                 .toList();
     }
 
-    /** Returns a distribution that will collect the pair's commands intended from startMicros to endMicros. */
-    LatencyDistribution addPairWindow(int pairIndex, long startMicros, long endMicros) {
-        PairWindow window = new PairWindow(startMicros, endMicros, new LatencyDistribution());
+    /** Returns a window that will collect the pair's commands intended from startMicros to endMicros. */
+    PairWindow addPairWindow(int pairIndex, long startMicros, long endMicros) {
+        PairWindow window = new PairWindow(startMicros, endMicros);
         windowsByPair.get(pairIndex).add(window);
-        return window.latencies();
+        return window;
     }
 
     /** Returns the object that will collect the pair's result times. */
@@ -98,6 +104,7 @@ final class SampleStatistics {
         for (PairWindow window : windowsByPair.get(sample.pairIndex)) {
             if (sample.intendedMicros >= window.startMicros() && sample.intendedMicros <= window.endMicros()) {
                 window.latencies().recordMicros(sample.latencyMicros);
+                window.answerDelays().recordMicros(sample.refused ? sample.refusalMicros : sample.latencyMicros);
             }
         }
         ResultGaps gaps = gapsByPair.get(sample.pairIndex);

@@ -91,6 +91,15 @@ class ReportBuilderTest {
     }
 
     @Test
+    void shouldEndTheCutoverAnswerDelayAtARefusal() throws IOException {
+        addMigration(3500, 4000, 4020);
+        Report report = buildReport(millis -> millis >= 4000 && millis < 4010 ? Sample.INFINITE_MICROS : 100);
+        Report.Migration migration = report.migrations().get(0);
+        assertThat(migration.cutoverP99Ms()).isInfinite();
+        assertThat(migration.cutoverAnswerP99Ms()).isCloseTo(7, withinPercentage(1));
+    }
+
+    @Test
     void shouldAttributeEachGapToItsOwnFault() throws IOException {
         addFault(3.0, 1);
         addFault(6.0, 1);
@@ -164,6 +173,7 @@ class ReportBuilderTest {
                 sample.intendedMicros = millis * 1000L;
                 sample.latencyMicros = latencyMicrosByMillis.applyAsInt(millis);
                 sample.refused = sample.latencyMicros == Sample.INFINITE_MICROS;
+                sample.refusalMicros = sample.refused ? 7000 : 0;
                 (millis % 2 == 0 ? first : second).appendSample(sample);
             }
         }
