@@ -272,6 +272,11 @@
     <field name="checkpointSequence" id="2" type="int64"/>
   </sbe:message>
 
+  <!-- Coordinator to spare: the size of the cluster's largest pair. An empty spare touches that much memory. -->
+  <sbe:message name="ReserveMemory" id="138">
+    <field name="sizeBytes" id="1" type="int64"/>
+  </sbe:message>
+
   <!-- Coordinator to source. A repeat of the same migrationId is ignored. -->
   <sbe:message name="MigratePair" id="133">
     <field name="migrationId" id="1" type="int64"/>

@@ -11,6 +11,7 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.FollowPairEncoder;
 import io.beacon.protocol.codec.MigratePairEncoder;
 import io.beacon.protocol.codec.ReleasePairEncoder;
+import io.beacon.protocol.codec.ReserveMemoryEncoder;
 import io.beacon.protocol.codec.StatusEntryEncoder;
 import io.beacon.protocol.codec.SubmitEntryEncoder;
 import io.beacon.protocol.codec.TakeOverPairEncoder;
@@ -46,6 +47,11 @@ final class Instructions {
                 .checkpointSequence(Math.max(owner.checkpointSequence, standby.checkpointSequence));
         sendMessage(owner.partition, NO_PAYLOAD);
         sendMessage(standby.partition, NO_PAYLOAD);
+    }
+
+    void sendMemoryReservation(PartitionView spare, long sizeBytes) {
+        message.beginMessage(new ReserveMemoryEncoder()).sizeBytes(sizeBytes);
+        sendMessage(spare, NO_PAYLOAD);
     }
 
     /** Returns false, and sends nothing, if the copy was released within the repeat interval. */

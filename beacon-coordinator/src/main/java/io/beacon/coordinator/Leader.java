@@ -16,6 +16,7 @@ final class Leader {
     final AccountCancellations cancellations;
     final PendingRequests requests;
 
+    private final CoordinatorContext context;
     private final RunClock clock;
     private final StandbyPlanner standbys;
     private long slowRoundNanos = RunClock.NEVER;
@@ -25,6 +26,7 @@ final class Leader {
             CoordinatorStore store,
             Map<String, String> records,
             Runnable distributeCatalog) {
+        this.context = context;
         clock = context.clock;
         control = new ControlState(store, records);
         catalogs = new CatalogKeeper(context, control, store, records, distributeCatalog);
@@ -49,8 +51,22 @@ final class Leader {
         if (clock.hasElapsed(slowRoundNanos, SLOW_INTERVAL_MILLIS)) {
             slowRoundNanos = clock.getNanos();
             standbys.reconcileStandbys();
+            reserveSpareMemory();
             placements.updatePlacements();
             requests.expireRequests();
+        }
+    }
+
+    private void reserveSpareMemory() {
+        long largestBytes = context.view.pairs.stream()
+                .flatMap(pair -> pair.copies.stream())
+                .mapToLong(copy -> copy.sizeBytes)
+                .max()
+                .orElse(0);
+        for (PartitionView partition : context.view.partitions) {
+            if (partition.member.spare()) {
+                context.instructions.sendMemoryReservation(partition, largestBytes);
+            }
         }
     }
 }

@@ -21,6 +21,7 @@ import io.beacon.protocol.codec.MigrationStatusEncoder;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.PartitionLoadEncoder;
 import io.beacon.protocol.codec.ReleasePairDecoder;
+import io.beacon.protocol.codec.ReserveMemoryDecoder;
 import io.beacon.protocol.codec.StatusEntryDecoder;
 import io.beacon.protocol.codec.SubmitEntryDecoder;
 import io.beacon.protocol.codec.TakeOverPairDecoder;
@@ -66,6 +67,7 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
     boolean discardsEntries;
     String notReadyReason;
 
+    long reservedBytes;
     private final ScriptedCluster cluster;
     private final Environment environment;
     private final int partitionId;
@@ -129,6 +131,9 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
                         .forEach(known -> abortMigration(known, request.reason()));
             }
             case SubmitEntryDecoder.TEMPLATE_ID -> applyEntry(buffer, offset);
+            case ReserveMemoryDecoder.TEMPLATE_ID ->
+                reservedBytes = Messages.wrapMessage(new ReserveMemoryDecoder(), buffer, offset)
+                        .sizeBytes();
             case DelegateCheckpointsDecoder.TEMPLATE_ID -> {} // Scripted pairs store no checkpoints.
             default -> throw new AssertionError("unexpected templateId=" + Messages.getTemplateId(buffer, offset));
         }

@@ -24,6 +24,17 @@ class StandbyTest {
     }
 
     @Test
+    void shouldMakeOnlySparesReserveMemoryForTheLargestPair() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(22);
+        cluster.getLog(1).sizeBytes = 200_000_000;
+        cluster.getLog(2).sizeBytes = 900_000_000;
+        cluster.runMillis(1_000);
+
+        assertThat(cluster.getPartition(3).reservedBytes).isEqualTo(900_000_000);
+        assertThat(cluster.getPartition(1).reservedBytes).isZero();
+    }
+
+    @Test
     void shouldMoveAStandbyOffAnOverloadedPartition() {
         ScriptedCluster cluster = ScriptedCluster.startCluster(15);
         cluster.completeRequest(admin -> admin.setPolicyEnabled(false));

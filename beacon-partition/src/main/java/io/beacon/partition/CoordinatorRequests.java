@@ -11,6 +11,7 @@ import io.beacon.protocol.codec.FollowPairDecoder;
 import io.beacon.protocol.codec.MigratePairDecoder;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.ReleasePairDecoder;
+import io.beacon.protocol.codec.ReserveMemoryDecoder;
 import io.beacon.protocol.codec.SubmitEntryDecoder;
 import io.beacon.protocol.codec.TakeOverPairDecoder;
 import java.util.ArrayList;
@@ -42,6 +43,9 @@ final class CoordinatorRequests {
                 releasePair(Messages.wrapMessage(new ReleasePairDecoder(), buffer, offset));
             case DelegateCheckpointsDecoder.TEMPLATE_ID ->
                 delegateCheckpoints(Messages.wrapMessage(new DelegateCheckpointsDecoder(), buffer, offset));
+            case ReserveMemoryDecoder.TEMPLATE_ID ->
+                context.memory.setExpectedPairBytes(Messages.wrapMessage(new ReserveMemoryDecoder(), buffer, offset)
+                        .sizeBytes());
             case MigratePairDecoder.TEMPLATE_ID ->
                 migratePair(Messages.wrapMessage(new MigratePairDecoder(), buffer, offset));
             case AbortMigrationDecoder.TEMPLATE_ID ->

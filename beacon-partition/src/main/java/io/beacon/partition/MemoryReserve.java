@@ -20,6 +20,7 @@ final class MemoryReserve {
     private final Worker worker;
     private final long baseBytes;
     private final long idleBytes;
+    private long expectedPairBytes;
     private boolean reserving;
 
     MemoryReserve(
@@ -39,6 +40,11 @@ final class MemoryReserve {
         int recordCount = (int) (idleBytes / MEBIBYTE) * RECORDS_PER_MEBIBYTE;
         entryPool.reserveRecords(recordCount / 2);
         outcomePool.reserveRecords(recordCount);
+    }
+
+    /** Makes an empty partition ready for a pair of this size, so that its migration does not wait for page faults. */
+    void setExpectedPairBytes(long sizeBytes) {
+        expectedPairBytes = sizeBytes;
     }
 
     long getFreeBytes() {
@@ -68,6 +74,6 @@ final class MemoryReserve {
         for (HostedPair pair : hostedPairs) {
             largestBytes = Math.max(largestBytes, pair.getReserveBytes());
         }
-        return hostedPairs.length == 0 ? idleBytes : baseBytes + largestBytes;
+        return hostedPairs.length == 0 ? Math.max(idleBytes, baseBytes + expectedPairBytes) : baseBytes + largestBytes;
     }
 }
