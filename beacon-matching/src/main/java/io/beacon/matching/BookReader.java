@@ -25,6 +25,7 @@ public final class BookReader {
      * visited them all. No entry may be applied between the first call and the last.
      */
     public boolean visitNextOrders(int maxOrderCount, OrderVisitor visitor) {
+        state.requireOpen();
         try {
             for (int count = 0; count < maxOrderCount; count++) {
                 while (nextOrder == NO_RECORD) {
@@ -44,6 +45,7 @@ public final class BookReader {
 
     /** Visits the account's open order with clientOrderId, if there is one. */
     public void visitOrder(int accountId, long clientOrderId, OrderVisitor visitor) {
+        state.requireOpen();
         try {
             int index = book.findOrder(accountId, clientOrderId);
             if (index != NO_RECORD) {

@@ -2,9 +2,7 @@ package io.beacon.matching;
 
 import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.matching.NativeMemory.getLong;
-import static io.beacon.matching.NativeMemory.putLong;
 import static io.beacon.matching.PriceTree.LEVEL_FIRST_ORDER;
-import static io.beacon.matching.PriceTree.NO_KEY;
 import static io.beacon.matching.PriceTree.NO_LEVEL;
 import static io.beacon.matching.RecordPool.NO_RECORD;
 
@@ -12,126 +10,166 @@ import java.nio.ByteBuffer;
 
 /**
  * The price levels of one side. Orders return to the same prices, so this class spares the tree most of its work in two
- * ways. A direct-mapped cache holds the addresses of levels. An emptied level stays in the tree until it is the best
- * level, or until another emptied level takes its position in a direct-mapped table, which bounds their number.
+ * ways. A direct-mapped cache holds the addresses of levels. Up to MAX_EMPTY_LEVEL_COUNT emptied levels stay in the
+ * tree; at that limit, a cursor moves around the tree and removes them leaf by leaf.
  */
 final class BookSide {
-    private static final int MAX_EMPTY_LEVEL_COUNT = 512;
-    static final int RETENTION_TABLE_LENGTH = MAX_EMPTY_LEVEL_COUNT * Long.BYTES;
+    /** Below every key. */
+    static final long NO_KEY = -1;
+
+    static final int MAX_EMPTY_LEVEL_COUNT = 2_048;
+
+    /** The cleanup skips this many keys from the best one down, because they are the most likely to be used again. */
+    private static final int RETAINED_KEY_RANGE = MAX_EMPTY_LEVEL_COUNT / 2;
 
     private static final int MIN_CACHED_LEVEL_COUNT = 16;
     private static final int MAX_CACHED_LEVEL_COUNT = 16_384;
 
     private final PriceTree tree;
-    private final RecordPool retentionTables;
-    /** The record that holds key + 1 of each level that may be empty, and 0 in its other positions. */
-    private int retentionTable;
+    private long bestKey = NO_KEY;
+    private int emptyLevelCount;
+    /** The next cleanup visits the leaf of this key. */
+    private long cleanupKey;
+    /** Spaces the cleanups, so that a tree with a smaller share of empty levels has fewer of them. */
+    private int cleanupCredit;
 
     /** Pairs of key and address. It is derived data, and each address is verified before it is used. */
-    private long[] cache = new long[2 * MIN_CACHED_LEVEL_COUNT];
+    private long[] cache = createCache(MIN_CACHED_LEVEL_COUNT);
 
-    BookSide(PriceTree tree, RecordPool retentionTables) {
+    BookSide(PriceTree tree) {
         this.tree = tree;
-        this.retentionTables = retentionTables;
     }
 
-    /** Returns NO_KEY if the side has no order. */
+    /** Returns the key of the best level that has an order, or NO_KEY. */
     long getBestKey() {
-        return tree.getBestKey();
+        return bestKey;
     }
 
     /** Returns the index of the order with the highest priority; the side must not be empty. */
     int getBestOrder() {
-        return getInt(findOrAddLevel(getBestKey()) + LEVEL_FIRST_ORDER);
+        return getInt(findOrAddLevel(bestKey) + LEVEL_FIRST_ORDER);
     }
 
     /** Returns the first order at a worse price than the existing level with key, or NO_RECORD. */
     int findFirstOrderAfter(long key) {
-        long level = tree.findNextWorseLevel(key);
-        while (level != NO_LEVEL && isEmpty(level)) {
-            level = tree.findNextWorseLevel(getLong(level));
+        long start = tree.findNextWorseLevel(findOrAddLevel(key));
+        while (start != NO_LEVEL) {
+            long level = PriceTree.findOccupiedLevelInLeaf(start);
+            if (level != NO_LEVEL) {
+                return getInt(level + LEVEL_FIRST_ORDER);
+            }
+            start = tree.findNextWorseLeaf(getLong(start));
         }
-        return level == NO_LEVEL ? NO_RECORD : getInt(level + LEVEL_FIRST_ORDER);
+        return NO_RECORD;
     }
 
     /** Returns the address of the level with key, valid until a level is added or removed. A new one needs an order. */
     long findOrAddLevel(long key) {
-        long level = findCachedLevel(key);
-        return level != NO_LEVEL && tree.isLevel(level, key) ? level : searchTree(key);
+        long[] entries = cache;
+        int index = getCacheIndex(entries, key);
+        long level = entries[index + 1];
+        return entries[index] == key && PriceTree.isLevel(level, key) ? level : searchTree(key);
     }
 
     /** Returns a readable address at which the level with key once was, or NO_LEVEL. */
     long findCachedLevel(long key) {
-        int index = getCacheIndex(key);
+        int index = getCacheIndex(cache, key);
         return cache[index] == key ? cache[index + 1] : NO_LEVEL;
-    }
-
-    /** Returns the key that an emptied level with key would evict, or NO_KEY. The side must have had an order. */
-    long findEvictedKey(long key) {
-        long retainedKey = getLong(getRetentionAddress(key)) - 1;
-        return retainedKey == key ? NO_KEY : retainedKey;
     }
 
     PriceTree getTree() {
         return tree;
     }
 
-    /** Must follow each removal of the first or last order of a level. */
-    void onOrderRemoved(long level, long key) {
-        // Whether the level is empty is unpredictable, so it is tested last.
-        if ((key == getBestKey() || getLong(getRetentionAddress(key)) != key + 1) && isEmpty(level)) {
-            onLevelEmptied(key);
+    /** Must follow each addition of an order. filledCount is 1 if the level was empty, and 0 otherwise. */
+    void onOrderAdded(long key, int filledCount) {
+        emptyLevelCount -= filledCount;
+        bestKey = Math.max(bestKey, key);
+    }
+
+    /** Must follow each removal of a level's first or last order. emptiedCount is 1 if it was both, and 0 otherwise. */
+    void onOrderRemoved(long level, long key, int emptiedCount) {
+        // Whether the level is empty is unpredictable, so there is no branch on it.
+        emptyLevelCount += emptiedCount;
+        if (key == bestKey) {
+            updateBestKey(level);
+        }
+        if (emptyLevelCount > MAX_EMPTY_LEVEL_COUNT) {
+            removeExcessLevel(key);
         }
     }
 
     void writeFields(ByteBuffer fields) {
-        fields.putInt(retentionTable);
+        fields.putLong(bestKey).putInt(emptyLevelCount).putLong(cleanupKey).putInt(cleanupCredit);
         tree.writeFields(fields);
     }
 
     void readFields(ByteBuffer fields) {
-        retentionTable = fields.getInt();
+        bestKey = fields.getLong();
+        emptyLevelCount = fields.getInt();
+        cleanupKey = fields.getLong();
+        cleanupCredit = fields.getInt();
         tree.readFields(fields);
     }
 
-    private static boolean isEmpty(long level) {
-        return getInt(level + LEVEL_FIRST_ORDER) == NO_RECORD;
+    private static long[] createCache(int levelCount) {
+        long[] entries = new long[2 * levelCount];
+        // The only entry that a key could match before it is written.
+        entries[0] = NO_KEY;
+        return entries;
     }
 
-    private int getCacheIndex(long key) {
-        return ((int) key << 1) & (cache.length - 2);
-    }
-
-    private long getRetentionAddress(long key) {
-        return retentionTables.getAddress(retentionTable) + (key & (MAX_EMPTY_LEVEL_COUNT - 1)) * Long.BYTES;
+    private static int getCacheIndex(long[] entries, long key) {
+        return ((int) key << 1) & (entries.length - 2);
     }
 
     private long searchTree(long key) {
-        if (retentionTable == NO_RECORD) {
-            retentionTable = retentionTables.allocateRecord();
-        }
-        if (cache.length < 2 * Math.min(tree.getLevelCount(), MAX_CACHED_LEVEL_COUNT)) {
-            cache = new long[2 * cache.length];
+        int levelCount = tree.getLevelCount();
+        if (cache.length < 2 * Math.min(levelCount, MAX_CACHED_LEVEL_COUNT)) {
+            cache = createCache(cache.length);
         }
         long level = tree.findOrAddLevel(key);
-        int index = getCacheIndex(key);
+        emptyLevelCount += tree.getLevelCount() - levelCount;
+        int index = getCacheIndex(cache, key);
         cache[index] = key;
         cache[index + 1] = level;
         return level;
     }
 
-    private void onLevelEmptied(long key) {
-        if (key == getBestKey()) {
-            do {
-                tree.removeLevelIfEmpty(getBestKey());
-            } while (getBestKey() != NO_KEY && isEmpty(tree.getBestLevel()));
-            return;
+    private void updateBestKey(long previousBestLevel) {
+        long level = PriceTree.findOccupiedLevelInLeaf(previousBestLevel);
+        bestKey = level != NO_LEVEL ? getLong(level) : findBestKeyAfterLeaf(bestKey);
+    }
+
+    /** Removes the empty leaves that it passes, so that it passes each only once. */
+    private long findBestKeyAfterLeaf(long key) {
+        while (true) {
+            long start = tree.findNextWorseLeaf(key);
+            if (start == NO_LEVEL) {
+                return NO_KEY;
+            }
+            long level = PriceTree.findOccupiedLevelInLeaf(start);
+            if (level != NO_LEVEL) {
+                return getLong(level);
+            }
+            emptyLevelCount -= tree.removeEmptyLevels(getLong(start));
         }
-        long address = retentionTables.prepareWrite(getRetentionAddress(key));
-        long evictedKey = getLong(address) - 1;
-        putLong(address, key + 1);
-        if (evictedKey != NO_KEY) {
-            tree.removeLevelIfEmpty(evictedKey);
+    }
+
+    /** Removes the level with key, which has just been emptied. */
+    private void removeExcessLevel(long key) {
+        tree.removeLevel(key);
+        emptyLevelCount--;
+        cleanupCredit += MAX_EMPTY_LEVEL_COUNT;
+        if (cleanupCredit >= tree.getLevelCount()) {
+            cleanupCredit = 0;
+            if (cleanupKey <= bestKey && cleanupKey > bestKey - RETAINED_KEY_RANGE) {
+                cleanupKey = Math.max(0, bestKey - RETAINED_KEY_RANGE);
+            }
+            long nextLevel = tree.findNextWorseLeaf(cleanupKey);
+            long nextKey = nextLevel == NO_LEVEL ? PriceTree.MAX_KEY : getLong(nextLevel);
+            emptyLevelCount -= tree.removeEmptyLevels(cleanupKey);
+            cleanupKey = nextKey;
         }
     }
 }

@@ -6,22 +6,25 @@ import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
 /**
- * Looks up the orders of a group of entries in advance, and loads the lines that the entries will probably use. One
- * entry follows a chain of dependent steps: hash, bucket, record, neighbors, level. One pass over the group for each
- * step makes the latencies and cache misses of different entries overlap. An earlier entry of the group can invalidate
- * a result, so each is verified when it is used. Entries are not validated yet, so any field can have any value.
+ * Loads the lines that a group of entries will probably use. One entry follows a chain of dependent steps: bucket,
+ * record, neighbors, level. One pass over the group for each step makes the cache misses of different entries overlap.
+ * It changes no state. Entries are not validated yet, so any field can have any value.
  */
 final class EntryPrefetcher {
     static final int GROUP_SIZE = 64;
 
-    /** Below this many orders, or sessions, they fit in the level 2 cache, and extra loads only cost time. */
-    private static final int MIN_UNCACHED_RECORD_COUNT = 8_192;
+    /** While all pairs of the thread use less memory, they stay in the level 2 cache, and extra loads only cost time. */
+    private static final long MIN_UNCACHED_BYTES = 768 << 10;
+    /** The processor overlaps the cache misses of fewer entries by itself. */
+    private static final int MIN_ENTRY_COUNT = 3;
 
+    private final PageAllocator allocator;
+    private final OutcomeWriter outcomes;
     private final SessionTable sessions;
     private final OrderBook book;
     private final HashIndex orderIndex;
-    /** The largest pass adds 4 neighbors per entry, their undo lists, and 2 lines per level. */
-    private final LineLoader loader = new LineLoader(8 * GROUP_SIZE + 2 * LevelPrefetcher.MAX_KEY_COUNT);
+    /** The largest pass adds 4 neighbors per entry, their undo lists, and the levels. */
+    private final LineLoader loader = new LineLoader(8 * GROUP_SIZE + LevelPrefetcher.MAX_KEY_COUNT);
     /** Bids, then asks. */
     private final LevelPrefetcher[] levelPrefetchers;
 
@@ -32,9 +35,11 @@ final class EntryPrefetcher {
     private final int[] changePositions = new int[GROUP_SIZE];
 
     private final int[] additionPositions = new int[GROUP_SIZE];
-    private int orderIndexPageCount;
+    private final int[] overflowPositions = new int[GROUP_SIZE];
 
-    EntryPrefetcher(SessionTable sessions, OrderBook book) {
+    EntryPrefetcher(PageAllocator allocator, SessionTable sessions, OrderBook book, OutcomeWriter outcomes) {
+        this.allocator = allocator;
+        this.outcomes = outcomes;
         this.sessions = sessions;
         this.book = book;
         orderIndex = book.getOrdersByClientId();
@@ -45,35 +50,18 @@ final class EntryPrefetcher {
     }
 
     void prefetchEntries(long firstEntry, int entryCount) {
-        orderIndexPageCount = orderIndex.getPageCount();
-        if (orderIndexPageCount == 0) {
+        if (entryCount < MIN_ENTRY_COUNT
+                || allocator.getUsedBytes() < MIN_UNCACHED_BYTES
+                || orderIndex.getPageCount() == 0) {
             return;
         }
-        boolean isBookUncached = book.getOrderCount() >= MIN_UNCACHED_RECORD_COUNT;
         locateOrders(firstEntry, entryCount);
-        if (isBookUncached) {
-            addBuckets(entryCount);
-        }
-        if (isBookUncached || sessions.getEndIndex() >= MIN_UNCACHED_RECORD_COUNT) {
-            addSessions(firstEntry, entryCount);
-            loader.loadLines();
-        }
+        addBuckets(entryCount);
+        addSessions(firstEntry, entryCount);
+        outcomes.prefetchOutcomes(entryCount, loader);
+        loader.loadLines();
         findCandidates(entryCount);
-        if (isBookUncached) {
-            loadBookLines(firstEntry, entryCount);
-        }
-    }
-
-    /** Passes the results for the entry at index in the group to the book. */
-    void supplyCandidate(long entry, int index) {
-        if (orderIndexPageCount > 0) {
-            book.setCandidate(
-                    EntryRecord.getAccountId(entry),
-                    EntryRecord.getClientOrderId(entry),
-                    orderLocators[index],
-                    orderIndexPageCount,
-                    orderCandidates[index]);
-        }
+        loadBookLines(firstEntry, entryCount);
     }
 
     private static long getEntry(long firstEntry, int index) {
@@ -97,21 +85,39 @@ final class EntryPrefetcher {
     /** The address of NO_RECORD is a page header, which is readable. */
     private void addSessions(long firstEntry, int entryCount) {
         for (int index = 0; index < entryCount; index++) {
-            sessionIndexes[index] = sessions.findSession(EntryRecord.getSessionId(getEntry(firstEntry, index)));
+            sessionIndexes[index] = sessions.findCachedSession(EntryRecord.getSessionId(getEntry(firstEntry, index)));
+        }
+        for (int index = 0; index < entryCount; index++) {
             loader.addAddress(sessions.getAddress(sessionIndexes[index]));
         }
     }
 
+    /** Searches each key's home bucket, and the next one if the key may have overflowed. */
     private void findCandidates(int entryCount) {
+        int overflowCount = 0;
         for (int index = 0; index < entryCount; index++) {
-            orderCandidates[index] = orderIndex.findCandidate(orderLocators[index]);
+            int candidate = orderIndex.findCandidate(orderLocators[index]);
+            orderCandidates[index] = candidate;
+            overflowPositions[overflowCount] = index;
+            overflowCount +=
+                    countPositive(orderIndex.getOverflowCount(orderLocators[index])) & ~countPositive(candidate);
+        }
+        for (int index = 0; index < overflowCount; index++) {
+            int position = overflowPositions[index];
+            orderLocators[position] = HashIndex.getNextLocator(orderLocators[position]);
+            orderIndex.prefetchHomeBucket(orderLocators[position], loader);
+        }
+        loader.loadLines();
+        for (int index = 0; index < overflowCount; index++) {
+            int position = overflowPositions[index];
+            orderCandidates[position] = orderIndex.findCandidate(orderLocators[position]);
         }
     }
 
     private void loadBookLines(long firstEntry, int entryCount) {
         int changeCount = partitionEntries(entryCount);
         for (int index = 0; index < changeCount; index++) {
-            book.prefetchOrder(orderCandidates[changePositions[index]], loader);
+            book.prefetchLine(orderCandidates[changePositions[index]], loader);
         }
         for (int index = 0; index < entryCount - changeCount; index++) {
             int position = additionPositions[index];
@@ -152,14 +158,11 @@ final class EntryPrefetcher {
     private void addChangedLines(long entry, long order) {
         int previous = getInt(order + OrderRecord.PREVIOUS_IN_LEVEL);
         int next = getInt(order + OrderRecord.NEXT_IN_LEVEL);
-        book.prefetchOrder(previous, loader);
-        book.prefetchOrder(next, loader);
-        book.prefetchOrder(getInt(order + OrderRecord.PREVIOUS_IN_ACCOUNT), loader);
-        book.prefetchOrder(getInt(order + OrderRecord.NEXT_IN_ACCOUNT), loader);
+        book.prefetchLine(previous, loader);
+        book.prefetchLine(next, loader);
+        book.prefetchLine(getInt(order + OrderRecord.PREVIOUS_IN_ACCOUNT), loader);
+        book.prefetchLine(getInt(order + OrderRecord.NEXT_IN_ACCOUNT), loader);
         int side = OrderRecord.getSide(order);
-        if ((previous | next) == RecordPool.NO_RECORD) {
-            levelPrefetchers[side - BUY].addEvictedKey(OrderBook.getKey(side, OrderRecord.getPrice(order)));
-        }
         // Only the removal of a level's first or last order reads the level.
         addLevel(side, OrderRecord.getPrice(order), 1 - (countPositive(previous) & countPositive(next)));
         addLevel(side, EntryRecord.getPrice(entry), countPositive(EntryRecord.getPrice(entry)));
@@ -168,7 +171,7 @@ final class EntryPrefetcher {
     /** Adds the lines that a new order writes. */
     private void addAppendedLines(long entry, int sessionIndex) {
         if (sessionIndex != RecordPool.NO_RECORD) {
-            book.prefetchOrder(getInt(sessions.getAddress(sessionIndex) + SessionTable.ACCOUNT_LAST_ORDER), loader);
+            book.prefetchLine(getInt(sessions.getAddress(sessionIndex) + SessionTable.ACCOUNT_LAST_ORDER), loader);
         }
         addLevel(EntryRecord.getSide(entry), EntryRecord.getPrice(entry), countPositive(EntryRecord.getPrice(entry)));
     }

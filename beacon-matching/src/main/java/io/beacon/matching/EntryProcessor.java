@@ -8,24 +8,35 @@ import io.beacon.protocol.codec.OutcomeReason;
 
 /** Dispatches an entry by its type, and runs the work that the entry started in slices. */
 final class EntryProcessor {
+    private static final int MAX_COMMAND_TYPE = EntryType.LIST_ORDERS.value();
+
     private final int pairId;
     private final PairControls controls;
     private final SessionTable sessions;
+    private final OrderBook book;
     private final OutcomeWriter outcomes;
     private final IncomingOrder incomingOrder;
     private final AccountScan accountScan;
     private final SessionProcessor sessionProcessor;
-    private final CommandProcessor commandProcessor;
+    /** By entry type. Type 0 is not a command. */
+    private final CommandHandler[] handlers = new CommandHandler[MAX_COMMAND_TYPE + 1];
 
     EntryProcessor(int pairId, PairControls controls, SessionTable sessions, OrderBook book, OutcomeWriter outcomes) {
         this.pairId = pairId;
         this.controls = controls;
         this.sessions = sessions;
+        this.book = book;
         this.outcomes = outcomes;
         incomingOrder = new IncomingOrder(book, outcomes);
         accountScan = new AccountScan(book, sessions, outcomes);
         sessionProcessor = new SessionProcessor(sessions, accountScan, outcomes);
-        commandProcessor = new CommandProcessor(controls, sessions, book, outcomes, incomingOrder, accountScan);
+        handlers[EntryType.NEW_ORDER.value()] = new NewOrderHandler(controls, sessions, book, outcomes, incomingOrder);
+        handlers[EntryType.CANCEL.value()] = new CancelHandler(controls, sessions, book, outcomes);
+        handlers[EntryType.REPLACE.value()] = new ReplaceHandler(controls, sessions, book, outcomes, incomingOrder);
+        handlers[EntryType.MASS_CANCEL.value()] =
+                new MassCancelHandler(controls, sessions, book, outcomes, accountScan);
+        handlers[EntryType.LIST_ORDERS.value()] =
+                new ListOrdersHandler(controls, sessions, book, outcomes, accountScan);
     }
 
     /** Returns whether the last started entry is incomplete. */
@@ -33,33 +44,17 @@ final class EntryProcessor {
         return incomingOrder.isActive() || accountScan.isActive() || sessionProcessor.isActive();
     }
 
-    /** Does the constant-time part of the entry at the address entry, which is not read again afterward. */
-    void startEntry(long entry) {
-        EntryType type = EntryRecord.getEntryType(entry);
-        if (type == EntryType.PAIR_CONFIGURATION) {
-            requireSupportedRules(entry);
+    /** Applies up to entryCount entries from the address firstEntry, and returns the unused budget. */
+    int applyEntries(long firstEntry, int entryCount, int workBudget) {
+        long end = firstEntry + (long) entryCount * Records.ENTRY_LENGTH;
+        int remainingBudget = workBudget;
+        for (long entry = firstEntry; entry != end && remainingBudget > 0; entry += Records.ENTRY_LENGTH) {
+            remainingBudget--;
+            if (startEntry(entry)) {
+                remainingBudget = resumeEntry(remainingBudget);
+            }
         }
-        outcomes.beginEntry(entry);
-        int rawType = EntryRecord.getRawEntryType(entry);
-        if (rawType < EntryType.NEW_ORDER.value() || rawType > EntryType.LIST_ORDERS.value()) {
-            startControlEntry(type, entry);
-            return;
-        }
-        int sessionIndex = sessionProcessor.admitEntry(entry);
-        if (sessionIndex == NO_RECORD) {
-            return;
-        }
-        if (type == EntryType.NEW_ORDER) {
-            commandProcessor.applyNewOrder(entry, sessionIndex);
-        } else if (type == EntryType.CANCEL) {
-            commandProcessor.applyCancel(entry, sessionIndex);
-        } else if (type == EntryType.REPLACE) {
-            commandProcessor.applyReplace(entry, sessionIndex);
-        } else if (type == EntryType.MASS_CANCEL) {
-            commandProcessor.applyMassCancel(entry, sessionIndex);
-        } else {
-            commandProcessor.applyListOrders(entry, sessionIndex);
-        }
+        return remainingBudget;
     }
 
     /** Continues the incomplete entry for at most workBudget steps, and returns the unused budget. */
@@ -71,7 +66,32 @@ final class EntryProcessor {
         return remainingBudget;
     }
 
+    /** Does the constant-time part of an entry, which is not read again afterward. Returns false if nothing is left. */
+    private boolean startEntry(long entry) {
+        int type = EntryRecord.getRawEntryType(entry);
+        if (type == 0 || type > MAX_COMMAND_TYPE) {
+            startControlEntry(EntryRecord.getEntryType(entry), entry);
+            return true;
+        }
+        outcomes.beginEntry(entry);
+        long locator = book.locateKey(EntryRecord.getAccountId(entry), EntryRecord.getClientOrderId(entry));
+        int sessionIndex = sessionProcessor.findOrAddSession(entry);
+        long session = sessions.getAddress(sessionIndex);
+        if (!sessionProcessor.admitEntry(entry, session)) {
+            return false;
+        }
+        // Hashing the entry's accountId does not wait for the session record, and the two are normally equal.
+        if (SessionTable.getAccountId(session) != EntryRecord.getAccountId(entry)) {
+            locator = book.locateKey(SessionTable.getAccountId(session), EntryRecord.getClientOrderId(entry));
+        }
+        return handlers[type].applyCommand(entry, sessionIndex, session, locator);
+    }
+
     private void startControlEntry(EntryType type, long entry) {
+        if (type == EntryType.PAIR_CONFIGURATION) {
+            requireSupportedRules(entry);
+        }
+        outcomes.beginEntry(entry);
         switch (type) {
             case SESSION_LOGIN -> sessionProcessor.applyLogin(entry);
             case SESSION_FENCE -> sessionProcessor.applyFence(entry);

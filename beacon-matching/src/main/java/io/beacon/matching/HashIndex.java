@@ -21,11 +21,11 @@ import java.util.Arrays;
  * tags (0 is a free slot), the number of keys that overflowed past it, and 12 record indexes. The directory and the key
  * counts are derived from the pages.
  */
-final class HashIndex {
+final class HashIndex extends PageTable {
     /** The longKeyOffset of records whose key is only an int; their longKey argument is 0. */
     static final int NO_LONG_KEY = -1;
 
-    private static final int PAGE_DEPTH = PageTable.PAGE_HEADER_LENGTH;
+    private static final int PAGE_DEPTH = PAGE_HEADER_LENGTH;
     private static final int PAGE_PREFIX = PAGE_DEPTH + Integer.BYTES;
     private static final int PAGE_BUCKETS = PAGE_DEPTH + LINE_LENGTH;
     private static final int BUCKET_COUNT = (PAGE_LENGTH - PAGE_BUCKETS) / LINE_LENGTH;
@@ -36,11 +36,11 @@ final class HashIndex {
     private static final int SPLIT_BATCH_SIZE = 128;
     private static final int POSITION_BITS = 31;
     private static final long LOW_BITS = 0x0101010101010101L;
-    private static final long LOW_SEVEN_BITS = 0x7F7F7F7F7F7F7F7FL;
+    private static final long HIGH_BITS = 0x8080808080808080L;
+    private static final int MIN_TAG = 2;
     /** The bits that findSlots can return. */
     private static final long ALL_SLOTS = 0x8080808088888888L;
 
-    private final PageTable pages;
     private final RecordPool records;
     private final int intKeyOffset;
     private final int longKeyOffset;
@@ -54,24 +54,17 @@ final class HashIndex {
     private final LineLoader splitLoader = new LineLoader(SPLIT_BATCH_SIZE);
 
     HashIndex(PageStore store, RecordPool records, int intKeyOffset, int longKeyOffset, long seed) {
+        super(store);
         this.records = records;
         this.intKeyOffset = intKeyOffset;
         this.longKeyOffset = longKeyOffset;
-        pages = new PageTable(store, this::onPageLoaded);
         intKeySeed = Hashes.appendValue(seed, 1);
         longKeySeed = Hashes.appendValue(intKeySeed, seed);
     }
 
-    /**
-     * Returns the locator of a key: the line index of its home bucket, and its tag. A locator is valid
-     * while getPageCount() is unchanged. Computing it is the slow part of an operation on a cached index.
-     */
+    /** Returns the line index of the key's home bucket, and its tag. A locator is valid until the next addRecord. */
     long locateKey(int intKey, long longKey) {
         return locateHash(hashKey(intKey, longKey));
-    }
-
-    int getPageCount() {
-        return pages.getPageCount();
     }
 
     /** Returns the index of the record with the key, or NO_RECORD. */
@@ -80,11 +73,24 @@ final class HashIndex {
             return NO_RECORD;
         }
         long bucket = getHomeBucket(locator);
+        long slots = findSlots(bucket, getTag(locator));
+        if (slots != 0) {
+            int index = getRecordIndex(bucket, getFirstSlot(slots));
+            if (hasKey(index, intKey, longKey)) {
+                return index;
+            }
+        } else if (getInt(bucket + BUCKET_OVERFLOW_COUNT) == 0) {
+            return NO_RECORD;
+        }
+        return probeBuckets(locator, intKey, longKey);
+    }
+
+    private int probeBuckets(long locator, int intKey, long longKey) {
+        long bucket = getHomeBucket(locator);
         for (int probeCount = 0; probeCount < BUCKET_COUNT; probeCount++) {
             for (long slots = findSlots(bucket, getTag(locator)); slots != 0; slots &= slots - 1) {
                 int index = getRecordIndex(bucket, getFirstSlot(slots));
-                long record = records.getAddress(index);
-                if (getInt(record + intKeyOffset) == intKey && getLongKey(record) == longKey) {
+                if (hasKey(index, intKey, longKey)) {
                     return index;
                 }
             }
@@ -99,7 +105,7 @@ final class HashIndex {
     /** Adds a record whose key is absent. This can invalidate all locators. */
     void addRecord(long locator, int index) {
         if (getPageCount() == 0) {
-            pages.addPage();
+            addPage();
         }
         insertIntoPage(locator, index);
         if (keyCounts[getPageNumber(locator)] >= MAX_PAGE_KEY_COUNT) {
@@ -110,8 +116,19 @@ final class HashIndex {
     void removeRecord(long locator, int index) {
         keyCounts[getPageNumber(locator)]--;
         long bucket = getHomeBucket(locator);
+        long slots = findSlots(bucket, getTag(locator));
+        if (slots != 0 && getRecordIndex(bucket, getFirstSlot(slots)) == index) {
+            prepareLineWrite(getHomeIndex(locator));
+            putByte(bucket + getFirstSlot(slots), 0);
+        } else {
+            probeAndRemove(locator, index);
+        }
+    }
+
+    private void probeAndRemove(long locator, int index) {
+        long bucket = getHomeBucket(locator);
         for (int probeCount = 0; probeCount < BUCKET_COUNT; probeCount++) {
-            pages.prepareLineWrite(getBucketIndex(locator, bucket));
+            prepareLineWrite(getBucketIndex(locator, bucket));
             for (long slots = findSlots(bucket, getTag(locator)); slots != 0; slots &= slots - 1) {
                 int slot = getFirstSlot(slots);
                 if (getRecordIndex(bucket, slot) == index) {
@@ -127,11 +144,11 @@ final class HashIndex {
 
     /** Returns the address of the first bucket that a search reads. The index must have a page. */
     private long getHomeBucket(long locator) {
-        return pages.getAddress(getHomeIndex(locator));
+        return getAddress(getHomeIndex(locator));
     }
 
     void prefetchHomeBucket(long locator, LineLoader loader) {
-        pages.prefetchLine(getHomeIndex(locator), loader);
+        prefetchLine(getHomeIndex(locator), loader);
     }
 
     /** Returns the first record in the home bucket with the tag, or NO_RECORD. It compares no key, so it can be wrong. */
@@ -142,6 +159,17 @@ final class HashIndex {
         return getRecordIndex(bucket, getFirstSlot(slots | Long.MIN_VALUE)) & (int) ((slots | -slots) >> 63);
     }
 
+    /** Returns the number of keys that passed the home bucket because it was full. */
+    int getOverflowCount(long locator) {
+        return getInt(getHomeBucket(locator) + BUCKET_OVERFLOW_COUNT);
+    }
+
+    /** Returns the locator with the same tag whose home bucket is the next one in the order of probing. */
+    static long getNextLocator(long locator) {
+        long next = locator + (1 << Byte.SIZE);
+        return getPageNumber(next) == getPageNumber(locator) ? next : next - ((long) BUCKET_COUNT << Byte.SIZE);
+    }
+
     void writeFields(ByteBuffer fields) {
         fields.putLong(intKeySeed).putLong(longKeySeed);
     }
@@ -149,6 +177,11 @@ final class HashIndex {
     void readFields(ByteBuffer fields) {
         intKeySeed = fields.getLong();
         longKeySeed = fields.getLong();
+    }
+
+    private boolean hasKey(int index, int intKey, long longKey) {
+        long record = records.getAddress(index);
+        return getInt(record + intKeyOffset) == intKey && getLongKey(record) == longKey;
     }
 
     private long getLongKey(long record) {
@@ -163,12 +196,16 @@ final class HashIndex {
      * The directory position is skewed so that its density falls by half over its range. With a uniform position all
      * pages would split at the same time, and the load factor would alternate between its maximum and half of it.
      */
-    private long locateHash(long hash) {
+    private int findPageNumber(long hash) {
         long uniform = hash >>> (Long.SIZE - POSITION_BITS);
         long position = uniform - ((((uniform * ((1L << POSITION_BITS) - uniform)) >>> POSITION_BITS) * 11) >>> 5);
-        long pageNumber = directory[(int) (position >>> (POSITION_BITS - directoryDepth))];
+        return directory[(int) (position >>> (POSITION_BITS - directoryDepth))];
+    }
+
+    private long locateHash(long hash) {
+        long pageNumber = directoryDepth == 0 ? 0 : findPageNumber(hash);
         long bucketNumber = PAGE_BUCKETS / LINE_LENGTH + (((hash & 0xFFFF00) * BUCKET_COUNT) >>> 24);
-        return (pageNumber << PAGE_NUMBER_SHIFT | bucketNumber) << Byte.SIZE | Math.max(1, (int) hash & 0xFF);
+        return (pageNumber << PAGE_NUMBER_SHIFT | bucketNumber) << Byte.SIZE | Math.max(MIN_TAG, (int) hash & 0xFF);
     }
 
     private static int getHomeIndex(long locator) {
@@ -193,16 +230,16 @@ final class HashIndex {
         return (int) locator & 0xFF;
     }
 
-    /** Returns one bit for each slot with the tag: bit 7 of byte n for slot n, and bit 3 of byte n for slot 8 + n. */
+    /**
+     * Returns one bit for each slot with the tag: bit 7 of byte n for slot n, and bit 3 of byte n for slot 8 + n. After
+     * the first, it can also report a slot whose tag differs in the lowest bit. No tag is 1, so free and used slots are
+     * never confused.
+     */
     private static long findSlots(long bucket, int tag) {
         long pattern = tag * LOW_BITS;
-        long lowSlots = findZeroBytes(getLong(bucket) ^ pattern);
-        long highSlots = findZeroBytes(getInt(bucket + Long.BYTES) ^ pattern);
-        return (lowSlots | highSlots >>> 4) & ALL_SLOTS;
-    }
-
-    private static long findZeroBytes(long word) {
-        return ~(((word & LOW_SEVEN_BITS) + LOW_SEVEN_BITS) | word | LOW_SEVEN_BITS);
+        long low = getLong(bucket) ^ pattern;
+        long high = getLong(bucket + Long.BYTES) ^ pattern;
+        return ((low - LOW_BITS) & ~low & HIGH_BITS) | ((((high - LOW_BITS) & ~high) >>> 4) & ALL_SLOTS & ~HIGH_BITS);
     }
 
     private static int getFirstSlot(long slots) {
@@ -217,27 +254,37 @@ final class HashIndex {
     private void insertIntoPage(long locator, int index) {
         keyCounts[getPageNumber(locator)]++;
         long bucket = getHomeBucket(locator);
-        long freeSlots;
-        while ((freeSlots = findSlots(bucket, 0)) == 0) {
-            pages.prepareLineWrite(getBucketIndex(locator, bucket));
-            putInt(bucket + BUCKET_OVERFLOW_COUNT, getInt(bucket + BUCKET_OVERFLOW_COUNT) + 1);
-            bucket = getNextBucket(bucket);
+        long freeSlots = findSlots(bucket, 0);
+        prepareLineWrite(getHomeIndex(locator));
+        if (freeSlots == 0) {
+            bucket = findOverflowBucket(locator);
+            freeSlots = findSlots(bucket, 0);
         }
-        pages.prepareLineWrite(getBucketIndex(locator, bucket));
         int slot = getFirstSlot(freeSlots);
         putByte(bucket + slot, getTag(locator));
         putInt(bucket + BUCKET_RECORDS + (long) slot * Integer.BYTES, index);
     }
 
+    /** Returns the first bucket with a free slot after the full home bucket, and makes it writable. */
+    private long findOverflowBucket(long locator) {
+        long bucket = getHomeBucket(locator);
+        do {
+            putInt(bucket + BUCKET_OVERFLOW_COUNT, getInt(bucket + BUCKET_OVERFLOW_COUNT) + 1);
+            bucket = getNextBucket(bucket);
+            prepareLineWrite(getBucketIndex(locator, bucket));
+        } while (findSlots(bucket, 0) == 0);
+        return bucket;
+    }
+
     private void splitPage(int pageNumber) {
-        long page = pages.getPageAddress(pageNumber);
+        long page = getPageAddress(pageNumber);
         int keyCount = collectKeys(page);
         int depth = getInt(page + PAGE_DEPTH) + 1;
         int prefix = getInt(page + PAGE_PREFIX) << 1;
-        pages.prepareRangeWrite(page + PAGE_DEPTH, PAGE_LENGTH - PAGE_DEPTH);
+        prepareRangeWrite(page + PAGE_DEPTH, PAGE_LENGTH - PAGE_DEPTH);
         NativeMemory.clearBytes(page + PAGE_DEPTH, PAGE_LENGTH - PAGE_DEPTH);
         initializePage(pageNumber, depth, prefix);
-        initializePage(pages.addPage(), depth, prefix | 1);
+        initializePage(addPage(), depth, prefix | 1);
         for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
             insertIntoPage(locateHash(splitHashes[keyIndex]), splitRecords[keyIndex]);
         }
@@ -273,14 +320,15 @@ final class HashIndex {
     }
 
     private void initializePage(int pageNumber, int depth, int prefix) {
-        long page = pages.getPageAddress(pageNumber);
+        long page = getPageAddress(pageNumber);
         putInt(page + PAGE_DEPTH, depth);
         putInt(page + PAGE_PREFIX, prefix);
         registerPage(pageNumber, depth, prefix, 0);
     }
 
-    private void onPageLoaded(int pageNumber) {
-        long page = pages.getPageAddress(pageNumber);
+    @Override
+    void onPageLoaded(int pageNumber) {
+        long page = getPageAddress(pageNumber);
         int keyCount = 0;
         for (long bucket = page + PAGE_BUCKETS; bucket < page + PAGE_LENGTH; bucket += LINE_LENGTH) {
             keyCount += SLOT_COUNT - Long.bitCount(findSlots(bucket, 0));

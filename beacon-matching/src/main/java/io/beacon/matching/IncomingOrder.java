@@ -61,7 +61,7 @@ final class IncomingOrder {
             } else if (book.hasOrderWithin(makerSide, limitKey)) {
                 takeOrder(book.getBestOrder(makerSide));
             } else if (getOrderType(taker) == EntryRecord.GOOD_TILL_CANCELLED) {
-                book.addOrder(taker);
+                book.addOrderCopy(taker);
                 outcomes.appendReport(OutcomeType.RESTED, OutcomeReason.NONE, taker, true);
                 active = false;
             } else {

@@ -12,8 +12,8 @@ final class LevelPrefetcher {
     private final BookSide bookSide;
     private final LineLoader loader;
     private final long[] keys = new long[MAX_KEY_COUNT];
-    /** The keys that need a search of the tree: those without a cached level, and one evicted key per entry. */
-    private final long[] searchKeys = new long[MAX_KEY_COUNT + EntryPrefetcher.GROUP_SIZE];
+    /** The keys that need a search of the tree: those without a cached level. */
+    private final long[] searchKeys = new long[MAX_KEY_COUNT];
 
     private final long[] pathNodes = new long[searchKeys.length];
     private final long[] levels = new long[MAX_KEY_COUNT];
@@ -33,14 +33,6 @@ final class LevelPrefetcher {
         keyCount += increment;
     }
 
-    /** Adds the level that leaves the tree when the level with key becomes empty. */
-    void addEvictedKey(long key) {
-        long evictedKey = bookSide.findEvictedKey(key);
-        if (evictedKey != PriceTree.NO_KEY) {
-            searchKeys[searchKeyCount++] = evictedKey;
-        }
-    }
-
     /** Adds the cached levels of the keys to the loader, and loads the tree paths of the other keys. */
     void locateLevels() {
         for (int index = 0; index < keyCount; index++) {
@@ -50,7 +42,6 @@ final class LevelPrefetcher {
             } else {
                 levels[levelCount++] = level;
                 loader.addAddress(level);
-                loader.addAddress(PriceTree.getLeafTagAddress(level));
             }
         }
         keyCount = 0;
@@ -64,7 +55,7 @@ final class LevelPrefetcher {
     void addLastOrders() {
         for (int index = 0; index < levelCount; index++) {
             // At a stale address these bytes are 0 or a past order index, so they are still safe to follow.
-            book.prefetchOrder(getInt(levels[index] + PriceTree.LEVEL_LAST_ORDER), loader);
+            book.prefetchLine(getInt(levels[index] + PriceTree.LEVEL_LAST_ORDER), loader);
         }
         levelCount = 0;
     }

@@ -12,6 +12,8 @@ import static io.beacon.matching.OrderRecord.getClientOrderId;
 import static io.beacon.matching.OrderRecord.getPrice;
 import static io.beacon.matching.OrderRecord.getSide;
 import static io.beacon.matching.OrderRecord.hashOrder;
+import static io.beacon.matching.PriceTree.LEVEL_FIRST_ORDER;
+import static io.beacon.matching.PriceTree.LEVEL_LAST_ORDER;
 import static io.beacon.matching.RecordPool.NO_RECORD;
 import static io.beacon.matching.SessionTable.ACCOUNT_FIRST_ORDER;
 import static io.beacon.matching.SessionTable.ACCOUNT_LAST_ORDER;
@@ -23,11 +25,10 @@ import java.nio.ByteBuffer;
  * The resting orders of a pair. Each is in the list of its price level, in the list of its account, and in the index by
  * (accountId, clientOrderId). Parameters named index are record indexes; order and account are addresses.
  */
-final class OrderBook {
+final class OrderBook extends RecordPool {
+    private final PageStore store;
     private final SessionTable sessions;
-    private final RecordPool orders;
     private final RecordPool treeNodes;
-    private final RecordPool retentionTables;
     private final HashIndex ordersByClientId;
     /** Bids, then asks. An array lookup avoids an unpredictable branch on the side. */
     private final BookSide[] bookSides;
@@ -37,22 +38,13 @@ final class OrderBook {
     /** Priority follows orderId except for replaced orders, so the state hash also covers each loss of priority. */
     private long priorityHash;
 
-    private int candidateAccountId;
-    private long candidateClientOrderId;
-    private long candidateLocator;
-    private int candidatePageCount = -1;
-    private int candidateIndex;
-
     OrderBook(PageStore store, SessionTable sessions, long hashSeed) {
+        super(store, OrderRecord.LENGTH);
+        this.store = store;
         this.sessions = sessions;
-        orders = new RecordPool(store, OrderRecord.LENGTH, pageNumber -> {});
-        treeNodes = new RecordPool(store, PriceTree.NODE_LENGTH, pageNumber -> {});
-        ordersByClientId = new HashIndex(store, orders, OrderRecord.ACCOUNT_ID, OrderRecord.CLIENT_ORDER_ID, hashSeed);
-        retentionTables = new RecordPool(store, BookSide.RETENTION_TABLE_LENGTH, pageNumber -> {});
-        bookSides = new BookSide[] {
-            new BookSide(new PriceTree(treeNodes, EntryRecord.BUY), retentionTables),
-            new BookSide(new PriceTree(treeNodes, EntryRecord.SELL), retentionTables)
-        };
+        treeNodes = new RecordPool(store, PriceTree.NODE_LENGTH);
+        ordersByClientId = new HashIndex(store, this, OrderRecord.ACCOUNT_ID, OrderRecord.CLIENT_ORDER_ID, hashSeed);
+        bookSides = new BookSide[] {new BookSide(new PriceTree(treeNodes)), new BookSide(new PriceTree(treeNodes))};
     }
 
     long getOrderCount() {
@@ -67,39 +59,18 @@ final class OrderBook {
         return ordersByClientId;
     }
 
-    long getAddress(int index) {
-        return orders.getAddress(index);
-    }
-
-    void prefetchOrder(int index, LineLoader loader) {
-        orders.prefetchLine(index, loader);
-    }
-
-    /**
-     * Supplies a lookup that was made in advance, and is used if it is still correct.
-     *
-     * @param locator the key's locator when the index had indexPageCount pages
-     * @param index any order record, or NO_RECORD
-     */
-    void setCandidate(int accountId, long clientOrderId, long locator, int indexPageCount, int index) {
-        candidateAccountId = accountId;
-        candidateClientOrderId = clientOrderId;
-        candidateLocator = locator;
-        candidatePageCount = indexPageCount;
-        candidateIndex = index;
+    /** Returns the locator of an order's key, which is valid until an order is added or renamed. */
+    long locateKey(int accountId, long clientOrderId) {
+        return ordersByClientId.locateKey(accountId, clientOrderId);
     }
 
     /** Returns the index of the open order, or NO_RECORD. */
+    int findOrder(long locator, int accountId, long clientOrderId) {
+        return ordersByClientId.findRecord(locator, accountId, clientOrderId);
+    }
+
     int findOrder(int accountId, long clientOrderId) {
-        if (candidateIndex != NO_RECORD) {
-            long order = orders.getAddress(candidateIndex);
-            if (getClientOrderId(order) == clientOrderId
-                    && getAccountId(order) == accountId
-                    && OrderRecord.getSessionIndex(order) != NO_RECORD) {
-                return candidateIndex;
-            }
-        }
-        return ordersByClientId.findRecord(locateKey(accountId, clientOrderId), accountId, clientOrderId);
+        return findOrder(locateKey(accountId, clientOrderId), accountId, clientOrderId);
     }
 
     static int getOppositeSide(int side) {
@@ -142,82 +113,94 @@ final class OrderBook {
         return bookSides[side - EntryRecord.BUY];
     }
 
-    /** Adds a copy of the order at source, as the last of its level and of its account. */
-    void addOrder(long source) {
-        int index = orders.allocateRecord();
-        long order = orders.getWritableAddress(index);
-        OrderRecord.copyOrder(source, order);
-        int side = getSide(source);
-        long level = treeNodes.prepareWrite(getBookSide(side).findOrAddLevel(getKey(side, getPrice(source))));
-        int previous = getInt(level + PriceTree.LEVEL_LAST_ORDER);
-        putInt(order + PREVIOUS_IN_LEVEL, previous);
-        putInt(order + NEXT_IN_LEVEL, NO_RECORD);
-        putInt(getLinkAddress(previous, NEXT_IN_LEVEL, level + PriceTree.LEVEL_FIRST_ORDER), index);
-        putInt(level + PriceTree.LEVEL_LAST_ORDER, index);
-        appendToAccount(order, index);
-        ordersByClientId.addRecord(locateOrder(source), index);
-        orderHashSum += hashOrder(source);
+    /** Returns the index of a writable record, which the caller fills and passes to addOrder. */
+    int allocateOrder() {
+        int index = allocateRecord();
+        prepareLineWrite(index);
+        return index;
+    }
+
+    /** Adds an allocated order, as the last of its level and of its account. */
+    void addOrder(int index, long order, long account, long locator) {
+        orderHashSum += hashOrder(order);
         orderCount++;
+        linkOrder(index, order, account);
+        ordersByClientId.addRecord(locator, index);
+    }
+
+    void addOrderCopy(long source) {
+        int index = allocateOrder();
+        long order = getAddress(index);
+        OrderRecord.copyOrder(source, order);
+        addOrder(index, order, getAccount(order), locateOrder(order));
+    }
+
+    void removeOrder(int index, long order, long account, long locator) {
+        orderHashSum -= hashOrder(order);
+        orderCount--;
+        ordersByClientId.removeRecord(locator, index);
+        unlinkOrder(order, account);
+        freeRecord(index);
     }
 
     void removeOrder(int index) {
-        long order = orders.getAddress(index);
-        removeFromLevel(order);
-        removeFromAccount(order);
-        ordersByClientId.removeRecord(locateOrder(order), index);
-        orderHashSum -= hashOrder(order);
-        orderCount--;
-        // A free record keeps its key, so findOrder recognizes it by its session.
-        putInt(orders.getWritableAddress(index) + OrderRecord.SESSION_INDEX, NO_RECORD);
-        orders.freeRecord(index);
+        long order = getAddress(index);
+        removeOrder(index, order, getAccount(order), locateOrder(order));
     }
 
     /** Removes an order that loses its priority, and copies it to destination. */
     void extractOrder(int index, long destination) {
-        OrderRecord.copyOrder(orders.getAddress(index), destination);
-        priorityHash = Hashes.appendValue(priorityHash + orderHashSum, OrderRecord.getOrderId(destination));
+        OrderRecord.copyOrder(getAddress(index), destination);
+        hashPriorityLoss(destination);
         removeOrder(index);
     }
 
     /** Adds to the filled quantity. The caller removes the order if nothing remains. */
     void fillOrder(int index, long quantity) {
-        long order = orders.getWritableAddress(index);
+        long order = getWritableAddress(index);
         orderHashSum -= hashOrder(order);
         OrderRecord.addFilledQuantity(order, quantity);
         orderHashSum += hashOrder(order);
     }
 
-    /** Changes an order without a loss of priority. */
-    void amendOrder(int index, long clientOrderId, long quantity) {
-        long order = orders.getWritableAddress(index);
+    /** Changes an order in place. A new price, which must not cross, or a higher quantity loses the priority. */
+    void changeOrder(int index, long account, long clientOrderId, long price, long quantity) {
+        long order = getWritableAddress(index);
+        boolean losesPriority = price != getPrice(order) || quantity > OrderRecord.getQuantity(order);
+        if (losesPriority) {
+            hashPriorityLoss(order);
+            unlinkOrder(order, account);
+        }
         orderHashSum -= hashOrder(order);
         if (clientOrderId != getClientOrderId(order)) {
-            ordersByClientId.removeRecord(locateOrder(order), index);
-            putLong(order + OrderRecord.CLIENT_ORDER_ID, clientOrderId);
-            ordersByClientId.addRecord(locateOrder(order), index);
+            renameOrder(index, order, clientOrderId);
         }
+        putLong(order + OrderRecord.PRICE, price);
         putLong(order + OrderRecord.QUANTITY, quantity);
         orderHashSum += hashOrder(order);
+        if (losesPriority) {
+            linkOrder(index, order, account);
+        }
     }
 
+    @Override
     void writeFields(ByteBuffer fields) {
         fields.putLong(orderCount).putLong(orderHashSum).putLong(priorityHash);
-        orders.writeFields(fields);
+        super.writeFields(fields);
         treeNodes.writeFields(fields);
-        retentionTables.writeFields(fields);
         ordersByClientId.writeFields(fields);
         for (BookSide bookSide : bookSides) {
             bookSide.writeFields(fields);
         }
     }
 
+    @Override
     void readFields(ByteBuffer fields) {
         orderCount = fields.getLong();
         orderHashSum = fields.getLong();
         priorityHash = fields.getLong();
-        orders.readFields(fields);
+        super.readFields(fields);
         treeNodes.readFields(fields);
-        retentionTables.readFields(fields);
         ordersByClientId.readFields(fields);
         for (BookSide bookSide : bookSides) {
             bookSide.readFields(fields);
@@ -228,56 +211,83 @@ final class OrderBook {
         return locateKey(getAccountId(order), getClientOrderId(order));
     }
 
-    private long locateKey(int accountId, long clientOrderId) {
-        boolean isCandidate = clientOrderId == candidateClientOrderId
-                && accountId == candidateAccountId
-                && candidatePageCount == ordersByClientId.getPageCount();
-        return isCandidate ? candidateLocator : ordersByClientId.locateKey(accountId, clientOrderId);
+    private long getAccount(long order) {
+        return sessions.getAccount(sessions.getAddress(OrderRecord.getSessionIndex(order)));
     }
 
-    private long getWritableAccount(long order) {
-        return sessions.getWritableAccount(sessions.getAddress(OrderRecord.getSessionIndex(order)));
+    private void hashPriorityLoss(long order) {
+        priorityHash = Hashes.appendValue(priorityHash + orderHashSum, OrderRecord.getOrderId(order));
     }
 
-    private void appendToAccount(long order, int index) {
-        long account = getWritableAccount(order);
-        int previous = getInt(account + ACCOUNT_LAST_ORDER);
-        putInt(order + PREVIOUS_IN_ACCOUNT, previous);
+    private void renameOrder(int index, long order, long clientOrderId) {
+        ordersByClientId.removeRecord(locateOrder(order), index);
+        putLong(order + OrderRecord.CLIENT_ORDER_ID, clientOrderId);
+        ordersByClientId.addRecord(locateOrder(order), index);
+    }
+
+    /** Appends a writable order to the lists of its level and of its account. */
+    private void linkOrder(int index, long order, long account) {
+        int side = getSide(order);
+        BookSide bookSide = getBookSide(side);
+        long key = getKey(side, getPrice(order));
+        long level = bookSide.findOrAddLevel(key);
+        int lastInLevel = getInt(level + LEVEL_LAST_ORDER);
+        int lastInAccount = getInt(account + ACCOUNT_LAST_ORDER);
+        if (store.hasOpenSnapshot()) {
+            treeNodes.prepareWrite(level);
+            prepareListWrites(account, lastInLevel, NO_RECORD, lastInAccount, NO_RECORD);
+        }
+        putInt(order + PREVIOUS_IN_LEVEL, lastInLevel);
+        putInt(order + NEXT_IN_LEVEL, NO_RECORD);
+        putInt(getLinkAddress(lastInLevel, NEXT_IN_LEVEL, level + LEVEL_FIRST_ORDER), index);
+        putInt(level + LEVEL_LAST_ORDER, index);
+        bookSide.onOrderAdded(key, (lastInLevel - 1) >>> 31);
+        putInt(order + PREVIOUS_IN_ACCOUNT, lastInAccount);
         putInt(order + NEXT_IN_ACCOUNT, NO_RECORD);
-        putInt(getLinkAddress(previous, NEXT_IN_ACCOUNT, account + ACCOUNT_FIRST_ORDER), index);
+        putInt(getLinkAddress(lastInAccount, NEXT_IN_ACCOUNT, account + ACCOUNT_FIRST_ORDER), index);
         putInt(account + ACCOUNT_LAST_ORDER, index);
         putInt(account + ACCOUNT_ORDER_COUNT, getInt(account + ACCOUNT_ORDER_COUNT) + 1);
     }
 
-    private void removeFromAccount(long order) {
-        long account = getWritableAccount(order);
-        int previous = getInt(order + PREVIOUS_IN_ACCOUNT);
-        int next = getInt(order + NEXT_IN_ACCOUNT);
-        putInt(getLinkAddress(previous, NEXT_IN_ACCOUNT, account + ACCOUNT_FIRST_ORDER), next);
-        putInt(getLinkAddress(next, PREVIOUS_IN_ACCOUNT, account + ACCOUNT_LAST_ORDER), previous);
-        putInt(account + ACCOUNT_ORDER_COUNT, getInt(account + ACCOUNT_ORDER_COUNT) - 1);
-    }
-
-    private void removeFromLevel(long order) {
+    /** Removes an order from the lists of its level and of its account. */
+    private void unlinkOrder(long order, long account) {
         int previous = getInt(order + PREVIOUS_IN_LEVEL);
         int next = getInt(order + NEXT_IN_LEVEL);
+        int previousInAccount = getInt(order + PREVIOUS_IN_ACCOUNT);
+        int nextInAccount = getInt(order + NEXT_IN_ACCOUNT);
+        if (store.hasOpenSnapshot()) {
+            prepareListWrites(account, previous, next, previousInAccount, nextInAccount);
+        }
+        putInt(getLinkAddress(previousInAccount, NEXT_IN_ACCOUNT, account + ACCOUNT_FIRST_ORDER), nextInAccount);
+        putInt(getLinkAddress(nextInAccount, PREVIOUS_IN_ACCOUNT, account + ACCOUNT_LAST_ORDER), previousInAccount);
+        putInt(account + ACCOUNT_ORDER_COUNT, getInt(account + ACCOUNT_ORDER_COUNT) - 1);
         if (Math.min(previous, next) != NO_RECORD) {
             // An order between two others is removed without finding its level.
-            putInt(orders.getWritableAddress(previous) + NEXT_IN_LEVEL, next);
-            putInt(orders.getWritableAddress(next) + PREVIOUS_IN_LEVEL, previous);
+            putInt(getAddress(previous) + NEXT_IN_LEVEL, next);
+            putInt(getAddress(next) + PREVIOUS_IN_LEVEL, previous);
             return;
         }
-        BookSide bookSide = getBookSide(getSide(order));
-        long key = getKey(getSide(order), getPrice(order));
+        int side = getSide(order);
+        BookSide bookSide = getBookSide(side);
+        long key = getKey(side, getPrice(order));
         long level = treeNodes.prepareWrite(bookSide.findOrAddLevel(key));
-        putInt(getLinkAddress(previous, NEXT_IN_LEVEL, level + PriceTree.LEVEL_FIRST_ORDER), next);
-        putInt(getLinkAddress(next, PREVIOUS_IN_LEVEL, level + PriceTree.LEVEL_LAST_ORDER), previous);
-        bookSide.onOrderRemoved(level, key);
+        putInt(getLinkAddress(previous, NEXT_IN_LEVEL, level + LEVEL_FIRST_ORDER), next);
+        putInt(getLinkAddress(next, PREVIOUS_IN_LEVEL, level + LEVEL_LAST_ORDER), previous);
+        bookSide.onOrderRemoved(level, key, ((previous | next) - 1) >>> 31);
     }
 
-    /** Returns the writable address of the neighbor's link, or listEnd if there is no neighbor. It has no branch. */
+    /** Makes an account and four orders writable. An index may be NO_RECORD. */
+    private void prepareListWrites(long account, int firstIndex, int secondIndex, int thirdIndex, int fourthIndex) {
+        sessions.prepareWrite(account);
+        prepareLineWrite(firstIndex);
+        prepareLineWrite(secondIndex);
+        prepareLineWrite(thirdIndex);
+        prepareLineWrite(fourthIndex);
+    }
+
+    /** Returns the address of the neighbor's link, or listEnd if there is no neighbor. It has no branch. */
     private long getLinkAddress(int neighborIndex, int linkOffset, long listEnd) {
-        long link = orders.getWritableAddress(neighborIndex) + linkOffset;
+        long link = getAddress(neighborIndex) + linkOffset;
         long absentMask = (neighborIndex - 1L) >> 63;
         return link ^ ((link ^ listEnd) & absentMask);
     }

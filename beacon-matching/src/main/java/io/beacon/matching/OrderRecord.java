@@ -18,6 +18,9 @@ final class OrderRecord {
     static final int PRICE = 32;
     static final int QUANTITY = 40;
     static final int FILLED_QUANTITY = 48;
+    /** The bytes of side, orderType and selfTradePrevention in the first word of an entry or an outcome. */
+    static final long ATTRIBUTE_BYTES_MASK = 0xFFFFFF00L;
+
     /** From the lowest bit: orderId (56 bits), side (2), orderType (3), selfTradePrevention (2). */
     private static final int ID_AND_ATTRIBUTES = 56;
 
@@ -78,6 +81,12 @@ final class OrderRecord {
 
     static int getSelfTradePrevention(long order) {
         return (int) (getLong(order + ID_AND_ATTRIBUTES) >>> SELF_TRADE_PREVENTION_SHIFT);
+    }
+
+    /** Returns the attributes at their positions in ATTRIBUTE_BYTES_MASK. */
+    static long getAttributeBytes(long order) {
+        long attributes = getLong(order + ID_AND_ATTRIBUTES) >>> SIDE_SHIFT;
+        return ((attributes << 8) | (attributes << (16 - 2)) | (attributes << (24 - 5))) & 0x03070300L;
     }
 
     static int getSessionIndex(long order) {

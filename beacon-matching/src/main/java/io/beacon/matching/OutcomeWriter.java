@@ -1,10 +1,9 @@
 package io.beacon.matching;
 
-import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.matching.NativeMemory.getLong;
-import static io.beacon.matching.NativeMemory.putByte;
 import static io.beacon.matching.NativeMemory.putInt;
 import static io.beacon.matching.NativeMemory.putLong;
+import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.OutcomeEncoder;
@@ -23,10 +22,19 @@ final class OutcomeWriter {
     /** The bytes of the first word that an entry and its head outcome share. */
     private static final long ENTRY_BYTES_MASK = (1L << (OutcomeEncoder.outcomeTypeEncodingOffset() * Byte.SIZE)) - 1;
 
-    private static final int RESTING = Placement.RESTING.value();
+    /** The same without the bytes that describe an order. */
+    private static final long NON_ORDER_BYTES_MASK = ENTRY_BYTES_MASK & ~OrderRecord.ATTRIBUTE_BYTES_MASK;
+
+    private static final long RESTING =
+            (long) Placement.RESTING.value() << (OutcomeEncoder.placementEncodingOffset() * Byte.SIZE);
+    private static final long ACCEPTED = packType(OutcomeType.ACCEPTED, OutcomeReason.NONE);
 
     private final SessionTable sessions;
     private @Nullable RecordQueue queue;
+    /** The addresses of the records that have been claimed from the queue and not written yet. */
+    private long nextOutcome;
+
+    private long claimedEnd;
     private long outcomeSequence;
     private long entrySequence;
     private int entryType;
@@ -45,7 +53,8 @@ final class OutcomeWriter {
         return entrySequence;
     }
 
-    void setQueue(RecordQueue queue) {
+    /** Starts to append to queue, which the caller must not use until detachQueue. */
+    void attachQueue(RecordQueue queue) {
         if (queue.getNextSequence() != outcomeSequence + 1) {
             throw new IllegalArgumentException("outcome queue is misaligned: expectedNextSequence="
                     + (outcomeSequence + 1) + ", actualNextSequence=" + queue.getNextSequence());
@@ -53,7 +62,23 @@ final class OutcomeWriter {
         this.queue = queue;
     }
 
+    /** Returns the unwritten records to the queue. */
+    void detachQueue() {
+        Objects.requireNonNull(queue).removeFrom(outcomeSequence + 1);
+        claimedEnd = nextOutcome;
+    }
+
+    /** Adds the lines of up to outcomeCount next outcomes to loader. A queue's chunks are usually in no cache. */
+    void prefetchOutcomes(int outcomeCount, LineLoader loader) {
+        reserveOutcome();
+        long end = Math.min(claimedEnd, nextOutcome + (long) outcomeCount * OUTCOME_LENGTH);
+        for (long address = nextOutcome; address < end; address += PageAllocator.LINE_LENGTH) {
+            loader.addAddress(address);
+        }
+    }
+
     void beginEntry(long entry) {
+        reserveOutcome();
         entrySequence++;
         entryType = EntryRecord.getRawEntryType(entry);
         timestampNanos = EntryRecord.getTimestampNanos(entry);
@@ -63,7 +88,7 @@ final class OutcomeWriter {
         return appendHead(entry, OutcomeType.CONTROL, reason);
     }
 
-    /** Appends ACCEPTED if reason is NONE, and REJECTED otherwise. */
+    /** Appends ACCEPTED if reason is NONE, and REJECTED otherwise. The session of an ack must be writable. */
     long appendAck(long entry, long session, OutcomeReason reason) {
         long outcome =
                 appendHead(entry, reason == OutcomeReason.NONE ? OutcomeType.ACCEPTED : OutcomeType.REJECTED, reason);
@@ -71,9 +96,20 @@ final class OutcomeWriter {
         return outcome;
     }
 
+    /** Appends ACCEPTED with the fields of order, except its clientOrderId. */
+    long appendOrderAck(long entry, long session, long order, boolean resting) {
+        long outcome = claimOutcome();
+        copyRequestFields(outcome, entry);
+        setOrderFields(outcome, (getLong(entry) & NON_ORDER_BYTES_MASK) | ACCEPTED, order, resting);
+        setPreviousSessionSequence(outcome, sessions.extendChain(session, outcomeSequence));
+        return outcome;
+    }
+
     void appendSuperseded(int sessionId, int gatewayId, long requestSequence) {
+        reserveOutcome();
         long outcome = claimOutcome();
         NativeMemory.clearBytes(outcome + OutcomeEncoder.requestSequenceEncodingOffset(), 5 * Long.BYTES);
+        clearResultFields(outcome);
         putLong(outcome, entryType | packType(OutcomeType.SESSION_SUPERSEDED, OutcomeReason.NONE));
         setRecipient(outcome, gatewayId, sessionId, 0);
         setRequestSequence(outcome, requestSequence);
@@ -85,8 +121,8 @@ final class OutcomeWriter {
     }
 
     long appendReportFor(long session, OutcomeType type, OutcomeReason reason, long order, boolean resting) {
+        reserveOutcome();
         long outcome = claimOutcome();
-        putLong(outcome, entryType | packType(type, reason));
         setRecipient(
                 outcome,
                 SessionTable.getGatewayId(session),
@@ -95,7 +131,8 @@ final class OutcomeWriter {
         setRequestSequence(outcome, 0);
         setRelatedId(outcome, 0);
         putLong(outcome + OutcomeEncoder.clientOrderIdEncodingOffset(), OrderRecord.getClientOrderId(order));
-        setOrderFields(outcome, order, resting);
+        setOrderFields(outcome, entryType | packType(type, reason), order, resting);
+        sessions.prepareWrite(session);
         setPreviousSessionSequence(outcome, sessions.extendChain(session, outcomeSequence));
         return outcome;
     }
@@ -109,21 +146,6 @@ final class OutcomeWriter {
         putLong(outcome + OutcomeEncoder.priceEncodingOffset(), price);
         putLong(outcome + OutcomeEncoder.quantityEncodingOffset(), quantity);
         setRelatedId(outcome, otherOrderId);
-    }
-
-    /** Sets the placement and the order fields, except clientOrderId. */
-    static void setOrderFields(long outcome, long order, boolean resting) {
-        putByte(outcome + OutcomeEncoder.sideEncodingOffset(), OrderRecord.getSide(order));
-        putByte(outcome + OutcomeEncoder.orderTypeEncodingOffset(), OrderRecord.getOrderType(order));
-        putByte(
-                outcome + OutcomeEncoder.selfTradePreventionEncodingOffset(),
-                OrderRecord.getSelfTradePrevention(order));
-        putByte(outcome + OutcomeEncoder.placementEncodingOffset(), resting ? RESTING : 0);
-        putLong(outcome + OutcomeEncoder.priceEncodingOffset(), OrderRecord.getPrice(order));
-        putLong(outcome + OutcomeEncoder.quantityEncodingOffset(), OrderRecord.getQuantity(order));
-        putLong(outcome + OutcomeEncoder.orderIdEncodingOffset(), OrderRecord.getOrderId(order));
-        putLong(outcome + OutcomeEncoder.filledQuantityEncodingOffset(), OrderRecord.getFilledQuantity(order));
-        setRemainingQuantity(outcome, OrderRecord.getRemainingQuantity(order));
     }
 
     static void setRequestSequence(long outcome, long requestSequence) {
@@ -154,29 +176,63 @@ final class OutcomeWriter {
     private long appendHead(long entry, OutcomeType type, OutcomeReason reason) {
         long outcome = claimOutcome();
         putLong(outcome, (getLong(entry) & ENTRY_BYTES_MASK) | packType(type, reason));
-        putInt(
-                outcome + OutcomeEncoder.gatewayIdEncodingOffset(),
-                getInt(entry + OutcomeEncoder.gatewayIdEncodingOffset()));
-        for (int offset = OutcomeEncoder.sessionIdEncodingOffset();
-                offset < OutcomeEncoder.timestampNanosEncodingOffset();
-                offset += Long.BYTES) {
-            putLong(outcome + offset, getLong(entry + offset));
-        }
+        copyRequestFields(outcome, entry);
+        putLong(outcome + OutcomeEncoder.priceEncodingOffset(), EntryRecord.getPrice(entry));
+        putLong(outcome + OutcomeEncoder.quantityEncodingOffset(), EntryRecord.getQuantity(entry));
+        clearResultFields(outcome);
         return outcome;
     }
 
-    /** Returns the address of the next outcome, with the fields from timestampNanos on set or zeroed. */
+    /**
+     * Returns the address of the next outcome, with its timestamp and its two sequences set. It must have been reserved,
+     * which beginEntry does for an entry's head outcome.
+     */
     private long claimOutcome() {
-        RecordQueue outcomes = Objects.requireNonNull(queue);
-        long outcome = outcomes.claimRecord().addressOffset() + outcomes.getOffset(++outcomeSequence);
+        long outcome = nextOutcome;
+        nextOutcome += OUTCOME_LENGTH;
         putLong(outcome + OutcomeEncoder.timestampNanosEncodingOffset(), timestampNanos);
-        putLong(outcome + OutcomeEncoder.sequenceEncodingOffset(), outcomeSequence);
+        putLong(outcome + OutcomeEncoder.sequenceEncodingOffset(), ++outcomeSequence);
         putLong(outcome + OutcomeEncoder.entrySequenceEncodingOffset(), entrySequence);
+        return outcome;
+    }
+
+    private void reserveOutcome() {
+        if (nextOutcome != claimedEnd) {
+            return;
+        }
+        RecordQueue outcomes = Objects.requireNonNull(queue);
+        long sequence = outcomes.getNextSequence();
+        nextOutcome = outcomes.claimRestOfChunk().addressOffset() + outcomes.getOffset(sequence);
+        claimedEnd = nextOutcome + (outcomes.getNextSequence() - sequence) * OUTCOME_LENGTH;
+    }
+
+    /** Copies gatewayId, sessionId, accountId, requestSequence, clientOrderId and relatedId. */
+    private static void copyRequestFields(long outcome, long entry) {
+        int gatewayAndSessionOffset = OutcomeEncoder.gatewayIdEncodingOffset();
+        putLong(outcome + gatewayAndSessionOffset, getLong(entry + gatewayAndSessionOffset));
+        putInt(outcome + OutcomeEncoder.accountIdEncodingOffset(), EntryRecord.getAccountId(entry));
+        setRequestSequence(outcome, EntryRecord.getRequestSequence(entry));
+        putLong(outcome + OutcomeEncoder.clientOrderIdEncodingOffset(), EntryRecord.getClientOrderId(entry));
+        setRelatedId(outcome, EntryRecord.getRelatedId(entry));
+    }
+
+    /** Sets the placement and the order fields, except clientOrderId. firstWord has the other bytes of the first 8. */
+    private static void setOrderFields(long outcome, long firstWord, long order, boolean resting) {
+        putLong(outcome, firstWord | OrderRecord.getAttributeBytes(order) | (resting ? RESTING : 0));
+        putLong(outcome + OutcomeEncoder.priceEncodingOffset(), OrderRecord.getPrice(order));
+        long quantity = OrderRecord.getQuantity(order);
+        long filledQuantity = OrderRecord.getFilledQuantity(order);
+        putLong(outcome + OutcomeEncoder.quantityEncodingOffset(), quantity);
+        putLong(outcome + OutcomeEncoder.orderIdEncodingOffset(), OrderRecord.getOrderId(order));
+        putLong(outcome + OutcomeEncoder.filledQuantityEncodingOffset(), filledQuantity);
+        setRemainingQuantity(outcome, quantity - filledQuantity);
+    }
+
+    private static void clearResultFields(long outcome) {
         setPreviousSessionSequence(outcome, 0);
         putLong(outcome + OutcomeEncoder.orderIdEncodingOffset(), 0);
         setRemainingQuantity(outcome, 0);
         putLong(outcome + OutcomeEncoder.filledQuantityEncodingOffset(), 0);
-        return outcome;
     }
 
     private static long packType(OutcomeType type, OutcomeReason reason) {

@@ -34,6 +34,8 @@ public final class PageAllocator {
     private long[] freePages = new long[0];
     private int freePageCount;
     private int totalPageCount;
+    /** Written under the lock, and read without it for each group of entries. */
+    private volatile int usedPageCount;
 
     /** Uses a constant hash seed, which is safe only if no client chooses identifiers to collide under it. */
     public PageAllocator() {
@@ -60,8 +62,8 @@ public final class PageAllocator {
         return (long) freePageCount * PAGE_LENGTH;
     }
 
-    public synchronized long getUsedBytes() {
-        return (long) (totalPageCount - freePageCount) * PAGE_LENGTH;
+    public long getUsedBytes() {
+        return (long) usedPageCount * PAGE_LENGTH;
     }
 
     long getHashSeed() {
@@ -73,12 +75,15 @@ public final class PageAllocator {
         if (freePageCount == 0) {
             addSlab(ON_DEMAND_SLAB_PAGE_COUNT);
         }
-        return freePages[--freePageCount];
+        freePageCount--;
+        usedPageCount = totalPageCount - freePageCount;
+        return freePages[freePageCount];
     }
 
     synchronized void releasePages(long[] addresses, int pageCount) {
         System.arraycopy(addresses, 0, freePages, freePageCount, pageCount);
         freePageCount += pageCount;
+        usedPageCount = totalPageCount - freePageCount;
     }
 
     private void addSlab(int pageCount) {

@@ -8,7 +8,6 @@ import static io.beacon.matching.PageAllocator.PAGE_NUMBER_SHIFT;
 
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,6 @@ class PageTable {
     private static final int HEADER_PAGE_NUMBER = PAGE_HEADER_LENGTH - Integer.BYTES;
 
     private final PageAllocator allocator;
-    private final IntConsumer loadListener;
     private long[] addresses = new long[0];
     private int pageCount;
 
@@ -35,15 +33,15 @@ class PageTable {
 
     private int frozenEndIndex;
 
-    /** loadListener receives the number of each page loaded from a snapshot, to rebuild derived data. */
-    PageTable(PageStore store, IntConsumer loadListener) {
+    PageTable(PageStore store) {
         allocator = store.getAllocator();
-        this.loadListener = loadListener;
         store.addTable(this);
     }
 
+    /** index must be in a page of the table; it is not checked. */
     final long getAddress(int index) {
-        return addresses[index >>> PAGE_NUMBER_SHIFT] + ((long) (index & (LINES_PER_PAGE - 1)) << LINE_SHIFT);
+        return NativeMemory.getElement(addresses, index >>> PAGE_NUMBER_SHIFT)
+                + ((long) (index & (LINES_PER_PAGE - 1)) << LINE_SHIFT);
     }
 
     final long getPageAddress(int pageNumber) {
@@ -77,9 +75,8 @@ class PageTable {
         return page;
     }
 
-    final void onLastPageLoaded() {
-        loadListener.accept(pageCount - 1);
-    }
+    /** Rebuilds derived data from a page that was loaded from a snapshot. */
+    void onPageLoaded(int pageNumber) {}
 
     final void releasePages() {
         allocator.releasePages(addresses, pageCount);
@@ -128,7 +125,7 @@ class PageTable {
     final void freezePages(UndoLog undoLog, int firstSnapshotPage) {
         this.undoLog = undoLog;
         this.firstSnapshotPage = firstSnapshotPage;
-        frozenStartIndex = 0;
+        frozenStartIndex = 1;
         frozenEndIndex = pageCount << PAGE_NUMBER_SHIFT;
     }
 

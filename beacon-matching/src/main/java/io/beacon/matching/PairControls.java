@@ -25,6 +25,10 @@ final class PairControls {
     private int maxAccountOrderCount;
     private int maxRestingOrderCount;
     private TradingStatus tradingStatus = TradingStatus.OPEN;
+    /** Derived from the configuration and the status. */
+    private OutcomeReason cancelRejection = OutcomeReason.PAIR_NOT_CONFIGURED;
+
+    private OutcomeReason tradingRejection = OutcomeReason.PAIR_NOT_CONFIGURED;
     private long epoch;
     private int ownerPartitionId;
 
@@ -59,6 +63,7 @@ final class PairControls {
         maxQuantity = getLong(entry + ConfigurationEntryDecoder.maxQuantityEncodingOffset());
         maxAccountOrderCount = getInt(entry + ConfigurationEntryDecoder.maxAccountOrderCountEncodingOffset());
         maxRestingOrderCount = getInt(entry + ConfigurationEntryDecoder.maxRestingOrderCountEncodingOffset());
+        updateRejections();
     }
 
     void applyTradingStatus(long entry) {
@@ -66,6 +71,7 @@ final class PairControls {
                 TradingStatus.get((short) getUnsignedByte(entry + StatusEntryDecoder.tradingStatusEncodingOffset()));
         if (status == TradingStatus.OPEN || status == TradingStatus.CANCEL_ONLY || status == TradingStatus.HALTED) {
             tradingStatus = status;
+            updateRejections();
         }
     }
 
@@ -79,13 +85,11 @@ final class PairControls {
     }
 
     OutcomeReason checkCancelAllowed() {
-        return isConfigured() && tradingStatus == TradingStatus.HALTED ? OutcomeReason.PAIR_HALTED : checkConfigured();
+        return cancelRejection;
     }
 
     OutcomeReason checkTradingAllowed() {
-        return isConfigured() && tradingStatus == TradingStatus.CANCEL_ONLY
-                ? OutcomeReason.PAIR_CANCEL_ONLY
-                : checkCancelAllowed();
+        return tradingRejection;
     }
 
     OutcomeReason checkPriceAndQuantity(long price, long quantity, boolean isMarketOrder) {
@@ -134,5 +138,14 @@ final class PairControls {
         tradingStatus = TradingStatus.get((short) fields.getInt());
         epoch = fields.getLong();
         ownerPartitionId = fields.getInt();
+        updateRejections();
+    }
+
+    private void updateRejections() {
+        if (isConfigured()) {
+            cancelRejection = tradingStatus == TradingStatus.HALTED ? OutcomeReason.PAIR_HALTED : OutcomeReason.NONE;
+            tradingRejection =
+                    tradingStatus == TradingStatus.CANCEL_ONLY ? OutcomeReason.PAIR_CANCEL_ONLY : cancelRejection;
+        }
     }
 }

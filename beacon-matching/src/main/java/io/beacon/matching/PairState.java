@@ -23,7 +23,7 @@ public final class PairState implements AutoCloseable {
     private final OutcomeWriter outcomeWriter;
     private final EntryProcessor processor;
     private final EntryPrefetcher prefetcher;
-    /** A copy of the current group of entries, so that they have an address whatever buffer the caller passes. */
+    /** A copy of the current group of entries, if the caller passes a buffer on the heap. */
     private final UnsafeBuffer entryGroup =
             new UnsafeBuffer(ByteBuffer.allocateDirect(EntryPrefetcher.GROUP_SIZE * ENTRY_LENGTH));
 
@@ -35,7 +35,7 @@ public final class PairState implements AutoCloseable {
         book = new OrderBook(store, sessions, hashSeed);
         outcomeWriter = new OutcomeWriter(sessions);
         processor = new EntryProcessor(pairId, controls, sessions, book, outcomeWriter);
-        prefetcher = new EntryPrefetcher(sessions, book);
+        prefetcher = new EntryPrefetcher(allocator, sessions, book, outcomeWriter);
     }
 
     /**
@@ -48,13 +48,15 @@ public final class PairState implements AutoCloseable {
      */
     public int applyEntries(DirectBuffer entries, int offset, int entryCount, int workBudget, RecordQueue outcomes) {
         requireOpen();
-        outcomeWriter.setQueue(outcomes);
+        outcomeWriter.attachQueue(outcomes);
         store.unfreezeEncodedPages();
         try {
             return applyGroups(entries, offset, entryCount, workBudget);
         } finally {
+            outcomeWriter.detachQueue();
             // The garbage collector must not free off-heap memory while its addresses are in use.
             Reference.reachabilityFence(this);
+            Reference.reachabilityFence(entries);
         }
     }
 
@@ -68,10 +70,10 @@ public final class PairState implements AutoCloseable {
         while (completedCount < entryCount && remainingBudget > 0) {
             int groupSize =
                     Math.min(EntryPrefetcher.GROUP_SIZE, Math.min(entryCount - completedCount, remainingBudget));
-            entries.getBytes(offset + completedCount * ENTRY_LENGTH, entryGroup, 0, groupSize * ENTRY_LENGTH);
+            long firstEntry = findGroupAddress(entries, offset + completedCount * ENTRY_LENGTH, groupSize);
             long previousSequence = getAppliedSequence();
-            prefetcher.prefetchEntries(entryGroup.addressOffset(), groupSize);
-            remainingBudget = applyGroup(groupSize, remainingBudget);
+            prefetcher.prefetchEntries(firstEntry, groupSize);
+            remainingBudget = processor.applyEntries(firstEntry, groupSize, remainingBudget);
             completedCount += (int) (getAppliedSequence() - previousSequence);
         }
         return completedCount;
@@ -179,23 +181,16 @@ public final class PairState implements AutoCloseable {
         book.readFields(fields);
     }
 
-    /** Returns the unused budget, which is 0 if an entry is incomplete. */
-    private int applyGroup(int groupSize, int workBudget) {
-        long firstEntry = entryGroup.addressOffset();
-        int remainingBudget = workBudget;
-        for (int index = 0; index < groupSize && remainingBudget > 0; index++) {
-            long entry = firstEntry + (long) index * ENTRY_LENGTH;
-            prefetcher.supplyCandidate(entry, index);
-            processor.startEntry(entry);
-            remainingBudget--;
-            if (processor.isActive()) {
-                remainingBudget = processor.resumeEntry(remainingBudget);
-            }
+    private long findGroupAddress(DirectBuffer entries, int offset, int groupSize) {
+        if (entries.byteArray() == null) {
+            entries.boundsCheck(offset, groupSize * ENTRY_LENGTH);
+            return entries.addressOffset() + offset;
         }
-        return remainingBudget;
+        entries.getBytes(offset, entryGroup, 0, groupSize * ENTRY_LENGTH);
+        return entryGroup.addressOffset();
     }
 
-    private void requireOpen() {
+    void requireOpen() {
         if (store.isClosed()) {
             throw new IllegalStateException("pair state is closed: pairId=" + pairId);
         }

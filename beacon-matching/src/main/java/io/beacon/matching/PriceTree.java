@@ -10,26 +10,26 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * The price levels of one side, in a B+ tree. Keys are from 0 to Long.MAX_VALUE - 1, and a better price has a higher key.
+ * The price levels of one side, in a B+ tree. Keys are from 0 to MAX_KEY, and a better price has a higher key.
  *
  * <p>A node has 31 slots of 16 bytes in ascending key order, then one slot with the count. Unused slots have the key
  * Long.MAX_VALUE. A leaf slot is a level: key, first order, last order. An inner slot is a lower bound and a child; the
  * bound of its slot 0 is ignored. No node is empty, except a leaf that is the root.
+ *
+ * <p>A freed leaf has only unused slots, and is reused only as a leaf of the same tree. The key at a past address of a
+ * level thus tells whether the level is still there.
  */
 final class PriceTree {
     static final int NODE_LENGTH = 512;
     static final int LEVEL_FIRST_ORDER = 8;
     static final int LEVEL_LAST_ORDER = 12;
     static final long NO_LEVEL = 0;
-    /** Below every key. */
-    static final long NO_KEY = -1;
+    static final long MAX_KEY = Long.MAX_VALUE - 1;
 
     private static final int SLOT_LENGTH = 16;
     private static final int SLOT_CHILD = 8;
     private static final int MAX_SLOT_COUNT = NODE_LENGTH / SLOT_LENGTH - 1;
     private static final int NODE_SLOT_COUNT = MAX_SLOT_COUNT * SLOT_LENGTH + 8;
-    /** leafTag in a leaf, and 0 in an inner or a free node. */
-    private static final int NODE_LEAF_TAG = NODE_SLOT_COUNT + Integer.BYTES;
 
     private static final int MERGE_THRESHOLD = 7;
     private static final int MAX_MERGED_SLOT_COUNT = 24;
@@ -40,51 +40,49 @@ final class PriceTree {
     private static final int MAX_UNCACHED_HEIGHT = 1;
 
     private final RecordPool nodes;
-    private final int leafTag;
     /** The inner slot at each height, from 1, through which the last findSlot passed. */
     private final long[] path = new long[MAX_HEIGHT + 1];
 
     private int root;
     private int height;
     private int levelCount;
-    private long bestKey = NO_KEY;
+    private int firstFreeLeaf;
 
-    /** leafTag is not 0, and differs between trees that share nodes. */
-    PriceTree(RecordPool nodes, int leafTag) {
-        this.leafTag = leafTag;
+    PriceTree(RecordPool nodes) {
         this.nodes = nodes;
-    }
-
-    long getBestKey() {
-        return bestKey;
-    }
-
-    /** Returns the address of the best level; the tree must not be empty. It is valid until the tree changes. */
-    long getBestLevel() {
-        return getLastLevel(root, height);
     }
 
     int getLevelCount() {
         return levelCount;
     }
 
-    /** Returns whether an address that this tree once returned is still that of its level with key. */
-    boolean isLevel(long address, long key) {
-        return getLong(address) == key && getInt(getLeafTagAddress(address)) == leafTag;
+    /** Returns whether an address that a tree once returned is still that of its level with key. */
+    static boolean isLevel(long address, long key) {
+        return getLong(address) == key;
     }
 
-    static long getLeafTagAddress(long level) {
-        return getNode(level) + NODE_LEAF_TAG;
-    }
-
-    /** Returns the address of the level that precedes the existing level with key, or NO_LEVEL. */
-    long findNextWorseLevel(long key) {
-        long slot = findSlot(key);
-        if (slot != getNode(slot)) {
-            return slot - SLOT_LENGTH;
+    /** Returns the best level with an order among start and the worse levels of its leaf, or NO_LEVEL. */
+    static long findOccupiedLevelInLeaf(long start) {
+        long level = start;
+        while (getInt(level + LEVEL_FIRST_ORDER) == NO_RECORD) {
+            if (level == getNode(level)) {
+                return NO_LEVEL;
+            }
+            level -= SLOT_LENGTH;
         }
+        return level;
+    }
+
+    /** Returns the address of the level that precedes level, or NO_LEVEL. */
+    long findNextWorseLevel(long level) {
+        return level != getNode(level) ? level - SLOT_LENGTH : findNextWorseLeaf(getLong(level));
+    }
+
+    /** Returns the address of the best level of the leaf that precedes the leaf of key, or NO_LEVEL. */
+    long findNextWorseLeaf(long key) {
+        findSlot(key);
         for (int slotHeight = 1; slotHeight <= height; slotHeight++) {
-            slot = path[slotHeight];
+            long slot = path[slotHeight];
             if (slot != getNode(slot)) {
                 return getLastLevel(getInt(slot - SLOT_LENGTH + SLOT_CHILD), slotHeight - 1);
             }
@@ -121,35 +119,46 @@ final class PriceTree {
         if (slotKey == key) {
             return slot;
         }
-        bestKey = Math.max(bestKey, key);
         levelCount++;
         return insertSlot(0, slotKey < key ? slot + SLOT_LENGTH : slot, key, 0);
     }
 
-    /** Removes the level with key if it exists and has no orders. The tree must have had a level. */
-    void removeLevelIfEmpty(long key) {
+    /** Removes the level with key, which must exist. */
+    void removeLevel(long key) {
         long slot = findSlot(key);
-        if (getLong(slot) != key || getInt(slot + LEVEL_FIRST_ORDER) != NO_RECORD) {
-            return;
-        }
         levelCount--;
-        if (removeSlot(slot) <= MERGE_THRESHOLD && height > 0) {
-            mergeNodes(getNode(slot));
+        removeSlot(slot);
+        mergeNodes(getNode(slot));
+    }
+
+    /** Removes the levels without orders from the leaf of key, and returns their number. The tree must have a root. */
+    int removeEmptyLevels(long key) {
+        long leaf = getNode(findSlot(key));
+        int slotCount = getSlotCount(leaf);
+        int keptCount = 0;
+        prepareWriteFrom(leaf);
+        for (int slotIndex = 0; slotIndex < slotCount; slotIndex++) {
+            long slot = getSlot(leaf, slotIndex);
+            long orders = getLong(slot + LEVEL_FIRST_ORDER);
+            putLong(getSlot(leaf, keptCount), getLong(slot));
+            putLong(getSlot(leaf, keptCount) + LEVEL_FIRST_ORDER, orders);
+            keptCount += Long.signum(orders);
         }
-        if (key == bestKey) {
-            bestKey = getSlotCount(nodes.getAddress(root)) == 0 ? NO_KEY : getLong(getBestLevel());
-        }
+        truncateNode(leaf, keptCount);
+        levelCount -= slotCount - keptCount;
+        mergeNodes(leaf);
+        return slotCount - keptCount;
     }
 
     void writeFields(ByteBuffer fields) {
-        fields.putInt(root).putInt(height).putInt(levelCount).putLong(bestKey);
+        fields.putInt(root).putInt(height).putInt(levelCount).putInt(firstFreeLeaf);
     }
 
     void readFields(ByteBuffer fields) {
         root = fields.getInt();
         height = fields.getInt();
         levelCount = fields.getInt();
-        bestKey = fields.getLong();
+        firstFreeLeaf = fields.getInt();
     }
 
     /** Returns the last slot of key's leaf whose key is not above key, or its slot 0. Sets path. */
@@ -205,10 +214,24 @@ final class PriceTree {
     }
 
     private int createNode(int nodeHeight) {
-        int index = nodes.allocateRecord();
+        int index = nodeHeight == 0 ? allocateLeaf() : nodes.allocateRecord();
         truncateNode(nodes.getAddress(index), 0);
-        putInt(nodes.getAddress(index) + NODE_LEAF_TAG, nodeHeight == 0 ? leafTag : 0);
         return index;
+    }
+
+    private int allocateLeaf() {
+        int index = firstFreeLeaf;
+        if (index == NO_RECORD) {
+            return nodes.appendRecord();
+        }
+        firstFreeLeaf = getInt(nodes.getAddress(index) + SLOT_CHILD);
+        return index;
+    }
+
+    private void freeLeaf(int index) {
+        truncateNode(nodes.getAddress(index), 0);
+        putInt(nodes.getAddress(index) + SLOT_CHILD, firstFreeLeaf);
+        firstFreeLeaf = index;
     }
 
     private void truncateNode(long node, int slotCount) {
@@ -261,8 +284,7 @@ final class PriceTree {
         putInt(node + NODE_SLOT_COUNT, getSlotCount(node) + slotCount);
     }
 
-    /** Returns the number of slots that remain in the node. */
-    private int removeSlot(long slot) {
+    private void removeSlot(long slot) {
         long node = getNode(slot);
         int slotCount = getSlotCount(node) - 1;
         long last = getSlot(node, slotCount);
@@ -270,7 +292,6 @@ final class PriceTree {
         NativeMemory.copyBytes(slot + SLOT_LENGTH, slot, (int) (last - slot));
         putLong(last, UNUSED_KEY);
         putInt(node + NODE_SLOT_COUNT, slotCount);
-        return slotCount;
     }
 
     /** Removes or merges the underfull nodes of the current path, from leaf upward. */
@@ -280,7 +301,7 @@ final class PriceTree {
             long slot = path[slotHeight];
             long parent = getNode(slot);
             if (getSlotCount(node) == 0) {
-                removeChild(slot);
+                removeChild(slot, slotHeight);
             } else if (slot != parent && canMergeWithPrevious(slot)) {
                 mergeWithPrevious(slot, slotHeight);
             } else if (slot != getLastSlot(parent) && canMergeWithPrevious(slot + SLOT_LENGTH)) {
@@ -311,12 +332,15 @@ final class PriceTree {
             putLong(nodes.prepareWrite(right), getLong(slot));
         }
         appendSlots(right, getSlotCount(right), getChild(slot - SLOT_LENGTH));
-        removeChild(slot);
+        removeChild(slot, slotHeight);
     }
 
-    private void removeChild(long slot) {
-        putInt(nodes.prepareWrite(getChild(slot) + NODE_LEAF_TAG), 0);
-        nodes.freeRecord(getInt(slot + SLOT_CHILD));
+    private void removeChild(long slot, int slotHeight) {
+        if (slotHeight == 1) {
+            freeLeaf(getInt(slot + SLOT_CHILD));
+        } else {
+            nodes.freeRecord(getInt(slot + SLOT_CHILD));
+        }
         removeSlot(slot);
     }
 }

@@ -3,13 +3,12 @@ package io.beacon.matching;
 import static io.beacon.matching.PageAllocator.LINES_PER_PAGE;
 
 import java.nio.ByteBuffer;
-import java.util.function.IntConsumer;
 
 /**
  * Records of one or more whole 64-byte lines. A record's index is the number of its first line, counted over all pages
  * of the pool. The first record of each page would overlap the page header and is unused, so index 0 means no record.
  */
-final class RecordPool extends PageTable {
+class RecordPool extends PageTable {
     static final int NO_RECORD = 0;
 
     private final int linesPerRecord;
@@ -19,8 +18,8 @@ final class RecordPool extends PageTable {
     private int endIndex;
 
     /** recordLength is a power of two, and at least one line. */
-    RecordPool(PageStore store, int recordLength, IntConsumer loadListener) {
-        super(store, loadListener);
+    RecordPool(PageStore store, int recordLength) {
+        super(store);
         linesPerRecord = recordLength / PageAllocator.LINE_LENGTH;
     }
 
@@ -63,7 +62,8 @@ final class RecordPool extends PageTable {
         endIndex = fields.getInt();
     }
 
-    private int appendRecord() {
+    /** Returns the index of a zeroed record that has never been used. */
+    int appendRecord() {
         if (isPageHeader(endIndex)) {
             addPage();
             endIndex += linesPerRecord;

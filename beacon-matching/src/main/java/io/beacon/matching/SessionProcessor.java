@@ -21,12 +21,6 @@ final class SessionProcessor {
         this.outcomes = outcomes;
     }
 
-    /** Returns the index of the entry's session, or NO_RECORD if the entry is superseded or a duplicate. */
-    int admitEntry(long entry) {
-        int index = findOrAddSession(entry);
-        return admitEntry(entry, sessions.getAddress(index)) ? index : NO_RECORD;
-    }
-
     void applyFence(long entry) {
         int index = findOrAddSession(entry);
         long session = sessions.getAddress(index);
@@ -41,8 +35,8 @@ final class SessionProcessor {
     }
 
     void applyEnd(long entry) {
-        int index = admitEntry(entry);
-        if (index != NO_RECORD) {
+        int index = findOrAddSession(entry);
+        if (admitEntry(entry, sessions.getAddress(index))) {
             outcomes.appendControl(entry, OutcomeReason.NONE);
             if (EntryRecord.hasCancelOnDisconnect(entry)) {
                 disconnectSession(index);
@@ -63,6 +57,7 @@ final class SessionProcessor {
         int previousGeneration = getGeneration(SessionTable.getRequestSequence(session));
         int previousGatewayId = SessionTable.getGatewayId(session);
         long requestSequence = createRequestSequence(previousGeneration + 1, 0);
+        sessions.prepareWrite(session);
         sessions.setLoginNonce(session, nonce);
         sessions.setRequestSequence(session, requestSequence);
         sessions.setConnection(session, EntryRecord.getGatewayId(entry), SessionTable.hasCancelOnDisconnect(session));
@@ -99,14 +94,16 @@ final class SessionProcessor {
         return remainingBudget;
     }
 
-    private int findOrAddSession(long entry) {
+    int findOrAddSession(long entry) {
         return sessions.findOrAddSession(EntryRecord.getSessionId(entry), EntryRecord.getAccountId(entry));
     }
 
-    private boolean admitEntry(long entry, long session) {
+    /** Returns false if the entry is superseded or a duplicate. Otherwise session becomes writable. */
+    boolean admitEntry(long entry, long session) {
         long requestSequence = EntryRecord.getRequestSequence(entry);
         long storedSequence = SessionTable.getRequestSequence(session);
         if (requestSequence > storedSequence) {
+            sessions.prepareWrite(session);
             sessions.setRequestSequence(session, requestSequence);
             sessions.setConnection(session, EntryRecord.getGatewayId(entry), EntryRecord.hasCancelOnDisconnect(entry));
             return true;
@@ -122,6 +119,7 @@ final class SessionProcessor {
 
     private void disconnectSession(int index) {
         long session = sessions.getAddress(index);
+        sessions.prepareWrite(session);
         sessions.setConnection(session, SessionTable.getGatewayId(session), false);
         accountScan.startSessionCancel(index);
     }

@@ -13,9 +13,10 @@ import org.agrona.collections.Int2IntCounterMap;
 /**
  * The sessions and accounts that a pair has seen. A session is one 64-byte record and is never removed, so index order
  * is the order of first entries. An account's fields are in the record of its first session, which saves a cache miss
- * for an account with one session. A parameter named session is the address of a record.
+ * for an account with one session. A parameter named session is the address of a record, which the caller of a
+ * setter has made writable.
  */
-final class SessionTable {
+final class SessionTable extends RecordPool {
     static final int ACCOUNT_FIRST_ORDER = 52;
     static final int ACCOUNT_LAST_ORDER = 56;
     static final int ACCOUNT_ORDER_COUNT = 60;
@@ -44,46 +45,36 @@ final class SessionTable {
     private static final int MIN_CACHE_LENGTH = 16;
     private static final int MAX_CACHE_LENGTH = 1 << 16;
 
-    private final RecordPool records;
     private final HashIndex sessionsById;
     private final HashIndex accountsById;
     /** The number of sessions with cancel-on-disconnect, by gatewayId. Derived from the records. */
     private final Int2IntCounterMap flaggedSessionCounts = new Int2IntCounterMap(0);
 
     private long stateHash;
-    /** A direct-mapped cache of sessionsById: sessionId in the high half and index in the low half, or 0. */
-    private long[] cache = new long[MIN_CACHE_LENGTH];
+    /** A direct-mapped cache of sessionsById. The record tells whether an index is that of the requested session. */
+    private int[] cache = new int[MIN_CACHE_LENGTH];
 
     SessionTable(PageStore store, long hashSeed) {
-        records = new RecordPool(store, RECORD_LENGTH, this::onPageLoaded);
-        sessionsById = new HashIndex(store, records, SESSION_ID, HashIndex.NO_LONG_KEY, hashSeed);
-        accountsById = new HashIndex(store, records, ACCOUNT_ID, HashIndex.NO_LONG_KEY, hashSeed);
+        super(store, RECORD_LENGTH);
+        sessionsById = new HashIndex(store, this, SESSION_ID, HashIndex.NO_LONG_KEY, hashSeed);
+        accountsById = new HashIndex(store, this, ACCOUNT_ID, HashIndex.NO_LONG_KEY, hashSeed);
     }
 
     long getStateHash() {
         return stateHash;
     }
 
-    int getEndIndex() {
-        return records.getEndIndex();
-    }
-
-    long getAddress(int index) {
-        return records.getAddress(index);
-    }
-
-    /** Returns the index of the session, or NO_RECORD. */
-    int findSession(int sessionId) {
-        long cached = cache[sessionId & (cache.length - 1)];
-        return (int) (cached >>> Integer.SIZE) == sessionId && (int) cached != NO_RECORD
-                ? (int) cached
-                : searchIndex(sessionId);
+    /** Returns the index of the session if it is cached, and otherwise that of another session or NO_RECORD. */
+    int findCachedSession(int sessionId) {
+        return cache[sessionId & (cache.length - 1)];
     }
 
     /** Returns the index of the session. accountId applies only if the session is new. */
     int findOrAddSession(int sessionId, int accountId) {
-        int index = findSession(sessionId);
-        return index != NO_RECORD ? index : addSession(sessionId, accountId);
+        int index = findCachedSession(sessionId);
+        return index != NO_RECORD && getSessionId(getAddress(index)) == sessionId
+                ? index
+                : searchIndex(sessionId, accountId);
     }
 
     /** Returns the index of the record with the account's fields, or NO_RECORD. */
@@ -93,11 +84,7 @@ final class SessionTable {
 
     /** Returns the address of the record with the fields of the session's account. */
     long getAccount(long session) {
-        return records.getAddress(getInt(session + ACCOUNT_INDEX));
-    }
-
-    long getWritableAccount(long session) {
-        return records.getWritableAddress(getInt(session + ACCOUNT_INDEX));
+        return getAddress(getInt(session + ACCOUNT_INDEX));
     }
 
     static int getSessionId(long session) {
@@ -158,32 +145,37 @@ final class SessionTable {
         }
     }
 
+    @Override
     void writeFields(ByteBuffer fields) {
         fields.putLong(stateHash);
-        records.writeFields(fields);
+        super.writeFields(fields);
         sessionsById.writeFields(fields);
         accountsById.writeFields(fields);
     }
 
+    @Override
     void readFields(ByteBuffer fields) {
         stateHash = fields.getLong();
-        records.readFields(fields);
+        super.readFields(fields);
         sessionsById.readFields(fields);
         accountsById.readFields(fields);
     }
 
-    private int searchIndex(int sessionId) {
+    private int searchIndex(int sessionId, int accountId) {
         if (cache.length < Math.min(2L * getEndIndex(), MAX_CACHE_LENGTH)) {
-            cache = new long[2 * cache.length];
+            cache = new int[2 * cache.length];
         }
         int index = sessionsById.findRecord(sessionsById.locateKey(sessionId, 0), sessionId, 0);
-        cache[sessionId & (cache.length - 1)] = (long) sessionId << Integer.SIZE | index;
+        if (index == NO_RECORD) {
+            index = addSession(sessionId, accountId);
+        }
+        cache[sessionId & (cache.length - 1)] = index;
         return index;
     }
 
     private int addSession(int sessionId, int accountId) {
-        int index = records.allocateRecord();
-        long session = records.getWritableAddress(index);
+        int index = allocateRecord();
+        long session = getWritableAddress(index);
         long weight = Hashes.appendValue(Hashes.appendValue(index, sessionId), accountId) | 1;
         stateHash += weight;
         putLong(session + HASH_WEIGHT, weight);
@@ -216,18 +208,19 @@ final class SessionTable {
     private long replaceLong(long session, int fieldOffset, long factor, long value) {
         long previous = getLong(session + fieldOffset);
         stateHash += getLong(session + HASH_WEIGHT) * factor * (value - previous);
-        putLong(records.prepareWrite(session) + fieldOffset, value);
+        putLong(session + fieldOffset, value);
         return previous;
     }
 
     private void replaceInt(long session, int fieldOffset, long factor, int value) {
         stateHash += getLong(session + HASH_WEIGHT) * factor * ((long) value - getInt(session + fieldOffset));
-        putInt(records.prepareWrite(session) + fieldOffset, value);
+        putInt(session + fieldOffset, value);
     }
 
-    private void onPageLoaded(int pageNumber) {
+    @Override
+    void onPageLoaded(int pageNumber) {
         for (int line = 1; line < PageAllocator.LINES_PER_PAGE; line++) {
-            countFlaggedSession(records.getAddress(pageNumber * PageAllocator.LINES_PER_PAGE + line), 1);
+            countFlaggedSession(getAddress(pageNumber * PageAllocator.LINES_PER_PAGE + line), 1);
         }
     }
 }

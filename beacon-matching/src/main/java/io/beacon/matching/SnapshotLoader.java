@@ -103,7 +103,7 @@ public final class SnapshotLoader implements AutoCloseable {
         for (int count = 0; count < SnapshotFormat.PAGES_PER_CHUNK && !isComplete(); count++) {
             PageTable table = tables.get(tableIndex);
             PageCodec.decodePage(chunk, table.appendPage());
-            table.onLastPageLoaded();
+            table.onPageLoaded(table.getPageCount() - 1);
             skipCompleteTables();
         }
     }

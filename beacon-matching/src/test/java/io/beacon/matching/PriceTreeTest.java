@@ -21,7 +21,7 @@ class PriceTreeTest {
     @BeforeTry
     void createTree() {
         store = new PageStore(new PageAllocator());
-        tree = new PriceTree(new RecordPool(store, PriceTree.NODE_LENGTH, pageNumber -> {}), 1);
+        tree = new PriceTree(new RecordPool(store, PriceTree.NODE_LENGTH));
         expectedLevels = new TreeMap<>();
     }
 
@@ -68,20 +68,24 @@ class PriceTreeTest {
     private void removeLevel(long key) {
         long level = tree.findOrAddLevel(key);
         NativeMemory.putInt(level + PriceTree.LEVEL_FIRST_ORDER, RecordPool.NO_RECORD);
-        tree.removeLevelIfEmpty(key);
-        assertThat(tree.isLevel(level, key)).isFalse();
+        if (key % 2 == 0) {
+            tree.removeLevel(key);
+        } else {
+            assertThat(tree.removeEmptyLevels(key)).isEqualTo(1);
+        }
+        assertThat(PriceTree.isLevel(level, key)).isFalse();
         expectedLevels.remove(key);
-        assertThat(tree.getBestKey()).isEqualTo(expectedLevels.isEmpty() ? PriceTree.NO_KEY : expectedLevels.lastKey());
+        assertThat(tree.getLevelCount()).isEqualTo(expectedLevels.size());
     }
 
     private void assertEqualLevels() {
         List<Map.Entry<Long, Integer>> levels = new ArrayList<>();
-        long level = tree.getBestKey() == PriceTree.NO_KEY ? PriceTree.NO_LEVEL : tree.getBestLevel();
+        long level = expectedLevels.isEmpty() ? PriceTree.NO_LEVEL : tree.findOrAddLevel(expectedLevels.lastKey());
         while (level != PriceTree.NO_LEVEL) {
             long key = NativeMemory.getLong(level);
             assertThat(tree.findOrAddLevel(key)).isEqualTo(level);
             levels.add(Map.entry(key, NativeMemory.getInt(level + PriceTree.LEVEL_FIRST_ORDER)));
-            level = tree.findNextWorseLevel(key);
+            level = tree.findNextWorseLevel(level);
         }
         assertThat(levels)
                 .isEqualTo(new ArrayList<>(expectedLevels.descendingMap().entrySet()));

@@ -122,13 +122,13 @@ class SnapshotTest {
         List<byte[]> extended = new ArrayList<>(chunks);
         extended.add(chunks.get(1));
         byte[] newerVersion = chunks.get(0).clone();
-        new UnsafeBuffer(newerVersion).putInt(SnapshotFormat.VERSION_OFFSET, 2);
+        new UnsafeBuffer(newerVersion).putInt(SnapshotFormat.VERSION_OFFSET, 3);
 
         assertRejected(PAIR_ID + 1, chunks, "pairId differs");
         assertRejected(PAIR_ID, swapped, "chunkIndex differs");
         assertRejected(PAIR_ID, mixed, "previousChecksum differs");
         assertRejected(PAIR_ID, extended, "complete or closed");
-        assertRejected(PAIR_ID, List.of(newerVersion), "version differs: expected=1, actual=2");
+        assertRejected(PAIR_ID, List.of(newerVersion), "version differs: expected=2, actual=3");
     }
 
     @Test

@@ -147,7 +147,10 @@ public final class CommandStream {
     }
 
     private long createPassivePrice(Side side) {
-        return getPrice(side, 1 + random.nextLong(shape.priceCountPerSide));
+        long offset = shape == BookShape.LOGNORMAL
+                ? (long) (200 * Math.exp(1.5 * random.nextGaussian()))
+                : random.nextLong(shape.priceCountPerSide);
+        return getPrice(side, Math.min(1 + offset, shape.priceCountPerSide));
     }
 
     private long getPrice(Side side, long distanceFromMiddle) {

@@ -41,7 +41,7 @@ public class MatchingBenchmark {
         EXCHANGE_CORE
     }
 
-    @Param({"SMALL", "SMALL_MANY_ACCOUNTS", "DEEP", "SPARSE", "SINGLE_PRICE"})
+    @Param({"SMALL", "SMALL_MANY_ACCOUNTS", "LOGNORMAL", "DEEP", "SPARSE", "SINGLE_PRICE"})
     public BookShape book;
 
     @Param

@@ -98,10 +98,10 @@ public final class RecordQueue {
         return (int) Math.min(lastSequence - sequence + 1, recordMask + 1 - ((int) sequence & recordMask));
     }
 
-    /** Adds one record with undefined content and returns its chunk; its sequence is getNextSequence() - 1. */
-    public MutableDirectBuffer claimRecord() {
+    /** Fills a chunk with at least one record of undefined content and returns it. removeFrom undoes any surplus. */
+    public MutableDirectBuffer claimRestOfChunk() {
         UnsafeBuffer chunk = getTailChunk();
-        nextSequence++;
+        nextSequence = (nextSequence | recordMask) + 1;
         return chunk;
     }
 

@@ -10,13 +10,18 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.matching.PageAllocator;
 import io.beacon.matching.PairState;
+import io.beacon.matching.Snapshot;
 import io.beacon.runtime.Environment;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +101,37 @@ class CheckpointTest {
         newest.close();
         older.close();
         assertThat(loadAllocator.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void shouldSkipIntactCheckpointOfEarlierSnapshotVersion() throws IOException {
+        long olderHash = storeNextCheckpoint();
+        TestBooks.addOrders(state, 100);
+        UnsafeBuffer chunk = new UnsafeBuffer(new byte[Snapshot.MAX_CHUNK_LENGTH]);
+        UnsafeBuffer record = new UnsafeBuffer(new byte[2 * Snapshot.MAX_CHUNK_LENGTH]);
+        CheckpointId id = new CheckpointId(PAIR.pairId(), state.getAppliedSequence(), state.getOutcomeSequence());
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        try (Snapshot snapshot = state.freeze()) {
+            file.write(CheckpointFormat.encodeHeader(id, snapshot.getChunkCount()));
+            for (int index = 0; index < snapshot.getChunkCount(); index++) {
+                int length = snapshot.encodeChunk(index, chunk, 0);
+                // The version follows the magic number, and the chunk's own checksum covers neither.
+                chunk.putInt(Integer.BYTES, 1);
+                file.write(record.byteArray(), 0, CheckpointFormat.encodeRecord(chunk, 0, length, record, 0));
+            }
+        }
+        for (int index = 0; index < servers.length; index++) {
+            servers[index].kill();
+            getDisk(index)
+                    .openDisk()
+                    .openFile(CheckpointDirectory.getPath(id))
+                    .write(ByteBuffer.wrap(file.toByteArray()), 0);
+            startServer(index);
+        }
+        world.runFor(MILLISECONDS.toNanos(100));
+
+        assertThat(loadCheckpoint(Long.MAX_VALUE).getStateHash()).isEqualTo(olderHash);
+        assertThat(listFiles()).contains(CheckpointDirectory.getPath(id));
     }
 
     @Test

@@ -1,0 +1,41 @@
+package io.beacon.matching;
+
+import io.beacon.protocol.codec.OutcomeReason;
+
+/**
+ * Applies one kind of command of docs/matching-rules.md to admitted entries. Work that depends on the size of the book is
+ * only started here, in the IncomingOrder or the AccountScan.
+ *
+ * <p>The virtual call makes the JIT compile each handler separately. Inlined into one method, they exceed its inlining
+ * limit, and even single memory accesses become calls.
+ */
+abstract class CommandHandler {
+    final PairControls controls;
+    final SessionTable sessions;
+    final OrderBook book;
+    final OutcomeWriter outcomes;
+
+    CommandHandler(PairControls controls, SessionTable sessions, OrderBook book, OutcomeWriter outcomes) {
+        this.controls = controls;
+        this.sessions = sessions;
+        this.book = book;
+        this.outcomes = outcomes;
+    }
+
+    /**
+     * Returns false if the entry is complete, and true if it may have started further work.
+     *
+     * @param locator the order index's locator of the session's account and the entry's clientOrderId
+     */
+    abstract boolean applyCommand(long entry, int sessionIndex, long session, long locator);
+
+    final int findNamedOrder(long entry, long session, long locator) {
+        return book.findOrder(locator, SessionTable.getAccountId(session), EntryRecord.getClientOrderId(entry));
+    }
+
+    /** Returns false, because the entry is complete. */
+    final boolean rejectEntry(long entry, long session, OutcomeReason reason) {
+        outcomes.appendAck(entry, session, reason);
+        return false;
+    }
+}

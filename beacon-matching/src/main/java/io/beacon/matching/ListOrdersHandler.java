@@ -1,0 +1,46 @@
+package io.beacon.matching;
+
+import static io.beacon.matching.NativeMemory.getInt;
+import static io.beacon.matching.RecordPool.NO_RECORD;
+import static io.beacon.protocol.codec.OutcomeReason.NONE;
+
+import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.OutcomeType;
+
+/** Applies LIST_ORDERS. */
+final class ListOrdersHandler extends CommandHandler {
+    private final AccountScan accountScan;
+
+    ListOrdersHandler(
+            PairControls controls,
+            SessionTable sessions,
+            OrderBook book,
+            OutcomeWriter outcomes,
+            AccountScan accountScan) {
+        super(controls, sessions, book, outcomes);
+        this.accountScan = accountScan;
+    }
+
+    @Override
+    boolean applyCommand(long entry, int sessionIndex, long session, long locator) {
+        boolean listsAll = EntryRecord.getClientOrderId(entry) == 0;
+        int index = findNamedOrder(entry, session, locator);
+        OutcomeReason reason = controls.checkConfigured();
+        if (reason == NONE && !listsAll && index == NO_RECORD) {
+            reason = OutcomeReason.UNKNOWN_ORDER;
+        }
+        long ack = outcomes.appendAck(entry, session, reason);
+        if (reason != NONE) {
+            return false;
+        }
+        if (listsAll) {
+            OutcomeWriter.setRemainingQuantity(
+                    ack, getInt(sessions.getAccount(session) + SessionTable.ACCOUNT_ORDER_COUNT));
+            accountScan.startListing(sessionIndex);
+        } else {
+            OutcomeWriter.setRemainingQuantity(ack, 1);
+            outcomes.appendReportFor(session, OutcomeType.OPEN_ORDER, NONE, book.getAddress(index), true);
+        }
+        return true;
+    }
+}

@@ -1,0 +1,35 @@
+package io.beacon.matching;
+
+import static io.beacon.matching.EntryRecord.SELL;
+import static io.beacon.protocol.codec.OutcomeReason.NONE;
+
+import io.beacon.protocol.codec.OutcomeReason;
+
+/** Applies MASS_CANCEL. */
+final class MassCancelHandler extends CommandHandler {
+    private final AccountScan accountScan;
+
+    MassCancelHandler(
+            PairControls controls,
+            SessionTable sessions,
+            OrderBook book,
+            OutcomeWriter outcomes,
+            AccountScan accountScan) {
+        super(controls, sessions, book, outcomes);
+        this.accountScan = accountScan;
+    }
+
+    @Override
+    boolean applyCommand(long entry, int sessionIndex, long session, long locator) {
+        int side = EntryRecord.getSide(entry);
+        OutcomeReason reason = controls.checkCancelAllowed();
+        if (reason == NONE && side > SELL) {
+            reason = OutcomeReason.INVALID_SIDE;
+        }
+        outcomes.appendAck(entry, session, reason);
+        if (reason == NONE) {
+            accountScan.startAccountCancel(sessions.getAccount(session), side, OutcomeReason.MASS_CANCEL);
+        }
+        return true;
+    }
+}

@@ -1,0 +1,84 @@
+package io.beacon.matching;
+
+import static io.beacon.matching.EntryRecord.POST_ONLY;
+import static io.beacon.matching.NativeMemory.putLong;
+import static io.beacon.matching.RecordPool.NO_RECORD;
+import static io.beacon.protocol.codec.OutcomeReason.NONE;
+
+import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.OutcomeType;
+
+/** Applies REPLACE. */
+final class ReplaceHandler extends CommandHandler {
+    private final IncomingOrder incomingOrder;
+
+    ReplaceHandler(
+            PairControls controls,
+            SessionTable sessions,
+            OrderBook book,
+            OutcomeWriter outcomes,
+            IncomingOrder incomingOrder) {
+        super(controls, sessions, book, outcomes);
+        this.incomingOrder = incomingOrder;
+    }
+
+    @Override
+    boolean applyCommand(long entry, int sessionIndex, long session, long locator) {
+        int index = findNamedOrder(entry, session, locator);
+        OutcomeReason reason = controls.checkTradingAllowed();
+        if (reason == NONE) {
+            reason = index == NO_RECORD ? OutcomeReason.UNKNOWN_ORDER : checkReplace(entry, book.getAddress(index));
+        }
+        if (reason != NONE) {
+            return rejectEntry(entry, session, reason);
+        }
+        long order = book.getAddress(index);
+        long price = EntryRecord.getPrice(entry);
+        long quantity = EntryRecord.getQuantity(entry);
+        boolean resting = !book.isCrossing(OrderRecord.getSide(order), price);
+        if (resting) {
+            book.changeOrder(index, sessions.getAccount(session), getNewClientOrderId(entry), price, quantity);
+        } else if (OrderRecord.getOrderType(order) == POST_ONLY) {
+            return rejectEntry(entry, session, OutcomeReason.POST_ONLY_WOULD_TRADE);
+        } else {
+            order = incomingOrder.getAddress();
+            book.extractOrder(index, order);
+            putLong(order + OrderRecord.CLIENT_ORDER_ID, getNewClientOrderId(entry));
+            putLong(order + OrderRecord.PRICE, price);
+            putLong(order + OrderRecord.QUANTITY, quantity);
+            incomingOrder.start();
+        }
+        outcomes.appendOrderAck(entry, session, order, resting);
+        if (OrderRecord.getSessionIndex(order) != sessionIndex) {
+            long report = outcomes.appendReport(OutcomeType.REPLACED, NONE, order, resting);
+            OutcomeWriter.setRelatedId(report, EntryRecord.getClientOrderId(entry));
+        }
+        return !resting;
+    }
+
+    private OutcomeReason checkReplace(long entry, long order) {
+        if (EntryRecord.getRelatedId(entry) < 0) {
+            return OutcomeReason.INVALID_CLIENT_ORDER_ID;
+        }
+        long price = EntryRecord.getPrice(entry);
+        long quantity = EntryRecord.getQuantity(entry);
+        OutcomeReason reason = controls.checkPriceAndQuantity(price, quantity, false);
+        if (reason != NONE) {
+            return reason;
+        }
+        if (quantity <= OrderRecord.getFilledQuantity(order)) {
+            return OutcomeReason.QUANTITY_NOT_ABOVE_FILLED;
+        }
+        long newClientOrderId = getNewClientOrderId(entry);
+        if (newClientOrderId != OrderRecord.getClientOrderId(order)
+                && book.findOrder(OrderRecord.getAccountId(order), newClientOrderId) != NO_RECORD) {
+            return OutcomeReason.DUPLICATE_CLIENT_ORDER_ID;
+        }
+        return NONE;
+    }
+
+    private static long getNewClientOrderId(long entry) {
+        long relatedId = EntryRecord.getRelatedId(entry);
+        return relatedId == 0 ? EntryRecord.getClientOrderId(entry) : relatedId;
+    }
+}
