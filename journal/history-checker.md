@@ -64,7 +64,7 @@ must stay obviously right. With the same commands on 40 pairs, verification take
 
 ## Evidence that it can fail
 
-`ViolationDetectionTest` adds one fault at a time to a valid history and checks the kind and the message.
+`StreamViolationTest` and `SessionViolationTest` add one fault at a time to a valid history and check the kind and the message.
 `RandomMutationTest` looks for faults that nobody thought of: it flips each of an outcome's 928 bits in a random
 delivery, and removes or repeats each command and result in turn. `HistoryFileTest` truncates a file at every length and
 changes every byte.

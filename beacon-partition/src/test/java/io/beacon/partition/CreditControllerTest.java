@@ -9,11 +9,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CreditControllerTest {
-    private static final int SENDER_COUNT = 40;
     private static final int ENTRIES_PER_ROUND = 1000;
 
+    private int senderCount = 40;
     private final CommitLatencyMeter commitLatency = new CommitLatencyMeter();
-    private final CreditController credits = new CreditController(() -> SENDER_COUNT, commitLatency, 0, 0, 0);
+    private final CreditController credits = new CreditController(() -> senderCount, commitLatency, 0, 0, 0);
     private long nowNanos;
     private long workUnitCount;
     private long appliedSequence;
@@ -60,6 +60,15 @@ class CreditControllerTest {
 
         runRounds(80, 64, 64, 0);
         assertThat(credits.computeCreditLimit()).isEqualTo(DEFAULT_CREDIT_LIMIT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4})
+    void shouldShareTheWorkUnitsOfExpensiveCommandsEquallyAmongShards(int shardCount) {
+        senderCount = shardCount;
+        runRounds(1, 1024, 16 * 1024, 0);
+
+        assertThat(credits.computeCreditLimit()).isEqualTo(32_768 / 16 / shardCount);
     }
 
     /** Each round takes 1 ms. */

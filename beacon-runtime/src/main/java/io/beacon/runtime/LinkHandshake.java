@@ -10,8 +10,7 @@ import org.agrona.DirectBuffer;
 
 /**
  * One end of the mutual authentication of an internal connection. Each end sends MAGIC, its protocol version, a nonce
- * and a proof. The
- * listener sends its proof only after it has verified the connector's, and zeros if that was invalid.
+ * and a proof. The listener sends its proof only after it has verified the connector's, and zeros if that was invalid.
  */
 final class LinkHandshake {
     /**

@@ -11,10 +11,8 @@ import io.beacon.cluster.PairSubscription;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.MigrationRecord;
-import io.beacon.feed.FeedSettings;
 import io.beacon.journal.JournalClientSettings;
 import io.beacon.journal.JournalSettings;
-import io.beacon.partition.PartitionSettings;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
@@ -80,19 +78,7 @@ class RegressionTest {
     /** The cut has ended, but the target's connection attempts from that time outlast a short progress timeout. */
     @Test
     void shouldWaitForTargetThatReconnectsToJournal() {
-        ClusterPlan plan = ClusterPlan.createFixed();
-        ScriptedRun run = new ScriptedRun(
-                1,
-                new ClusterPlan(
-                        plan.catalog(),
-                        new PartitionSettings(
-                                16, 64, 32_768, 1 << 20, 250, 1 << 20, 4, 0, 0, 100, 1000, 0, 1000, 3000, 500, 400, 0),
-                        plan.journal(),
-                        plan.journalClient(),
-                        plan.checkpoint(),
-                        plan.gateway(),
-                        plan.feed(),
-                        plan.coordinator()));
+        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlan("partition: {progress_timeout_millis: 500}"));
         run.injectFault(run.target, NodeFault.RESET, MILLISECOND, run.journals.subList(1, 3));
         run.world.runFor(3 * MILLISECOND);
         run.injectFault(run.target, NodeFault.CUT, 50 * MILLISECOND, run.journals.subList(1, 3));
@@ -264,19 +250,14 @@ class RegressionTest {
         for (int pairId = 2; pairId <= pairCount; pairId++) {
             pairs.add(PairDefinition.createDefault(pairId, "PAIR-" + pairId, 0, 0));
         }
-        ScriptedRun run = new ScriptedRun(
-                1,
-                new ClusterPlan(
-                        new Catalog(0, plan.catalog().members(), pairs, 1, List.of(), List.of()),
-                        new PartitionSettings(
-                                4, 4, 32_768, 1 << 20, 1, 16, 2, 0, 0, 1 << 20, 1000, 0, 1000, 3000, 2000, 400, 0),
-                        plan.journal(),
-                        plan.journalClient(),
-                        plan.checkpoint(),
-                        plan.gateway(),
-                        new FeedSettings(
-                                4, 1000, 2, maxPendingBlockCount, 2 << 10, 1024, 0, 1 << 16, 1, readAheadCount, 64),
-                        plan.coordinator()));
+        String settings = """
+                partition: {slice_work_units: 4, round_work_units: 4, outcome_retention_millis: 1,
+                  max_retained_outcome_count: 16, queue_chunk_shift: 2, checkpoint_entry_count: 1048576}
+                feed: {block_outcome_count: 4, cache_block_count: 2, max_pending_block_count: %d, segment_bytes: 2048,
+                  max_segment_count: 1024, max_regeneration_count: 1, regeneration_read_ahead_count: %d}
+                """.formatted(maxPendingBlockCount, readAheadCount);
+        Catalog catalog = new Catalog(0, plan.catalog().members(), pairs, 1, List.of(), List.of());
+        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlan(catalog, settings));
         run.simulation.workload.startSending(500);
         run.world.runFor(2 * SECOND);
         run.simulation.workload.stopSending();

@@ -55,17 +55,21 @@ final class ScriptedRun {
     /** Sends orders that rest without trading. */
     void sendOrders(int orderCount) {
         for (int count = 0; count < orderCount; count++) {
-            trader.sendCommand(new Trader.Command(
-                    PAIR_ID,
-                    EntryType.NEW_ORDER,
-                    Side.BUY,
-                    OrderType.GOOD_TILL_CANCELLED,
-                    SelfTradePrevention.CANCEL_TAKER,
-                    ++lastClientOrderId,
-                    1,
-                    1,
-                    0));
+            trader.sendCommand(createRestingOrder(++lastClientOrderId));
         }
+    }
+
+    static Trader.Command createRestingOrder(long clientOrderId) {
+        return new Trader.Command(
+                PAIR_ID,
+                EntryType.NEW_ORDER,
+                Side.BUY,
+                OrderType.GOOD_TILL_CANCELLED,
+                SelfTradePrevention.CANCEL_TAKER,
+                clientOrderId,
+                1,
+                1,
+                0);
     }
 
     long startMigration() {

@@ -15,11 +15,7 @@ import io.beacon.cluster.PartitionLinks;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.DisconnectReason;
-import io.beacon.protocol.codec.EntryType;
-import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
-import io.beacon.protocol.codec.SelfTradePrevention;
-import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -108,16 +104,7 @@ class StaleNodeTest {
                 true,
                 List.of(gateway.getClientAddress()));
         run.world.runFor(100 * MILLISECOND);
-        trader.sendCommand(new Trader.Command(
-                PAIR_ID,
-                EntryType.NEW_ORDER,
-                Side.BUY,
-                OrderType.GOOD_TILL_CANCELLED,
-                SelfTradePrevention.CANCEL_TAKER,
-                1,
-                1,
-                1,
-                0));
+        trader.sendCommand(ScriptedRun.createRestingOrder(1));
         startSubscriber();
         run.world.runFor(SECOND);
         int gatewayId = stream.lastGatewayId;

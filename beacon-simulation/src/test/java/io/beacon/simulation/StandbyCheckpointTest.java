@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
-import io.beacon.coordinator.CoordinatorSettings;
 import io.beacon.protocol.codec.StoreCheckpointDecoder;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
@@ -13,9 +12,8 @@ import org.junit.jupiter.api.Test;
 
 /** A pair that needs a standby, and a checkpoint every few hundred entries. */
 class StandbyCheckpointTest {
-    private static final long CHECKPOINT_LOAD_BYTES_PER_SECOND = 1000;
-
-    private final ScriptedRun run = new ScriptedRun(1, createPlan());
+    private final ScriptedRun run =
+            new ScriptedRun(1, TestPlans.createPlan("coordinator: {checkpoint_load_bytes_per_second: 1000}"));
 
     @BeforeEach
     void startLoad() {
@@ -51,35 +49,5 @@ class StandbyCheckpointTest {
 
     private AtomicInteger countStores(Member partition) {
         return run.countSends(partition, StoreCheckpointDecoder.TEMPLATE_ID);
-    }
-
-    private static ClusterPlan createPlan() {
-        ClusterPlan plan = ClusterPlan.createFixed();
-        CoordinatorSettings defaults = plan.coordinator();
-        return new ClusterPlan(
-                plan.catalog(),
-                plan.partition(),
-                plan.journal(),
-                plan.journalClient(),
-                plan.checkpoint(),
-                plan.gateway(),
-                plan.feed(),
-                new CoordinatorSettings(
-                        defaults.heartbeatTimeoutMillis(),
-                        defaults.maxHeartbeatTimeoutMillis(),
-                        defaults.reconnectGraceMillis(),
-                        defaults.placementTimeoutMillis(),
-                        defaults.handoffTimeoutMillis(),
-                        defaults.takeoverTimeoutMillis(),
-                        defaults.commitStallTimeoutMillis(),
-                        defaults.recoveryTargetMillis(),
-                        CHECKPOINT_LOAD_BYTES_PER_SECOND,
-                        defaults.replayEntriesPerSecond(),
-                        defaults.maxStandbyCountPerPartition(),
-                        defaults.migrationHistoryCount(),
-                        defaults.zookeeperConnectString(),
-                        defaults.zookeeperRootPath(),
-                        defaults.zookeeperSessionTimeoutMillis(),
-                        defaults.policy()));
     }
 }

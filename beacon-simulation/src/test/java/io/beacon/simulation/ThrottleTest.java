@@ -5,7 +5,6 @@ import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.coordinator.admin.MigrationRecord;
-import io.beacon.partition.PartitionSettings;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.MigrationPhase;
 import io.beacon.protocol.codec.OrderType;
@@ -134,33 +133,10 @@ class ThrottleTest {
     }
 
     private static ClusterPlan createPlan() {
-        ClusterPlan plan = ClusterPlan.createFixed();
-        PartitionSettings partition = new PartitionSettings(
-                ROUND_ENTRY_COUNT * WORK_UNITS_PER_ORDER,
-                ROUND_ENTRY_COUNT * WORK_UNITS_PER_ORDER,
-                32_768,
-                1 << 20,
-                250,
-                1 << 20,
-                9,
-                0,
-                0,
-                1 << 20,
-                1000,
-                SNAPSHOT_BYTES_PER_SECOND,
-                1000,
-                3000,
-                2000,
-                400,
-                0);
-        return new ClusterPlan(
-                plan.catalog(),
-                partition,
-                plan.journal(),
-                plan.journalClient(),
-                plan.checkpoint(),
-                plan.gateway(),
-                plan.feed(),
-                plan.coordinator());
+        int roundWorkUnits = ROUND_ENTRY_COUNT * WORK_UNITS_PER_ORDER;
+        return TestPlans.createPlan("""
+                partition: {slice_work_units: %d, round_work_units: %d, queue_chunk_shift: 9,
+                  checkpoint_entry_count: 1048576, snapshot_bytes_per_second: %d}
+                """.formatted(roundWorkUnits, roundWorkUnits, SNAPSHOT_BYTES_PER_SECOND));
     }
 }
