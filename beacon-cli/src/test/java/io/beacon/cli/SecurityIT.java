@@ -19,11 +19,13 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.coordinator.admin.AdminTokens;
+import io.beacon.coordinator.store.ZooKeeperMonitor;
 import io.beacon.launcher.LocalCluster;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.ClientTls;
+import io.beacon.runtime.FreePorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -36,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -197,6 +200,23 @@ class SecurityIT {
     }
 
     @Test
+    void shouldEncryptEveryZooKeeperPort() throws IOException {
+        int quorumPortCount = 0;
+        for (Member member : cluster.file.getCatalog().getMembers(Role.ZOOKEEPER)) {
+            assertThat(ZooKeeperMonitor.findNotReadyReason(member.getClientAddress(), null))
+                    .isNotNull();
+            completeTlsHandshake(member, member.getClientAddress().port());
+            completeTlsHandshake(member, member.port() + 4);
+            // Only the ensemble's leader listens on its quorum port.
+            if (!FreePorts.isFree(member.getInternalAddress())) {
+                completeTlsHandshake(member, member.port());
+                quorumPortCount++;
+            }
+        }
+        assertThat(quorumPortCount).isOne();
+    }
+
+    @Test
     void shouldRefuseMembersAndCommandsWithAnotherSecret() throws IOException {
         Path path = cluster.file.getPath().resolveSibling("other-secret.yaml");
         Files.writeString(path, readText(cluster.file.getPath()) + "\ndata_directory: other-data\n");
@@ -213,6 +233,13 @@ class SecurityIT {
             waitForLog(cluster.processes, "partition-0", "the peer has a different cluster secret");
             waitForLog(others, "zookeeper-2", "Authentication failed against server");
             assertThat(runCommand(cluster.file, "status")).contains("journal-2");
+        }
+    }
+
+    private static void completeTlsHandshake(Member member, int port) throws IOException {
+        try (SSLSocket socket =
+                (SSLSocket) tls.getJdkContext().getSocketFactory().createSocket(member.host(), port)) {
+            socket.startHandshake();
         }
     }
 

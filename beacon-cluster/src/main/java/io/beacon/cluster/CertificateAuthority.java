@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.io.Reader;
 import java.io.Writer;
 import java.math.BigInteger;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -171,6 +173,11 @@ public final class CertificateAuthority {
                 PemWriter pem = new PemWriter(writer)) {
             pem.writeObject(content);
         }
-        Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel written = FileChannel.open(temporary, StandardOpenOption.WRITE);
+                FileChannel parent = FileChannel.open(directory)) {
+            written.force(true);
+            Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+            parent.force(true);
+        }
     }
 }

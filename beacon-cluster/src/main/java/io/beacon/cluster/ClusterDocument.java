@@ -26,7 +26,8 @@ final class ClusterDocument {
 
     static final class TlsSection {
         public boolean enabled;
-        public boolean betweenNodes;
+        public @Nullable Boolean betweenNodes;
+        public boolean zookeeper = true;
         public @Nullable String certificateFile;
         public String keyFile = "tls/key.pem";
         public @Nullable String caFile;

@@ -56,7 +56,11 @@ public final class ClusterFile {
         for (Role role : Role.values()) {
             getProcessSettings(role);
         }
-        tls = new ClusterTls(document.tls, this.path, sourceName);
+        tls = new ClusterTls(
+                document.tls,
+                this.path,
+                sourceName,
+                !catalog.members().stream().map(Member::getInternalAddress).allMatch(FreePorts::isLoopback));
         catalog.members().forEach(member -> requireProtection(member.getInternalAddress()));
     }
 
@@ -156,15 +160,14 @@ public final class ClusterFile {
 
     /** Returns what a command needs to connect to the nodes' internal and client ports. It reads no private key. */
     public NetworkSecurity createClientSecurity() {
-        return new NetworkSecurity(new LinkKey(readSecret()), null, tls.createClientTls(), document.tls.betweenNodes);
+        return new NetworkSecurity(new LinkKey(readSecret()), null, tls.createClientTls(), tls.encryptsLinks());
     }
 
     /** Returns what a node needs. A role that has no TLS port reads no TLS file. */
     public NetworkSecurity createNodeSecurity(Member member) {
         LinkKey linkKey = new LinkKey(readSecret());
         return tls.isUsedBy(member.role())
-                ? new NetworkSecurity(
-                        linkKey, tls.createServerTls(member), tls.createClientTls(), document.tls.betweenNodes)
+                ? new NetworkSecurity(linkKey, tls.createServerTls(member), tls.createClientTls(), tls.encryptsLinks())
                 : new NetworkSecurity(linkKey, null, null, false);
     }
 

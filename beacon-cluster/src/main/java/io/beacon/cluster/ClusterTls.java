@@ -25,18 +25,28 @@ public final class ClusterTls {
     private final ClusterDocument.TlsSection section;
     private final Path clusterFile;
     private final String sourceName;
+    private final boolean encryptsLinks;
 
-    ClusterTls(ClusterDocument.TlsSection section, Path clusterFile, String sourceName) {
+    ClusterTls(ClusterDocument.TlsSection section, Path clusterFile, String sourceName, boolean usesNetwork) {
+        encryptsLinks = Objects.requireNonNullElse(section.betweenNodes, section.enabled && usesNetwork);
         this.section = section;
         this.clusterFile = clusterFile;
         this.sourceName = sourceName;
-        if (!section.enabled && (section.betweenNodes || section.certificateFile != null || section.caFile != null)) {
+        if (!section.enabled && (encryptsLinks || section.certificateFile != null || section.caFile != null)) {
             throw new ConfigurationException(sourceName, "tls.enabled", "must be true if tls has other keys");
         }
     }
 
     public boolean isEnabled() {
         return section.enabled;
+    }
+
+    public boolean encryptsZooKeeper() {
+        return section.enabled && section.zookeeper;
+    }
+
+    boolean encryptsLinks() {
+        return encryptsLinks;
     }
 
     public Path getCertificateFile() {
@@ -77,8 +87,8 @@ public final class ClusterTls {
     boolean isUsedBy(Role role) {
         return switch (role) {
             case GATEWAY, FEED, COORDINATOR -> section.enabled;
-            case PARTITION, JOURNAL -> section.betweenNodes;
-            case ZOOKEEPER -> false;
+            case PARTITION, JOURNAL -> encryptsLinks;
+            case ZOOKEEPER -> encryptsZooKeeper();
         };
     }
 

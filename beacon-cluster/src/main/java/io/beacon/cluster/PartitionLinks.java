@@ -6,6 +6,7 @@ import io.beacon.protocol.codec.AccessUpdateDecoder;
 import io.beacon.protocol.codec.CommandBatchEncoder;
 import io.beacon.protocol.codec.ConsumerHelloEncoder;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
+import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesEncoder;
 import io.beacon.protocol.codec.RouteDecoder;
 import io.beacon.protocol.codec.SubscribeEncoder;
@@ -38,12 +39,15 @@ public final class PartitionLinks {
     private final MessageBuffer message = new MessageBuffer();
     private final SubscribeEncoder subscribeEncoder = new SubscribeEncoder();
     private final CommandBatchEncoder commandBatchEncoder = new CommandBatchEncoder();
+    private final PingEncoder pingEncoder = new PingEncoder();
     private final RouteDecoder routeDecoder = new RouteDecoder();
     private final OutcomeBatchDecoder outcomeBatchDecoder = new OutcomeBatchDecoder();
     private final SubscriptionRejectedDecoder rejectionDecoder = new SubscriptionRejectedDecoder();
     private int lastSubscriptionId;
-    private AccessLists accessLists;
-    private boolean accessListsConfirmed;
+    private long pingAnswerCount;
+    private @Nullable PartitionLink lastAnsweringLink;
+    private volatile AccessLists accessLists;
+    private volatile boolean accessListsConfirmed;
     private Runnable accessListener = () -> {};
 
     /** Subscriptions select the outcomes that name gatewayId, or all outcomes if it is 0. */
@@ -59,9 +63,9 @@ public final class PartitionLinks {
         return accessLists;
     }
 
-    /** Returns whether a partition has had its turn to send newer lists than those that this node started with. */
-    public boolean areAccessListsConfirmed() {
-        return accessListsConfirmed;
+    /** Returns null until a partition has had its turn to send newer lists than the stored ones. Thread safe. */
+    public @Nullable AccessLists findConfirmedAccessLists() {
+        return accessListsConfirmed ? accessLists : null;
     }
 
     /** The listener runs when a partition has sent newer lists. */
@@ -100,6 +104,20 @@ public final class PartitionLinks {
             subscription.scheduleRetry(0);
         }
         return subscription;
+    }
+
+    public long getPingAnswerCount() {
+        return pingAnswerCount;
+    }
+
+    public void pingLastAnsweringPartition() {
+        if (lastAnsweringLink != null) {
+            lastAnsweringLink.sendPing();
+        }
+    }
+
+    public void pingAllPartitions() {
+        linksByPartitionId.values().forEach(PartitionLink::sendPing);
     }
 
     void removeSubscription(int pairId) {
@@ -161,6 +179,7 @@ public final class PartitionLinks {
         private final int partitionId;
         private final Address address;
         private final Link link;
+        private boolean pingOutstanding;
 
         PartitionLink(int partitionId, Address address) {
             this.partitionId = partitionId;
@@ -170,6 +189,7 @@ public final class PartitionLinks {
 
         @Override
         public void onOpen(Connection connection) {
+            pingOutstanding = false;
             message.beginMessage(new ConsumerHelloEncoder());
             connection.send(message.getBuffer(), message.getLength());
             for (PairSubscription subscription : getRoutedSubscriptions()) {
@@ -187,6 +207,7 @@ public final class PartitionLinks {
             switch (Messages.getTemplateId(buffer, offset)) {
                 case OutcomeBatchDecoder.TEMPLATE_ID -> onOutcomeBatch(buffer, offset, length);
                 case AccessUpdateDecoder.TEMPLATE_ID -> onAccessUpdate(buffer, offset, length);
+                case PingEncoder.TEMPLATE_ID -> onPingAnswer();
                 case RouteDecoder.TEMPLATE_ID -> onRoute(Messages.wrapMessage(routeDecoder, buffer, offset));
                 case SubscriptionRejectedDecoder.TEMPLATE_ID ->
                     onRejection(Messages.wrapMessage(rejectionDecoder, buffer, offset));
@@ -200,6 +221,20 @@ public final class PartitionLinks {
             if (subscription != null) {
                 subscription.onOutcomeBatch(batch, buffer, offset, length);
             }
+        }
+
+        private void sendPing() {
+            if (!pingOutstanding) {
+                pingOutstanding = true;
+                message.beginMessage(pingEncoder);
+                link.send(message.getBuffer(), message.getLength());
+            }
+        }
+
+        private void onPingAnswer() {
+            pingOutstanding = false;
+            pingAnswerCount++;
+            lastAnsweringLink = this;
         }
 
         private void onAccessUpdate(DirectBuffer buffer, int offset, int length) {

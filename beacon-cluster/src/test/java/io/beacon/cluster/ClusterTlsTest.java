@@ -104,6 +104,21 @@ class ClusterTlsTest {
         assertThat(ClusterFile.readFile(file.getPath()).getTls().isEnabled()).isFalse();
     }
 
+    /** Only the configuration is read; nothing connects to the documentation address. */
+    @Test
+    void shouldEncryptLinksBetweenMachinesUnlessTheFileOptsOut() throws IOException {
+        Files.writeString(directory.resolve("secret"), "s".repeat(32));
+        String layout = "journals: [192.0.2.1, 192.0.2.2, 192.0.2.3]\nsecret_file: secret\n";
+
+        Files.writeString(file.getPath(), layout + "tls: {enabled: true}");
+        assertThat(ClusterFile.readFile(file.getPath()).createClientSecurity().encryptsLinks())
+                .isTrue();
+
+        Files.writeString(file.getPath(), layout + "tls: {enabled: true, between_nodes: false}");
+        assertThat(ClusterFile.readFile(file.getPath()).createClientSecurity().encryptsLinks())
+                .isFalse();
+    }
+
     private void assertGatewayRefused(String... expectedTexts) {
         assertThatThrownBy(() -> file.createNodeSecurity(file.getMember("gateway-0")))
                 .isInstanceOf(ConfigurationException.class)

@@ -63,8 +63,13 @@ class TransportSecurityTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"INTERNAL, false", "INTERNAL, true", "CLIENT, true"})
-    void shouldEchoFramesOfAnyLengthAndReportQueuedBytes(ConnectionKind kind, boolean encrypted) throws Exception {
+    @CsvSource({"INTERNAL, false, false", "INTERNAL, true, false", "INTERNAL, true, true", "CLIENT, true, false"})
+    void shouldEchoFramesOfAnyLengthAndReportQueuedBytes(ConnectionKind kind, boolean encrypted, boolean remote)
+            throws Exception {
+        if (remote) {
+            server.treatLoopbackAsRemote(3_000_000);
+            client.treatLoopbackAsRemote(3_000_000);
+        }
         NetworkSecurity security = encrypted ? createTlsNode("ca", LOOPBACK, VALID) : PLAINTEXT_NODE;
         startEchoServer(kind, security);
         Recorder recorder = connectClient(address, kind, security);

@@ -8,6 +8,7 @@ import io.beacon.coordinator.store.EmbeddedZooKeeper;
 import io.beacon.coordinator.store.ZooKeeperCredentials;
 import io.beacon.coordinator.store.ZooKeeperMonitor;
 import io.beacon.coordinator.store.ZooKeeperStore;
+import io.beacon.coordinator.store.ZooKeeperTls;
 import io.beacon.monitoring.NodeMonitor;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.ServerTls;
@@ -34,6 +35,7 @@ public final class CoordinatorServer implements AutoCloseable {
             Member member,
             byte[] clusterSecret,
             @Nullable ServerTls tls,
+            @Nullable ZooKeeperTls zooKeeperTls,
             NodeMonitor monitor,
             CoordinatorSettings settings) {
         String connectString = settings.zookeeperConnectString().isEmpty()
@@ -48,7 +50,7 @@ public final class CoordinatorServer implements AutoCloseable {
                 member.getName(),
                 connectString,
                 new ZooKeeperCredentials(
-                        clusterSecret, !settings.zookeeperConnectString().isEmpty()),
+                        clusterSecret, !settings.zookeeperConnectString().isEmpty(), zooKeeperTls),
                 settings.zookeeperRootPath(),
                 settings.zookeeperSessionTimeoutMillis());
         CoordinatorNode node =
@@ -61,7 +63,7 @@ public final class CoordinatorServer implements AutoCloseable {
                 node.getAdmin(),
                 monitor,
                 environmentThread);
-        ZooKeeperMonitor storeMonitor = new ZooKeeperMonitor(catalog.getMembers(Role.ZOOKEEPER));
+        ZooKeeperMonitor storeMonitor = new ZooKeeperMonitor(catalog.getMembers(Role.ZOOKEEPER), zooKeeperTls);
         node.setStoreProblemSource(storeMonitor::listProblems);
         node.start();
         return new CoordinatorServer(store, storeMonitor, adminServer);

@@ -150,7 +150,7 @@ class CoordinatorServerTest {
         for (Member member : catalog.getMembers(Role.ZOOKEEPER)) {
             running.put(
                     member.getName(),
-                    EmbeddedZooKeeper.start(catalog, member, directory.resolve(member.getName()), SECRET));
+                    EmbeddedZooKeeper.start(catalog, member, directory.resolve(member.getName()), SECRET, null));
         }
         for (Member member : catalog.getMembers(Role.COORDINATOR)) {
             NettyEnvironment environment = NettyEnvironment.start(member.getName());
@@ -161,6 +161,7 @@ class CoordinatorServerTest {
                             catalog,
                             member,
                             SECRET,
+                            null,
                             null,
                             new NodeMonitor(),
                             CoordinatorSettings.createDefault()))

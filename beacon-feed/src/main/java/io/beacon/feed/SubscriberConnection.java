@@ -166,7 +166,7 @@ final class SubscriberConnection implements ConnectionHandler {
     /** A feed that has just started may have missed the revocation of this key. */
     private boolean canReadOutcome(Subscription subscription, PairStream stream) {
         return subscription.nextSequence <= stream.getLastSequence()
-                && server.streams.getLinks().areAccessListsConfirmed();
+                && server.streams.getLinks().findConfirmedAccessLists() != null;
     }
 
     private void answerHeartbeat(Connection connection) {

@@ -1,5 +1,6 @@
 package io.beacon.fix;
 
+import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
@@ -23,11 +24,13 @@ public final class FixGateway {
      * What the FIX threads of one process share.
      *
      * @param catalogSource returns the newest catalog that the process has; any thread may call it
+     * @param accessSource likewise returns {@link GatewayNode#findConfirmedAccessLists} of a running shard
      */
     public record Context(
             Member self,
             long incarnation,
             Supplier<Catalog> catalogSource,
+            Supplier<@Nullable AccessLists> accessSource,
             ApiKeys apiKeys,
             GatewaySettings gatewaySettings,
             FixSettings settings,
@@ -36,10 +39,19 @@ public final class FixGateway {
                 Member self,
                 long incarnation,
                 Supplier<Catalog> catalogSource,
+                Supplier<@Nullable AccessLists> accessSource,
                 ApiKeys apiKeys,
                 GatewaySettings gatewaySettings,
                 FixSettings settings) {
-            this(self, incarnation, catalogSource, apiKeys, gatewaySettings, settings, ConcurrentHashMap.newKeySet());
+            this(
+                    self,
+                    incarnation,
+                    catalogSource,
+                    accessSource,
+                    apiKeys,
+                    gatewaySettings,
+                    settings,
+                    ConcurrentHashMap.newKeySet());
         }
     }
 
@@ -99,7 +111,13 @@ public final class FixGateway {
                         "AUTHENTICATION_FAILED retryable=false: Password (554) is not an API key of this cluster",
                         true);
             }
-            if (context.catalogSource().get().revokedSessionIds().contains(identity.sessionId())) {
+            // The session layer resends stored reports without the core, so it cannot rely on the core's check.
+            AccessLists access = context.accessSource().get();
+            if (access == null) {
+                throw new LogonException(
+                        "UNAVAILABLE retryable=true: the gateway has not reached a partition yet", true);
+            }
+            if (access.revokedSessionIds().contains(identity.sessionId())) {
                 throw new LogonException("KEY_REVOKED retryable=false: sessionId=" + identity.sessionId(), true);
             }
             for (int tag : new int[] {CustomTags.CANCEL_ON_DISCONNECT, CustomTags.INCLUDE_OUTCOMES}) {

@@ -145,6 +145,24 @@ class OrderEntryTest extends VenueTest {
         client.expectMessage("150=8|103=3|58=SESSION_ORDER_LIMIT...");
     }
 
+    /** A Logon that is answered could request the session's stored reports. */
+    @Test
+    void shouldRefuseARevokedKeyOnARestartedGatewayThatReachesNoCoordinator() {
+        client.disconnect();
+        venue.getProcess(venue.getGateway(1)).kill();
+        assertThat(venue.<Boolean>callAdmin(admin -> admin.revokeKey(1).isCompletedExceptionally()))
+                .isFalse();
+        List.of("coordinator-0", "partition-0", "partition-1")
+                .forEach(host -> venue.world.getNetwork().cut("gateway-1", host));
+        venue.startMember(venue.getGateway(1));
+        sendLogon(1, venue.createKey(1, 1), 2, "").expectMessage("35=5|34=0|58=UNAVAILABLE retryable=true...");
+
+        venue.world.getNetwork().heal("gateway-1", "partition-0");
+        venue.runForMillis(2000);
+
+        sendLogon(1, venue.createKey(1, 1), 2, "").expectMessage("35=5|34=0|58=KEY_REVOKED retryable=false...");
+    }
+
     @Test
     void shouldEndAndRefuseTheSessionOfARevokedKey() {
         assertThat(venue.<Boolean>callAdmin(admin -> admin.revokeKey(1).isCompletedExceptionally()))

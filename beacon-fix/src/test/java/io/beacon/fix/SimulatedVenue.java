@@ -170,7 +170,13 @@ final class SimulatedVenue implements AutoCloseable {
                 new FixGateway(
                                 environment,
                                 new FixGateway.Context(
-                                        member, incarnation, shard::getCatalog, apiKeys, gatewaySettings, settings),
+                                        member,
+                                        incarnation,
+                                        shard::getCatalog,
+                                        shard::findConfirmedAccessLists,
+                                        apiKeys,
+                                        gatewaySettings,
+                                        settings),
                                 0)
                         .start();
             }

@@ -1,9 +1,11 @@
 package io.beacon.gateway;
 
+import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Metric;
@@ -80,7 +82,8 @@ public final class GatewayNode {
                 new FeedLinks(environment, catalog, settings),
                 new TrafficReporter(clock));
         router = new Router(resources, catalog);
-        sessionManager = new SessionManager(resources, router, apiKeys);
+        sessionManager = new SessionManager(
+                resources, router, apiKeys, catalog.getMembers(Role.GATEWAY).size() > 1);
         binaryAdapter = new BinaryAdapter(sessionManager);
     }
 
@@ -134,6 +137,11 @@ public final class GatewayNode {
     /** Returns the newest catalog that this shard has received. Any thread may call it. */
     public Catalog getCatalog() {
         return newestCatalog;
+    }
+
+    /** Returns the newest lists, or null until a partition has had its turn to send newer ones. Any thread may call it. */
+    public @Nullable AccessLists findConfirmedAccessLists() {
+        return router.getPartitionLinks().findConfirmedAccessLists();
     }
 
     /** Sets the receiver of each catalog that a coordinator sends. */

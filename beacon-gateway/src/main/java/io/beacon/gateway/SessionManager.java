@@ -16,10 +16,14 @@ final class SessionManager {
     private final Router router;
     private final AccessControl accessControl;
     private final LoginScheduler loginScheduler;
+    private final IsolationDetector isolation;
+    private final boolean hasOtherGateway;
     private final CommandFields controlFields = new CommandFields();
 
-    SessionManager(ShardResources resources, Router router, ApiKeys apiKeys) {
+    SessionManager(ShardResources resources, Router router, ApiKeys apiKeys, boolean hasOtherGateway) {
         this.resources = resources;
+        this.hasOtherGateway = hasOtherGateway;
+        isolation = new IsolationDetector(router.getPartitionLinks());
         this.router = router;
         accessControl = new AccessControl(apiKeys);
         loginScheduler = new LoginScheduler(resources.settings());
@@ -61,8 +65,14 @@ final class SessionManager {
     /** Runs every {@link #TICK_MILLIS}. Timeouts count ticks, so a pause of this process disconnects no client. */
     void onTick() {
         List<Session> sessions = resources.sessionTable().copySessions();
+        boolean isolated = hasOtherGateway && isolation.checkIsolation();
         long totalBytes = 0;
         for (Session session : sessions) {
+            if (isolated && session.isAuthenticated()) {
+                session.disconnect(
+                        DisconnectReason.UNAVAILABLE,
+                        "the gateway reaches no partition: timeoutMillis=" + IsolationDetector.TIMEOUT_MILLIS);
+            }
             session.onTick();
             totalBytes += session.getBufferedBytes();
         }

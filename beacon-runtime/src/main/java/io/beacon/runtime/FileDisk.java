@@ -13,6 +13,8 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,13 +24,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A directory of the file system, locked so that no other node uses it. The lock ends with the process. Names that
- * start with a dot belong to the process, not to node logic, and are not listed.
+ * start with a dot belong to the process, not to node logic, and are not listed. Its subdirectories and files hold
+ * every account's orders, so only their owner can read them.
  */
 public final class FileDisk implements Disk, AutoCloseable {
     private static final String LOCK_FILE_NAME = ".lock";
     /** Closing any descriptor of a file releases the process's POSIX lock, so a second open must fail before that. */
     private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
+    private static final FileAttribute<?> OWNER_ONLY_DIRECTORY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+    private static final FileAttribute<?> OWNER_ONLY_FILE =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
+    private final Set<Path> durableDirectories = ConcurrentHashMap.newKeySet();
     private final Path root;
     private final FileChannel lockFile;
     private final BlockReclaimer reclaimer = new BlockReclaimer();
@@ -66,11 +75,13 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public DiskFile openFile(String path) throws IOException {
         Path file = resolvePath(path);
-        createDirectories(file.resolve("..").normalize());
+        prepareParent(file);
         AtomicReference<Path> openPath = new AtomicReference<>(file);
         openPaths.add(openPath);
         try {
-            return new OpenFile(FileChannel.open(file, CREATE, READ, WRITE), () -> openPaths.remove(openPath));
+            return new OpenFile(
+                    FileChannel.open(file, Set.of(CREATE, READ, WRITE), OWNER_ONLY_FILE),
+                    () -> openPaths.remove(openPath));
         } catch (IOException e) {
             openPaths.remove(openPath);
             throw e;
@@ -93,7 +104,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public void renameFile(String sourcePath, String targetPath) throws IOException {
         Path target = resolvePath(targetPath);
-        createDirectories(target.resolve("..").normalize());
+        prepareParent(target);
         Path source = resolvePath(sourcePath);
         Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
         openPaths.forEach(openPath -> openPath.updateAndGet(name -> name.equals(source) ? target : name));
@@ -159,6 +170,17 @@ public final class FileDisk implements Disk, AutoCloseable {
             return reclaimable ? FileChannel.open(file, WRITE, LinkOption.NOFOLLOW_LINKS) : null;
         } catch (IOException | UnsupportedOperationException e) {
             return null; // It is deleted in one step.
+        }
+    }
+
+    /** An existing directory is synced too, because an earlier process may have stopped right after creating it. */
+    private void prepareParent(Path path) throws IOException {
+        Path directory = path.resolve("..").normalize();
+        if (!directory.equals(root) && !(durableDirectories.contains(directory) && Files.isDirectory(directory))) {
+            prepareParent(directory);
+            Files.createDirectories(directory, OWNER_ONLY_DIRECTORY);
+            forceDirectory(directory.resolve("..").normalize());
+            durableDirectories.add(directory);
         }
     }
 

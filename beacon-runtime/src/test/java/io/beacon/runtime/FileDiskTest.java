@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +47,22 @@ class FileDiskTest {
             assertThat(directory.resolve("backup")).hasSize(FILE_BYTES);
             assertThat(directory.resolve("target")).hasSize(FILE_BYTES);
         }
+    }
+
+    @Test
+    void shouldRestrictNewFilesAndDirectoriesToTheirOwner() throws IOException {
+        try (FileDisk disk = FileDisk.open(directory)) {
+            disk.openFile("journal/wal/1").close();
+            disk.renameFile("journal/wal/1", "journal/archive/1");
+        }
+
+        assertThat(getPermissions("journal")).isEqualTo("rwx------");
+        assertThat(getPermissions("journal/archive")).isEqualTo("rwx------");
+        assertThat(getPermissions("journal/archive/1")).isEqualTo("rw-------");
+    }
+
+    private String getPermissions(String path) throws IOException {
+        return PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(path)));
     }
 
     private static DiskFile createFile(FileDisk disk, String path) throws IOException {

@@ -42,6 +42,24 @@ class GatewayAvailabilityTest {
         run.verifyRecovery();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"CUT", "CUT_OUTGOING", "CUT_INCOMING"})
+    void shouldMoveSessionsOffGatewayThatReachesNoOtherNode(NodeFault fault) {
+        for (Member gateway : gateways) {
+            run.world.runFor(5 * SECOND);
+            run.injectFault(gateway, fault, 3 * SECOND);
+            run.sendOrders(1);
+            run.world.runFor(1500 * MILLISECOND);
+
+            long ackCount = run.trader.getAckCount();
+            run.sendOrders(1);
+            run.world.runFor(100 * MILLISECOND);
+            assertThat(run.trader.getAckCount()).isEqualTo(ackCount + 1);
+        }
+        assertThat(run.trader.getConnectionLossCount()).isPositive();
+        run.verifyRecovery();
+    }
+
     @Test
     void shouldKeepOwnerThatHalfOfGatewaysReach() {
         run.injectFault(run.source, NodeFault.CUT, PERMANENT_NANOS, gateways.subList(0, 1));

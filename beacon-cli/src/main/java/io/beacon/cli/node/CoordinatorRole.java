@@ -24,6 +24,7 @@ final class CoordinatorRole implements NodeRole {
                         context.getMember(),
                         context.readSecret(),
                         context.getSecurity().serverTls(),
+                        context.createZooKeeperTls(),
                         context.getMonitor(),
                         settings));
     }

@@ -1,5 +1,6 @@
 package io.beacon.cli.node;
 
+import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Role;
@@ -65,6 +66,7 @@ final class GatewayRole implements NodeRole {
                 context.getMember(),
                 incarnation,
                 () -> getNewestCatalog(context),
+                this::findAccessLists,
                 context.createApiKeys(),
                 settings,
                 fixSettings);
@@ -74,6 +76,11 @@ final class GatewayRole implements NodeRole {
                     "gateway-fix-" + index,
                     environment -> new FixGateway(environment, fixContext, threadIndex).start());
         }
+    }
+
+    private @Nullable AccessLists findAccessLists() {
+        GatewayNode shard = anyShard.get();
+        return shard == null ? null : shard.findConfirmedAccessLists();
     }
 
     private Catalog getNewestCatalog(NodeContext context) {

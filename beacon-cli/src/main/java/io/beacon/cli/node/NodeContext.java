@@ -6,6 +6,7 @@ import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.ProcessSettings;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.store.ZooKeeperTls;
 import io.beacon.launcher.PidFile;
 import io.beacon.monitoring.MonitoringServer;
 import io.beacon.monitoring.NodeMonitor;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -110,6 +112,11 @@ public final class NodeContext {
 
     NetworkSecurity getSecurity() {
         return security;
+    }
+
+    @Nullable
+    ZooKeeperTls createZooKeeperTls() {
+        return ZooKeeperTls.createIfEnabled(file.getTls());
     }
 
     NodeMonitor getMonitor() {

@@ -19,6 +19,7 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one ZOOKEEPER member. It binds the member's host only: the quorum protocol at port, clients at port + 1 and the
@@ -54,9 +55,13 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
     }
 
     /** Starts the server in the background. It does not wait for a quorum. */
-    public static EmbeddedZooKeeper start(Catalog catalog, Member self, Path dataDirectory, byte[] clusterSecret)
+    public static EmbeddedZooKeeper start(
+            Catalog catalog, Member self, Path dataDirectory, byte[] clusterSecret, @Nullable ZooKeeperTls tls)
             throws IOException {
-        new ZooKeeperCredentials(clusterSecret, false).configureServer();
+        new ZooKeeperCredentials(clusterSecret, false, tls).configureServer();
+        if (tls != null) {
+            tls.configureServer();
+        }
         // ZooKeeper reads these only as system properties.
         System.setProperty("zookeeper.admin.enableServer", "false");
         System.setProperty("zookeeper.jmx.log4j.disable", "true");
@@ -70,7 +75,8 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
         Files.writeString(dataDirectory.resolve("myid"), getServerId(self) + "\n");
         QuorumPeerConfig config = new QuorumPeerConfig();
         try {
-            config.parseProperties(createProperties(catalog.getMembers(Role.ZOOKEEPER), self, dataDirectory));
+            config.parseProperties(
+                    createProperties(catalog.getMembers(Role.ZOOKEEPER), self, dataDirectory, tls != null));
         } catch (QuorumPeerConfig.ConfigException e) {
             throw new IOException("invalid ZooKeeper configuration: member=" + self.getName(), e);
         }
@@ -123,12 +129,14 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
         }
     }
 
-    private static Properties createProperties(List<Member> members, Member self, Path dataDirectory) {
+    private static Properties createProperties(
+            List<Member> members, Member self, Path dataDirectory, boolean encrypted) {
         Properties properties = new Properties();
         properties.setProperty("dataDir", dataDirectory.toAbsolutePath().toString());
-        properties.setProperty("clientPortAddress", self.host());
-        properties.setProperty(
-                "clientPort", Integer.toString(self.getClientAddress().port()));
+        String portKey = encrypted ? "secureClientPort" : "clientPort";
+        properties.setProperty("sslQuorum", Boolean.toString(encrypted));
+        properties.setProperty(portKey + "Address", self.host());
+        properties.setProperty(portKey, Integer.toString(self.getClientAddress().port()));
         // Sessions expire on a tick, so a short tick shortens leader failover. The two limits are in ticks.
         properties.setProperty("tickTime", "100");
         properties.setProperty("initLimit", "100");

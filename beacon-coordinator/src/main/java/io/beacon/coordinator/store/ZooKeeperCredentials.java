@@ -40,7 +40,10 @@ public final class ZooKeeperCredentials {
     private final String quorumPassword;
     private final boolean externalEnsemble;
 
-    public ZooKeeperCredentials(byte[] clusterSecret, boolean externalEnsemble) {
+    private final @Nullable ZooKeeperTls tls;
+
+    public ZooKeeperCredentials(byte[] clusterSecret, boolean externalEnsemble, @Nullable ZooKeeperTls tls) {
+        this.tls = tls;
         String clientLabel = externalEnsemble ? "beacon-zookeeper-external-1" : "beacon-zookeeper-client-1";
         clientPassword = HexFormat.of().formatHex(Hmac.deriveKey(clusterSecret, clientLabel));
         quorumPassword = HexFormat.of().formatHex(Hmac.deriveKey(clusterSecret, "beacon-zookeeper-quorum-1"));
@@ -59,6 +62,9 @@ public final class ZooKeeperCredentials {
             config.setProperty(ZKClientConfig.LOGIN_CONTEXT_NAME_KEY, section);
             config.setProperty(ZKClientConfig.ZK_SASL_CLIENT_CANONICALIZE_HOSTNAME, "false");
             config.setProperty(FIPS_MODE_PROPERTY, "false");
+        }
+        if (tls != null) {
+            tls.configureClient(config);
         }
         return builder.zkClientConfig(config).aclProvider(new RootAclProvider(rootPath));
     }

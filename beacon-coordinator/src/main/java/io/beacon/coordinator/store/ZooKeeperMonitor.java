@@ -14,6 +14,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +29,11 @@ public final class ZooKeeperMonitor implements AutoCloseable {
 
     private final Map<String, String> reasonsByMemberName = new ConcurrentSkipListMap<>();
     private final ScheduledExecutorService threads;
+    private final @Nullable ZooKeeperTls tls;
 
     @SuppressWarnings("FutureReturnValueIgnored") // close() ends the polling.
-    public ZooKeeperMonitor(List<Member> members) {
+    public ZooKeeperMonitor(List<Member> members, @Nullable ZooKeeperTls tls) {
+        this.tls = tls;
         threads = Executors.newScheduledThreadPool(members.size(), new DefaultThreadFactory("zookeeper-monitor", true));
         for (Member member : members) {
             reasonsByMemberName.put(member.getName(), "has not answered yet");
@@ -38,8 +42,8 @@ public final class ZooKeeperMonitor implements AutoCloseable {
     }
 
     /** Asks a member with the srvr command whether it serves requests. Returns null if it does. Blocks. */
-    public static @Nullable String findNotReadyReason(Address clientAddress) {
-        try (Socket socket = new Socket()) {
+    public static @Nullable String findNotReadyReason(Address clientAddress, @Nullable ZooKeeperTls tls) {
+        try (Socket socket = createSocket(tls)) {
             socket.connect(new InetSocketAddress(clientAddress.host(), clientAddress.port()), TIMEOUT_MILLIS);
             socket.setSoTimeout(TIMEOUT_MILLIS);
             socket.getOutputStream().write("srvr".getBytes(US_ASCII));
@@ -62,8 +66,20 @@ public final class ZooKeeperMonitor implements AutoCloseable {
         threads.shutdownNow();
     }
 
+    private static Socket createSocket(@Nullable ZooKeeperTls tls) throws IOException {
+        if (tls == null) {
+            return new Socket();
+        }
+        SSLSocket socket = (SSLSocket)
+                tls.getClientTls().getJdkContext().getSocketFactory().createSocket();
+        SSLParameters parameters = socket.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        socket.setSSLParameters(parameters);
+        return socket;
+    }
+
     private void pollMember(Member member) {
-        String reason = findNotReadyReason(member.getClientAddress());
+        String reason = findNotReadyReason(member.getClientAddress(), tls);
         if (reason == null) {
             reasonsByMemberName.remove(member.getName());
         } else {

@@ -34,7 +34,7 @@ class ZooKeeperCredentialsTest {
     @Test
     void shouldAdmitOnlyClientsWithTheSecretToAnEmbeddedMember(@TempDir Path directory) throws Exception {
         Catalog catalog = new Catalog(0, List.of(member), List.of(), 1, List.of(), List.of());
-        try (EmbeddedZooKeeper server = EmbeddedZooKeeper.start(catalog, member, directory, SECRET);
+        try (EmbeddedZooKeeper server = EmbeddedZooKeeper.start(catalog, member, directory, SECRET, null);
                 CuratorFramework owner = createClient(SECRET, false, "/beacon");
                 CuratorFramework otherCluster = createClient(OTHER_SECRET, false, "/beacon");
                 CuratorFramework withoutSasl = createClient(SECRET, true, "/beacon")) {
@@ -80,7 +80,7 @@ class ZooKeeperCredentialsTest {
     }
 
     private CuratorFramework createClient(byte[] secret, boolean externalEnsemble, String rootPath) {
-        return new ZooKeeperCredentials(secret, externalEnsemble)
+        return new ZooKeeperCredentials(secret, externalEnsemble, null)
                 .configureClient(CuratorFrameworkFactory.builder(), rootPath)
                 .connectString(member.getClientAddress().toString())
                 .ensembleTracker(false)
