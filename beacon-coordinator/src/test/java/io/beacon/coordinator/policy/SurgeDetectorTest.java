@@ -15,6 +15,7 @@ class SurgeDetectorTest {
     private long firstHotMillis = -1;
     private double addedOrderFraction;
     private boolean overloadsOthers;
+    private boolean saturatedWithoutDelay;
     private boolean marketActive;
     private boolean dominant = true;
 
@@ -52,6 +53,15 @@ class SurgeDetectorTest {
 
         addSamples(900_000, 1_000);
         assertThat(firstHotMillis).isEqualTo(17_075);
+    }
+
+    @Test
+    void shouldConfirmASaturationWithoutAQueueDelayAfterThreeReports() {
+        addSamples(50_000, 2_000);
+        saturatedWithoutDelay = true;
+        addSamples(900_000, 1_000);
+
+        assertThat(firstHotMillis).isEqualTo(2_075);
     }
 
     @Test
@@ -141,7 +151,7 @@ class SurgeDetectorTest {
                     load,
                     dominant,
                     overloadsOthers,
-                    overloadsOthers,
+                    overloadsOthers || saturatedWithoutDelay,
                     marketActive));
             if (firstHotMillis < 0 && detector.getState().isHot()) {
                 firstHotMillis = nowMillis;
