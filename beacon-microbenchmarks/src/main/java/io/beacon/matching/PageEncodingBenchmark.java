@@ -5,43 +5,28 @@ import static io.beacon.matching.PageAllocator.PAGE_LENGTH;
 import io.beacon.microbenchmarks.BeaconDriver;
 import io.beacon.microbenchmarks.BookShape;
 import io.beacon.microbenchmarks.CommandStream;
+import io.beacon.microbenchmarks.SingleShotBenchmark;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import net.jpountz.lz4.LZ4Factory;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.openjdk.jmh.annotations.Benchmark;
-import org.openjdk.jmh.annotations.BenchmarkMode;
-import org.openjdk.jmh.annotations.Fork;
 import org.openjdk.jmh.annotations.Measurement;
-import org.openjdk.jmh.annotations.Mode;
 import org.openjdk.jmh.annotations.OutputTimeUnit;
 import org.openjdk.jmh.annotations.Param;
-import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
-import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
 
 /**
  * Compares the snapshot's page encoding with the alternatives in journal/snapshot-encoding.md, over all pages of a book.
  * It is in the matcher's package because pages are not public.
  */
-@State(Scope.Thread)
-@BenchmarkMode(Mode.SingleShotTime)
 @OutputTimeUnit(TimeUnit.MILLISECONDS)
 @Warmup(iterations = 3)
 @Measurement(iterations = 5)
-@Fork(
-        value = 3,
-        jvmArgs = {
-            "-Xms4g",
-            "-Xmx4g",
-            "-XX:MaxDirectMemorySize=8g",
-            "-XX:+UseParallelGC",
-            "-XX:+UseTransparentHugePages"
-        })
 @SuppressWarnings("NullAway.Init") // JMH assigns the parameters and calls the setup methods.
-public class PageEncodingBenchmark {
+public class PageEncodingBenchmark extends SingleShotBenchmark {
     private static final int CHURN_COMMAND_COUNT = 4_000_000;
 
     public enum Encoding {

@@ -6,37 +6,21 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.openjdk.jmh.annotations.Benchmark;
-import org.openjdk.jmh.annotations.BenchmarkMode;
-import org.openjdk.jmh.annotations.Fork;
 import org.openjdk.jmh.annotations.Level;
 import org.openjdk.jmh.annotations.Measurement;
-import org.openjdk.jmh.annotations.Mode;
 import org.openjdk.jmh.annotations.OperationsPerInvocation;
 import org.openjdk.jmh.annotations.OutputTimeUnit;
 import org.openjdk.jmh.annotations.Param;
-import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
-import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.TearDown;
 import org.openjdk.jmh.annotations.Warmup;
 
 /** The matcher's time per command while another thread encodes a snapshot, paced to end with the last command. */
-@State(Scope.Thread)
-@BenchmarkMode(Mode.SingleShotTime)
 @OutputTimeUnit(TimeUnit.NANOSECONDS)
 @Warmup(iterations = OpenSnapshotBenchmark.ITERATION_COUNT)
 @Measurement(iterations = OpenSnapshotBenchmark.ITERATION_COUNT)
-@Fork(
-        value = 3,
-        jvmArgs = {
-            "-Xms4g",
-            "-Xmx4g",
-            "-XX:MaxDirectMemorySize=8g",
-            "-XX:+UseParallelGC",
-            "-XX:+UseTransparentHugePages"
-        })
 @SuppressWarnings("NullAway.Init") // JMH assigns the parameters and calls the setup methods.
-public class OpenSnapshotBenchmark {
+public class OpenSnapshotBenchmark extends SingleShotBenchmark {
     static final int ITERATION_COUNT = 5;
 
     private static final int COMMAND_COUNT = 1_000_000;

@@ -9,36 +9,20 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import org.openjdk.jmh.annotations.Benchmark;
-import org.openjdk.jmh.annotations.BenchmarkMode;
-import org.openjdk.jmh.annotations.Fork;
 import org.openjdk.jmh.annotations.Level;
 import org.openjdk.jmh.annotations.Measurement;
-import org.openjdk.jmh.annotations.Mode;
 import org.openjdk.jmh.annotations.OutputTimeUnit;
 import org.openjdk.jmh.annotations.Param;
-import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
-import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.TearDown;
 import org.openjdk.jmh.annotations.Warmup;
 
 /** The costs of a snapshot of a book that has churned. The setup prints its bytes per order, in memory and encoded. */
-@State(Scope.Thread)
-@BenchmarkMode(Mode.SingleShotTime)
 @OutputTimeUnit(TimeUnit.MICROSECONDS)
 @Warmup(iterations = 3)
 @Measurement(iterations = 5)
-@Fork(
-        value = 3,
-        jvmArgs = {
-            "-Xms4g",
-            "-Xmx4g",
-            "-XX:MaxDirectMemorySize=8g",
-            "-XX:+UseParallelGC",
-            "-XX:+UseTransparentHugePages"
-        })
 @SuppressWarnings("NullAway.Init") // JMH assigns the parameters and calls the setup methods.
-public class SnapshotBenchmark {
+public class SnapshotBenchmark extends SingleShotBenchmark {
     private static final int CHURN_COMMAND_COUNT = 4_000_000;
     private static final int BURST_COMMAND_COUNT = 20_000;
     private static final int MAX_ITERATION_COUNT = 50;
