@@ -1,0 +1,43 @@
+# Design review
+
+A model that wrote none of the code read the main source of every module and a sample of the tests. It looked for repeated
+logic, unused code, files with several jobs, and code that a dependency already provides. It also gave the parsers of the
+cluster file, scenarios and key files about 90 variants of valid input.
+
+## Defects
+
+| Defect | Now |
+|---|---|
+| `bench` replaced a `report.json` or `report.html` that it had not written. | It refuses. |
+| A node's disk could be copied before `SIGSTOP` had taken effect. | `LocalCluster` waits for it. |
+| `partition add` accepted `HOST:PORT` as a host. | An error. |
+| A no-break space became part of a YAML value, or was reported on another line. | An error with its line. |
+| A path that starts with `~` created a directory of that name. | An error. |
+| The coordinator accepted negative timeouts and a `surge_factor` of NaN. | An error. |
+| The architecture guide's path of an order led to classes that only connect components. | Two tables name the methods for one order and one migration, and a test checks the names. |
+
+## Structure
+
+| Before | Now |
+|---|---|
+| Four integration tests each ran a scenario and checked its report. | `TestCommands.runPassingScenario`. All of them now also check for foreign commands and leftover processes. |
+| `RandomScenario` chose faults, requests, targets and their schedule. | Four classes. Seeds 1 to 8 kept their trace hashes. |
+| FIX and WebSocket each indexed the catalog's pairs. | `PairIndex` |
+| The partition and the journal each copied record ranges and checked a seal. | `RecordQueue` and `JournalClient` |
+| The launcher, the CLI and the bench repeated signals, readiness checks, port checks and table formatting. | One implementation of each |
+| Thread factories and directory copies were written by hand. | Netty and Commons IO, which the release already contained |
+| Simulation tests repeated up to 17 positional settings to change one. | `TestPlans` takes the changed settings by name. |
+
+## Not changed
+
+| Finding | Reason |
+|---|---|
+| The FIX and WebSocket tests each have a `SimulatedVenue`. | They differ in clock and topology, and sharing needs a test artifact. |
+| Three classes check ranges: `Checks`, `SettingChecks` and `CatalogParser`. | Their value types and message forms differ. |
+| Several class names occur in two modules, such as `CatchUp` and `RateLimiter`. | The classes do different jobs, and the architecture guide names the module. |
+| The reference matcher and the independent checker repeat the matching rules. | They must share no code with the matcher. |
+| Only tests write the history's `LOGIN` and `LOGOUT` records. | They are part of a stored format. |
+| `OrderBook` and `HashIndex` extend their page tables. | It is part of a measured speed-up of the matcher. |
+| Settings records have positional constructors. | Users give them by name, and the defaults are checked against the documentation. |
+| Symbols that differ only in case are valid in the cluster file, but not in `pair add`. | The stricter rule would reject existing files. |
+| Methods such as `start`, `close` and `poll` have no noun. | They follow the conventions of the JDK and of Agrona. |
