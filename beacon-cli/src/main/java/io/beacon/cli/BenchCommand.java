@@ -62,7 +62,7 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--scale",
             paramLabel = "FACTOR",
-            description = "Multiply the rates and preloads by a factor up to 1. The report labels the run as reduced.")
+            description = "Multiply the rates and preloads by a factor up to 10. Below 1, the run is labelled reduced.")
     double loadScale = 1;
 
     @Option(

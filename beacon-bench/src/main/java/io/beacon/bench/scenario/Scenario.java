@@ -59,7 +59,7 @@ public final class Scenario {
 
     /** Multiplies the rates, the preloads and the CPU of restricted nodes by factor. Call it before the run. */
     public void scaleLoad(double factor) {
-        requireRange("--scale", factor, 0.0001, 1);
+        requireRange("--scale", factor, 0.0001, 10);
         loadScale *= factor;
         for (Flow flow : flows) {
             flow.perSecond *= factor;
@@ -68,7 +68,7 @@ public final class Scenario {
         surges.forEach(surge -> surge.perSecond *= factor);
         preloads.forEach(preload -> preload.orderCount = (int) Math.max(1, Math.round(preload.orderCount * factor)));
         for (Fault fault : faults) {
-            fault.cpuFraction *= factor;
+            fault.cpuFraction = Math.min(1, fault.cpuFraction * factor);
             fault.replayPerSecond = fault.replayPerSecond == null ? null : fault.replayPerSecond * factor;
         }
     }
