@@ -4,6 +4,8 @@ import io.beacon.matching.PageAllocator;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Keeps enough touched pages free that neither book growth, copy-on-write nor an incoming snapshot takes a page fault on
@@ -18,6 +20,7 @@ final class MemoryReserve {
     private final PageAllocator allocator;
     private final PairTable pairs;
     private final Worker worker;
+    private final List<QueueReserve> queueReserves = new ArrayList<>();
     private final long baseBytes;
     private final long idleBytes;
     private long expectedPairBytes;
@@ -38,8 +41,9 @@ final class MemoryReserve {
 
     void reserveQueues(RecordQueue.ChunkPool entryPool, RecordQueue.ChunkPool outcomePool) {
         int recordCount = (int) (idleBytes / MEBIBYTE) * RECORDS_PER_MEBIBYTE;
-        entryPool.reserveRecords(recordCount / 2);
-        outcomePool.reserveRecords(recordCount);
+        int minFreeCount = (int) (baseBytes / MEBIBYTE) * RECORDS_PER_MEBIBYTE / 2;
+        queueReserves.add(new QueueReserve(entryPool, worker, recordCount / 2, minFreeCount / 2));
+        queueReserves.add(new QueueReserve(outcomePool, worker, recordCount, minFreeCount));
     }
 
     /** Makes an empty partition ready for a pair of this size, so that its migration does not wait for page faults. */
@@ -57,6 +61,7 @@ final class MemoryReserve {
 
     /** Starts to fill the reserve, in steps, if it is short. */
     void refill() {
+        queueReserves.forEach(QueueReserve::refill);
         if (reserving || isFilled()) {
             return;
         }

@@ -2,6 +2,7 @@ package io.beacon.protocol;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -16,6 +17,7 @@ public final class RecordQueue {
         private final ArrayDeque<UnsafeBuffer> freeChunks = new ArrayDeque<>();
         private final int recordLength;
         private final int chunkShift;
+        private int chunkCount;
 
         /** Each chunk holds 2^chunkShift records. */
         public ChunkPool(int recordLength, int chunkShift) {
@@ -23,19 +25,32 @@ public final class RecordQueue {
             this.chunkShift = chunkShift;
         }
 
-        /** Allocates and touches chunks until the free ones hold recordCount records. */
-        public void reserveRecords(int recordCount) {
-            while ((long) freeChunks.size() << chunkShift < recordCount) {
-                freeChunks.push(allocateChunk());
+        public long getFreeRecordCount() {
+            return (long) freeChunks.size() << chunkShift;
+        }
+
+        public long getUsedRecordCount() {
+            return (long) (chunkCount - freeChunks.size()) << chunkShift;
+        }
+
+        /** Returns touched memory for {@link #addMemory}, for at least recordCount records. Callable from any thread. */
+        public ByteBuffer allocateMemory(int recordCount) {
+            return ByteBuffer.allocateDirect(BitUtil.align(recordCount, 1 << chunkShift) * recordLength);
+        }
+
+        public void addMemory(ByteBuffer memory) {
+            int chunkLength = recordLength << chunkShift;
+            for (int offset = 0; offset < memory.capacity(); offset += chunkLength) {
+                freeChunks.addLast(new UnsafeBuffer(memory, offset, chunkLength));
+                chunkCount++;
             }
         }
 
-        private UnsafeBuffer allocateChunk() {
-            return new UnsafeBuffer(ByteBuffer.allocateDirect(recordLength << chunkShift));
-        }
-
         private UnsafeBuffer acquireChunk() {
-            return freeChunks.isEmpty() ? allocateChunk() : freeChunks.pop();
+            if (freeChunks.isEmpty()) {
+                addMemory(allocateMemory(1));
+            }
+            return freeChunks.pop();
         }
     }
 
