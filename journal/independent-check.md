@@ -1,4 +1,4 @@
-# Independent check on separate machines
+# Independent check
 
 ## Problem
 
@@ -9,23 +9,32 @@ agreed with the product on its first run, so `docs/matching-rules.md` was suffic
 
 ## Promises
 
-| # | Promise | Source | How it was checked |
+Runs 1 to 7 used only the binary protocol without TLS. They checked promises 1 to 8 and 11 to 13, and the effect of the entries
+of promise 10. The [third check](#third-check-three-protocols-tls-and-market-data) covers the rest.
+
+| # | Promise | Source | How it is checked |
 |---|---|---|---|
-| 1 | An acknowledged order is durable, and is in the stream exactly once | Mission 1 | Every received report equals the stream, byte for byte, also after both feeds regenerated from empty disks |
+| 1 | An acknowledged order is durable on 2 of 3 replicas, and is in the stream exactly once | Mission 1 | Every received report equals the stream, also after a power loss of all machines that empties one journal disk, and after both feeds regenerated from empty disks |
 | 2 | One gap-free sequence per pair | Mission 2 | Every subscriber, across reconnects |
 | 3 | Replay gives identical trades, in price-time priority | Mission 2, matching rules | The Python matcher on every outcome; `beacon replay` |
-| 4 | One emitter per epoch; no entry in a sealed epoch | Mission 3, invariants 4 and 5 | Every frame, `EPOCH_START` and `SEAL` |
+| 4 | One emitter per epoch; no entry in a sealed epoch | Mission 3, invariants 4 and 5 | Every binary frame and WebSocket report, `EPOCH_START` and `SEAL` |
 | 5 | No outcome is retracted, and all copies are identical | Mission 3, invariant 10 | Sessions, two subscribers, and a final reread |
 | 6 | No command is dropped; errors are retryable | Mission 4 | One result per command, before its resume completes |
-| 7 | Results in submission order, acks before fills, each report once | Mission 4, binary protocol | Result order and chains |
+| 7 | Results in submission order, acks before fills, each report once | Mission 4, invariant 9 | Result order and chains |
 | 8 | A refusal is definite; commands are sequenced in order and as sent | Invariants 6 to 8 | The stream against the sent commands |
-| 9 | Cutover delay has a p99 under 50 ms | Mission 4 | **Not checked** |
-| 10 | Cancel-on-disconnect cancels when a login ends | Binary protocol | Only the effect of the entries, **not that they are written** |
+| 9 | Cutover delay has a p99 under 50 ms | Mission 4 | Measured at the recorded sessions, in runs without faults |
+| 10 | Cancel-on-disconnect cancels when a login ends, and only with the flag | Binary protocol, WebSocket, FIX | Sessions stay away for up to 8 s. No order may outlive its login by 5 s of trading, or be open at the next login's command |
 | 11 | Recovery from crashes and power loss needs only a restart | Journal, operations | No unresolved command at the end of a run |
-| 12 | An empty replica catches up; a full disk is reported and recovers; feeds regenerate | Journal, architecture | Runs 3 and 4 |
-| 13 | Trading continues without coordinators and ZooKeeper | Operations | Run 2: no result waited 1 s during that outage |
+| 12 | An empty replica catches up; a full disk is reported and recovers; feeds regenerate | Journal, architecture | Wiped nodes of every role; full disks in runs 3, 4, 6 and 7 |
+| 13 | Trading continues without coordinators and ZooKeeper | Operations | No stall during such an outage |
+| 14 | A resume on any gateway gives each unresolved command's true result and every missed report | Guarantees, binary protocol, WebSocket | Promises 6 to 8 across gateway faults, and across deliberate disconnects with up to 100 commands in flight |
+| 15 | WebSocket reports have the outcome's exact values | WebSocket | Each report is decoded and compared with the stream, field by field |
+| 16 | FIX sequence numbers continue on every gateway; a resend returns the original, however old; a resent request runs once | FIX | Every copy of each `MsgSeqNum`, random requests for old ranges, and one answer per request |
+| 17 | FIX reports describe the outcomes in order, and a session keeps its orders' state | FIX | Standard fields against the chain, without `IncludeOutcomes`; status requests against earlier reports |
+| 18 | After each market data message the book equals the matcher's; each trade appears once; both continue on any feed | Market data | Level totals and trades derived from the stream, across resumes and new snapshots |
+| 19 | With TLS, all of this holds, and clients can verify the certificate | Security | Python's default verification of the chain and host name; `between_nodes` on |
 
-## Set-up
+## Set-up of runs 1 to 5
 
 14 virtual machines with 2 to 8 cores: 3 journal replicas, 2 partitions, 1 spare, 2 gateways, 2 feeds, 3 with a
 coordinator and ZooKeeper, and 1 for the clients, which had no faults. Links were authenticated, without TLS. A power
@@ -35,7 +44,7 @@ loss killed a machine's processes and discarded its unsynced writes; it did not 
 Nine recording sessions on seven accounts sent 250 commands/s each, on the hot pair and three others.
 `beacon bench --attach` added 8,000 to 20,000 commands/s on the hot pair for parts of runs 2 to 4, with 150,000 preloaded orders.
 
-## Runs
+## Runs 1 to 5
 
 | Run | Commit | Seed | Faults | Recorded commands | Result |
 |---|---|---|---|---|---|
@@ -59,7 +68,7 @@ after runs 3 and 4, and on the hot pair after run 5. The four `bench` runs (4.3 
 | Both shared partitions cut off from the journal for 6 s | 6.5 s; the spare did not take over in that time |
 | A paused gateway | 3.1 s, which is the client's own timeout |
 
-## Findings
+## Findings of runs 1 to 5
 
 1. **The cluster did not start after its first power loss** (run 1). ZooKeeper does not sync its initial `snapshot.0`.
    Two members had an empty file and a synced log, and exited at every start with `No snapshot found, but there are log
@@ -153,3 +162,89 @@ Neither affects a promise's safety, and neither was fixed at d463b38.
 - Commits after d463b38, and the default `segment_bytes` and `warm_up_millis`.
 - Promises 9, 10 and 13, pauses, a replaced machine, and loads above 12,000 commands/s or books above about 55,000 orders.
 - More than one journal group, torn blocks, and everything in the last item of the previous list of gaps.
+
+## Third check: three protocols, TLS and market data
+
+A third author extended the tool from the protocol docs, without reading the implementation. The docs were sufficient: the
+binary, WebSocket and market data checks agreed with the product on their first run. FIX needed two corrections, both in the
+tool (see the mistakes below).
+
+Twelve sessions, four per protocol, sent 100 commands/s each. Two pairs of them shared an account, and three had
+cancel-on-disconnect. `beacon bench --attach` added `surge.yaml` on 6 pairs. The five other pairs migrated all the time.
+
+| Set-up | Machines | Faults |
+|---|---|---|
+| One machine | One 8-core virtual machine with 17 nodes and all clients, so it was often saturated; `warm_up_millis` 1,000 | `run-local`: SIGKILL, SIGSTOP or an emptied disk, of one to three nodes. Half of the faults hit a partition just after a migration of the hot pair was requested. |
+| Cluster | 16 virtual machines with 2 to 8 cores, a round trip of about 3 ms, default settings | Power loss, network cuts, delay and slow disks, listed below. The hot pair also migrated every few seconds. |
+
+Each run started from empty disks. It ended with `beacon replay` of every pair, and a reread of every stream, for which both
+feeds had lost their disks, except in run 20. The Python matcher reproduced every outcome.
+
+### First round
+
+| Run | Set-up | Commit | Seed | Surge per second | Faults | Recorded commands | Outcomes | Handoffs | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 8 | One machine | de35f11 | 81232 | 30,000 | 11 | 186,081 | 4,806,363 | 351 | 25, the tool's mistake |
+| 9 | One machine, TLS | de35f11 | 81233 | 30,000 | 8 | 180,712 | 4,693,861 | 297 | 18, the tool's mistake |
+| 10 | One machine, TLS | de35f11 | 554412 | 20,000 | 1 | 117,660 | 3,106,954 | 172 | 0 |
+| 11 | One machine | de35f11 | 554413 | 20,000 | 4 | 136,115 | 3,173,424 | 304 | 0 |
+| 12 | One machine, TLS | de35f11 | 733192 | 20,000 | 18 | 288,496 | 3,399,924 | 461 | 0 |
+| 13 | One machine | de35f11 | 733193 | 20,000 | 38 | 296,246 | 3,581,500 | 637 | 0 |
+| 14 | One machine | d845f18 | 2290172 | 20,000 | 23 | 230,975 | 3,450,792 | 438 | 0 |
+| 15 | One machine, TLS | d845f18 | 2290173 | 20,000 | 19 | 244,400 | 3,397,324 | 411 | 0 |
+| 16 | One machine, TLS | 17c58c3 | 6094412 | 20,000 | 15 | 208,446 | 3,365,447 | 298 | 0 |
+| 17 | One machine | 17c58c3 | 6094413 | 20,000 | 19 | 197,182 | 3,253,271 | 346 | 0 |
+| 18 | Cluster, TLS | de35f11 | 90417731 | 30,000 | 15 | 241,779 | 7,861,596 | 875 | 0 |
+| 19 | Cluster | d845f18 | 38811207 | 20,000 | 15 | 277,430 | 5,536,997 | 1,169 | 0 |
+| 20 | Cluster, TLS | 6e4404b | 71550924 | 100,000 | 0 | 55,092 | 4,009,002 | 172 | 0 |
+| 21 | Cluster | 6e4404b | 15902266 | 60,000 | 10 | 115,891 | 6,104,226 | 378 | 0; see finding 10 |
+
+- Run 18: power loss of single nodes, of each whole role except the partitions, and twice of the whole cluster; one emptied replica.
+- Run 19: 9 network cuts, among them a split of every role into two sides; 10 to 20 ms of delay with 1% loss; a paused gateway;
+  a power loss of the whole cluster while two journal disks ran at 60 IOPS, after which the third, fast disk was emptied.
+- Run 20 measures promise 9. Over all handoffs, the recorded sessions' cutover p99 was **61 ms** (p50 18 ms), which includes
+  FIX's three commits and the Python client. `bench` measured 22 to 57 ms on the hot pair's 11 migrations, three of them above
+  50 ms, and a p99 of 40 ms before the surge.
+- Run 21: delay, then 9 power losses in 40 s, the last of all partitions.
+
+**A control run shows that the whole set-up can fail.** One replica was cut off for 3 s, all machines lost power, and the
+other two journal disks were emptied, which is outside the fault model. Beacon (6e4404b) refused to continue and named the cause.
+The checker reported 941 `unresolved`. After `declare-lost --accept-data-loss` it also reported 12 `retracted` and 14,076
+`different_content`.
+
+| Fault on the cluster | Longest wait, restart included |
+|---|---|
+| Power loss of one partition or replica, or of all coordinators with ZooKeeper | Under 1 s; 1.6 s under delay and loss |
+| Power loss of one gateway | 2.1 s |
+| Power loss of both feeds | 7.2 s, only for sessions that resumed |
+| Power loss of both gateways; all replicas; all partitions | 7.7 s; 9.1 s; 9.7 s |
+| Power loss of the whole cluster | 12.6 to 13.9 s |
+| A gateway is cut off or paused | The client's own timeout of 2, 5 or 10 s |
+
+### Findings
+
+None of them lost, repeated or reordered a command.
+
+6. **A FIX logon whose resume waits is disconnected as silent** (run 12). While both feeds were down, the gateway answered
+   the `Logon`, processed no further message, and closed the socket after 2.4 heartbeat intervals, although the client was
+   sending. It sent no `Logout` and logged nothing. This repeated until a feed was back.
+7. **A resume needs a feed, even for reports that are milliseconds old**, as `docs/guarantees.md` says. In run 12 both feeds
+   were down for 15 s, and resumes completed only 10 to 12.5 s after their return: a stall of 24 s. The machine was saturated,
+   and two partitions were killed in that time.
+8. **The first FIX logon on a restarted gateway is slow**: 2.2 to 3.1 s on the saturated machine with TLS, against 0.1 s later.
+9. **Quiet pairs were throttled with a lag of 5 entries** (run 19), as in finding 4, and 9 migrations aborted under delay. At
+   6e4404b there was 1 throttle in 172 migrations without faults. Under delay there were 9 in 14 s, and no such abort.
+10. **`beacon bench --attach` reported 4 false violations** (run 21). Its load ended while a pair had no owner. When the pair
+    returned, a recorded session filled three of its orders, and it received those reports after its stream recording had
+    ended. Both the live and the regenerated stream have all three, with identical values.
+
+### Mistakes
+
+- The FIX workload replaced market orders without a `Price`, which the gateway rightly rejects: the 43 `permanent_refusal`
+  of runs 8 and 9. The checker also did not know that the `ClOrdID` of a failed replace still identifies its order. With that
+  corrected, the same recordings had no other violation.
+- The fault injector kept asking a former leader whether the cluster was ready, so runs 10 and 11 ended after few faults.
+- A first attempt at run 18 was discarded unchecked, because the restart script took killed processes for running ones and
+  left most nodes down. It was repeated with the same seeds. A first attempt at run 20 had no surge, because its scenario
+  file was invalid; it had no violation.
+- Until run 15, and in runs 18 and 19, a resume without unresolved commands did not count as a stall.
