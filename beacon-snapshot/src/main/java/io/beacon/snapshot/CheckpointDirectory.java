@@ -16,6 +16,8 @@ final class CheckpointDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointDirectory.class);
     private static final String TEMPORARY_SUFFIX = ".tmp";
 
+    private static final int MAX_GAP_FACTOR = 3;
+
     private final Disk disk;
     private final Worker writer;
     private final int retainedCount;
@@ -65,15 +67,24 @@ final class CheckpointDirectory {
         return checkpointsByPair.getOrDefault(pairId, List.of());
     }
 
-    /** Lists a durable checkpoint, and only then deletes the oldest ones beyond retainedCount. */
+    /**
+     * Lists a durable checkpoint, and only then thins those before the newest retainedCount. No gap grows beyond
+     * MAX_GAP_FACTOR times its distance from the newest, so regenerating an outcome takes time in proportion to its age
+     * instead of the length of the log, and the number of files grows with the logarithm of that length.
+     */
     void addCheckpoint(CheckpointId id) {
         List<CheckpointId> checkpoints = checkpointsByPair.computeIfAbsent(id.pairId(), pairId -> new ArrayList<>());
         if (!checkpoints.contains(id)) {
             checkpoints.add(id);
             checkpoints.sort(Comparator.comparingLong(CheckpointId::appliedSequence));
         }
-        while (checkpoints.size() > retainedCount) {
-            deleteCheckpoint(checkpoints.get(0));
+        long newestSequence = checkpoints.get(checkpoints.size() - 1).appliedSequence();
+        for (int index = checkpoints.size() - retainedCount - 1; index >= 0; index--) {
+            long previousSequence = index == 0 ? 0 : checkpoints.get(index - 1).appliedSequence();
+            long nextSequence = checkpoints.get(index + 1).appliedSequence();
+            if (nextSequence - previousSequence <= MAX_GAP_FACTOR * (newestSequence - nextSequence)) {
+                deleteCheckpoint(checkpoints.get(index));
+            }
         }
     }
 

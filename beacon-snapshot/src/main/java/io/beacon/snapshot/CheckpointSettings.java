@@ -6,7 +6,8 @@ import static io.beacon.cluster.SettingChecks.requirePositive;
 /**
  * The settings of a {@link CheckpointServer}.
  *
- * @param retainedCount checkpoints kept per pair; at least 2, so that a damaged one has a fallback
+ * @param retainedCount consecutive checkpoints kept per pair, before which they are thinned; at least 2, so that a
+ *     damaged one has a fallback
  * @param syncIntervalBytes bytes written between two syncs, which bounds how long a write-ahead log sync on the same
  *     disk can wait behind a checkpoint
  * @param maxWriteBytesPerSecond the limit for all checkpoints together, or 0 for none

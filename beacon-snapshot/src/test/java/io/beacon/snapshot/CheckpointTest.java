@@ -164,16 +164,22 @@ class CheckpointTest {
     }
 
     @Test
-    void shouldRetainNewestCheckpoints() {
+    void shouldRetainNewestCheckpointsAndLogarithmicallyManyOlderOnes() {
         servers[0].kill();
-        for (int i = 0; i < 4; i++) {
+        for (int i = 0; i < 64; i++) {
             storeNextCheckpoint();
         }
         long fallbackHash = state.getStateHash();
         storeNextCheckpoint();
         world.runFor(MILLISECONDS.toNanos(100));
 
-        assertThat(listFiles()).hasSize(2 * SETTINGS.retainedCount());
+        assertThat(listFiles()).hasSizeLessThanOrEqualTo(2 * (SETTINGS.retainedCount() + 7));
+        for (int age = 200; age <= 6400; age *= 2) {
+            long sequence = state.getOutcomeSequence() - age;
+            assertThat(sequence - loadCheckpoint(sequence).getOutcomeSequence())
+                    .as("outcomes to replay at age=%d", age)
+                    .isLessThanOrEqualTo(3L * age);
+        }
         assertThat(loadCheckpoint(state.getOutcomeSequence() - 1).getStateHash())
                 .isEqualTo(fallbackHash);
     }
