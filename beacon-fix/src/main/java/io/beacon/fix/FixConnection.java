@@ -116,7 +116,7 @@ final class FixConnection implements ConnectionHandler {
             abortConnection("LOGIN_TIMEOUT retryable=true: no progress for logonTimeoutMillis="
                     + acceptor.settings.logonTimeoutMillis());
         } else if (session != null) {
-            session.onTick();
+            session.onTick(heldMessage != null);
         }
     }
 

@@ -80,6 +80,8 @@ public final class FixGateway {
     }
 
     public void start() {
+        // A gateway's first Logon often follows another gateway's failure, and must not wait for the dictionary.
+        var unused = QuickFixSessions.getDictionary();
         acceptor.listenAt(context.self().getFixAddress());
     }
 

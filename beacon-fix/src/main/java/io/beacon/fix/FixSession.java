@@ -1,5 +1,6 @@
 package io.beacon.fix;
 
+import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
@@ -42,6 +43,8 @@ final class FixSession implements SessionLog.Owner {
     private final MessageOutput output;
     private final Session protocol;
     private final FixApplication application;
+    private final int heartbeatSeconds;
+    private long heldMillis;
     private boolean recovered;
     private boolean closing;
     private int earlyMessageCount;
@@ -63,7 +66,8 @@ final class FixSession implements SessionLog.Owner {
                         logon.isSetField(NextExpectedMsgSeqNum.FIELD) ? "Y" : "N"),
                 new ProtocolCallbacks(),
                 unusedId -> store);
-        protocol.setHeartBeatInterval(Integer.parseInt(logon.getValue(HeartBtInt.FIELD)));
+        heartbeatSeconds = Integer.parseInt(logon.getValue(HeartBtInt.FIELD));
+        protocol.setHeartBeatInterval(heartbeatSeconds);
         log.recoverLog(acceptor.gatewayIndex, acceptor.incarnation, this::applyRecord, () -> answerLogon(logon));
     }
 
@@ -147,10 +151,21 @@ final class FixSession implements SessionLog.Owner {
         return workCreated;
     }
 
-    void onTick() {
+    /** A client is not silent while this gateway does not read its messages, unless the client does not read either. */
+    void onTick(boolean inputHeld) {
         application.onTick();
-        if (!isWaiting()) {
+        if (isWaiting()) {
+            return;
+        }
+        if (!inputHeld || output.getQueuedBytes() >= MAX_BACKLOG_BYTES) {
+            heldMillis = 0;
             runProtocolTimers();
+            return;
+        }
+        heldMillis += FixAcceptor.TICK_MILLIS;
+        if (heldMillis >= TimeUnit.SECONDS.toMillis(heartbeatSeconds) / 2) {
+            heldMillis = 0;
+            protocol.generateHeartbeat();
         }
     }
 

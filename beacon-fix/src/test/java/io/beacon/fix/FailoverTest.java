@@ -1,5 +1,6 @@
 package io.beacon.fix;
 
+import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -141,6 +142,31 @@ class FailoverTest extends VenueTest {
         second.expectMessage("150=8|58=UNVERIFIABLE_RESEND retryable=false...");
         second.expectMessage("150=4|41=old|44=50.00");
         seller.expectNoMessage();
+    }
+
+    /** The resume waits for a feed, and the gateway reads nothing after the first order meanwhile. */
+    @Test
+    void shouldNotTakeHeldInputForTheClientsSilence() {
+        RawClient first = logOn(1);
+        placeOrder(first, "bid", BUY + "|44=99|38=1");
+        first.disconnect();
+        placeOrder(seller, "hit", SELL + "|44=99|38=1");
+        Member feed = venue.catalog.findMember(Role.FEED, 0);
+        venue.getProcess(feed).pause();
+        RawClient second = connectClient(1);
+        second.nextNumber = 3;
+        second.sendMessage("A", "98=0|108=1|554=" + apiKey);
+        second.expectMessage("35=A");
+        second.sendMessage("D", "11=next|40=2|44=1|38=1|" + BUY);
+
+        for (int count = 0; count < 12; count++) {
+            second.expectMessage("35=0");
+            second.sendMessage("0", "");
+        }
+        venue.getProcess(feed).resume();
+
+        second.expectMessage("11=bid|150=F");
+        second.expectMessage("11=next|150=0");
     }
 
     @Test
