@@ -62,6 +62,7 @@ public final class ClusterFile {
                 sourceName,
                 !catalog.members().stream().map(Member::getInternalAddress).allMatch(FreePorts::isLoopback));
         catalog.members().forEach(member -> requireProtection(member.getInternalAddress()));
+        requireProtectedEnsemble();
     }
 
     public static ClusterFile readFile(Path file) {
@@ -210,6 +211,25 @@ public final class ClusterFile {
                     "tls.enabled",
                     cause + ", so API keys and the admin token would cross the network in"
                             + " plaintext; enable it and run 'beacon tls create', or set allow_plaintext_on_trusted_network: true");
+        }
+    }
+
+    /** An external ensemble receives a password with which its records can be changed. */
+    private void requireProtectedEnsemble() {
+        String connectString = findSetting(Role.COORDINATOR.getLabel(), "zookeeper_connect_string")
+                .asText();
+        if (connectString.isEmpty() || document.tls.enabled || document.allowPlaintextOnTrustedNetwork) {
+            return;
+        }
+        for (String server : connectString.split(",", -1)) {
+            String host = server.strip().replaceFirst("(:\\d+)?(/.*)?$", "");
+            if (!FreePorts.isLoopback(new Address(host, 0))) {
+                throw new ConfigurationException(
+                        sourceName,
+                        "tls.enabled",
+                        "required because the ZooKeeper server " + host + " is not a loopback address; enable it and"
+                                + " run 'beacon tls create', or set allow_plaintext_on_trusted_network: true");
+            }
         }
     }
 

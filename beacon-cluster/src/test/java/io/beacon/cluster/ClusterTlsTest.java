@@ -119,6 +119,17 @@ class ClusterTlsTest {
                 .isFalse();
     }
 
+    @Test
+    void shouldRequireTlsForAnExternalEnsembleOnAnotherMachine() throws IOException {
+        String content = "{zookeepers: 0, settings: {coordinator: {zookeeper_connect_string: '127.0.0.1:1,%s:2/a'}}}";
+        Files.writeString(file.getPath(), content.formatted("192.0.2.1"));
+        assertThatThrownBy(() -> ClusterFile.readFile(file.getPath()))
+                .hasMessageContainingAll("tls.enabled", "192.0.2.1");
+
+        Files.writeString(file.getPath(), content.formatted("localhost"));
+        assertThat(ClusterFile.readFile(file.getPath()).getTls().isEnabled()).isFalse();
+    }
+
     private void assertGatewayRefused(String... expectedTexts) {
         assertThatThrownBy(() -> file.createNodeSecurity(file.getMember("gateway-0")))
                 .isInstanceOf(ConfigurationException.class)
