@@ -54,3 +54,18 @@ The source now measures its intake every 25 ms and tells the gateways which shar
 Nothing waits. In a run at 0.4 scale on a loaded machine, `colocated` and `other` had the same latency in every second.
 `journal/measurements.md` has the full-scale runs. If cancels alone exceed the target's replay rate, the migration
 makes no progress and is aborted.
+
+## Slow networks
+
+With 30 ms added to two journal replicas, 38 of 47 migrations were throttled and 16 aborted. The lag was the source's last
+sequence minus the target's, so it included every entry that was still waiting for its commit. It never shrank, and a probe's
+round trip alone exceeded the cutover budget.
+
+| Attempt | Result in `RegressionTest`, 30 ms round trip |
+|---|---|
+| Subtract 2, then 4, commit latencies of intake from the lag; add one commit latency to the budget | Completes, but throttled: at 400 commands/s the estimate's noise exceeds the threshold |
+| **The target reports the newest commit that it knows of; only entries up to that one are its backlog. Without a backlog, the budget has three commit latencies** | Completes unthrottled |
+
+On 16 machines that left 1 throttle in 172 migrations without faults, and no abort with 10 to 20 ms added to every node.
+Nine throttles remained in that run, with lags of 50 to 141 entries at 400 to 860 commands/s, which is what one
+retransmission causes. A lag under 300 ms therefore starts a throttle only after 1.2 s.

@@ -13,6 +13,11 @@ final class CatchUpThrottle {
 
     private static final int MIN_WINDOW_COUNT = 3;
 
+    /** A retransmission causes a backlog this long, so it starts a throttle only after more windows. */
+    private static final double TRANSIENT_BACKLOG_SECONDS = 0.3;
+
+    private static final int TRANSIENT_WINDOW_COUNT = 12;
+
     /** A target that has applied nothing for this many windows has stopped. */
     private static final int STALL_WINDOW_COUNT = 3;
 
@@ -88,7 +93,9 @@ final class CatchUpThrottle {
         if (startCount == 0) {
             demandPerSecond = computeRate(sourceSequences, RATE_WINDOW_COUNT);
         }
-        if (windowCount >= MIN_WINDOW_COUNT && lag > Math.max(replayPerSecond * MIN_BACKLOG_SECONDS, 1)) {
+        boolean mayBeTransient = startCount == 0 && lag < demandPerSecond * TRANSIENT_BACKLOG_SECONDS;
+        if (windowCount >= (mayBeTransient ? TRANSIENT_WINDOW_COUNT : MIN_WINDOW_COUNT)
+                && lag > Math.max(replayPerSecond * MIN_BACKLOG_SECONDS, 1)) {
             limitPerSecond = computeLimit(nowNanos, lag);
         }
         return limitPerSecond;

@@ -46,6 +46,17 @@ class CatchUpThrottleTest {
     }
 
     @Test
+    void shouldThrottleForAShortBacklogOnlyAfterItHasPersisted() {
+        CatchUpThrottle throttle = new CatchUpThrottle(0, CATCH_UP_NANOS, 100, 0);
+        for (long millis = 1; millis < 1200; millis++) {
+            assertThat(throttle.updateLimit(millis * STEP_NANOS, 100 + millis, millis, 0))
+                    .isZero();
+        }
+
+        assertThat(throttle.updateLimit(1200 * STEP_NANOS, 1300, 1200, 0)).isBetween(900L, 999L);
+    }
+
+    @Test
     void shouldNotThrottleForATargetThatBarelyMoves() {
         assertThat(runCatchUp(200_000, 10_000, 600_000).lowestLimit()).isEqualTo(Long.MAX_VALUE);
     }
