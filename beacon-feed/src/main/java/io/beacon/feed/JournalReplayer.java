@@ -4,7 +4,6 @@ import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
 import io.beacon.journal.JournalClient;
-import io.beacon.journal.LogReader;
 import io.beacon.matching.PairState;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.EntryType;
@@ -14,7 +13,7 @@ import org.agrona.DirectBuffer;
 
 /**
  * Applies a pair's committed entries to a state, in bounded slices, and labels each outcome with the partition and epoch
- * of the last EPOCH_START. Regeneration and the replay check both use it. Used on the environment's thread.
+ * of the last EPOCH_START. Used on the environment's thread.
  */
 final class JournalReplayer {
     interface OutcomeSink {
@@ -33,7 +32,7 @@ final class JournalReplayer {
         private static final int CHUNK_SHIFT = 9;
 
         private final RecordQueue.ChunkPool entries = new RecordQueue.ChunkPool(ENTRY_LENGTH, CHUNK_SHIFT);
-        final RecordQueue.ChunkPool outcomes = new RecordQueue.ChunkPool(OUTCOME_LENGTH, CHUNK_SHIFT);
+        private final RecordQueue.ChunkPool outcomes = new RecordQueue.ChunkPool(OUTCOME_LENGTH, CHUNK_SHIFT);
     }
 
     private static final int WORK_BUDGET = 512;
@@ -43,12 +42,11 @@ final class JournalReplayer {
     private final OutcomeSink sink;
     private final RecordQueue entries;
     private final RecordQueue outcomes;
-    private final LogReader reader;
+    private final EntryBuffer reader;
     private final OutcomeDecoder outcomeDecoder = new OutcomeDecoder();
     private final EpochEntryDecoder epochDecoder = new EpochEntryDecoder();
     private int partitionId;
     private long epoch;
-    private boolean paused;
 
     /** Takes ownership of state, and continues after its last entry. */
     JournalReplayer(JournalClient journal, int pairId, PairState state, Pools pools, OutcomeSink sink) {
@@ -58,29 +56,22 @@ final class JournalReplayer {
         epoch = state.getEpoch();
         entries = new RecordQueue(pools.entries, state.getAppliedSequence() + 1);
         outcomes = new RecordQueue(pools.outcomes, state.getOutcomeSequence() + 1);
-        reader = journal.read(pairId, entries.getNextSequence(), this::bufferEntries);
+        reader = new EntryBuffer(journal, pairId, entries, MAX_BUFFERED_ENTRY_COUNT);
     }
 
     PairState getState() {
         return state;
     }
 
-    /** Returns the end of the log as far as a replica has reported it, or -1. */
-    long getKnownCommittedSequence() {
-        return reader.getKnownCommittedSequence();
-    }
-
-    /** See {@link LogReader#computeStalenessNanos}. */
+    /** See {@link io.beacon.journal.LogReader#computeStalenessNanos}. */
     long computeStalenessNanos() {
         return reader.computeStalenessNanos(state.getAppliedSequence());
     }
 
-    /** Applies one slice of the entries up to lastEntrySequence. Returns false if none was available. */
-    boolean replaySlice(long lastEntrySequence) {
-        return replaySlice(lastEntrySequence, WORK_BUDGET);
-    }
-
-    /** One unit of maxWorkBudget yields at most two outcomes. */
+    /**
+     * Applies one slice of the entries up to lastEntrySequence. Returns false if none was available. One unit of
+     * maxWorkBudget yields at most two outcomes.
+     */
     boolean replaySlice(long lastEntrySequence, long maxWorkBudget) {
         return replaySlice(lastEntrySequence, maxWorkBudget, (buffer, offset, entryCount) -> entryCount);
     }
@@ -101,8 +92,7 @@ final class JournalReplayer {
                 entryCount,
                 (int) Math.min(WORK_BUDGET, maxWorkBudget),
                 outcomes);
-        entries.removeBefore(sequence + appliedCount);
-        updateFlowControl();
+        reader.removeEntries(appliedCount);
         while (outcomes.getRecordCount() > 0) {
             emitRange();
         }
@@ -112,25 +102,7 @@ final class JournalReplayer {
     void close() {
         reader.close();
         state.close();
-        entries.reset(1);
         outcomes.reset(1);
-    }
-
-    private void bufferEntries(long firstSequence, DirectBuffer buffer, int offset, int entryCount) {
-        if (firstSequence != entries.getNextSequence()) {
-            throw new IllegalStateException("journal entries are not consecutive: expectedSequence="
-                    + entries.getNextSequence() + ", firstSequence=" + firstSequence);
-        }
-        entries.appendRecords(buffer, offset, entryCount);
-        updateFlowControl();
-    }
-
-    private void updateFlowControl() {
-        boolean full = entries.getRecordCount() >= MAX_BUFFERED_ENTRY_COUNT;
-        if (full != paused) {
-            paused = full;
-            reader.setPaused(full);
-        }
     }
 
     /** Emits the first outcomes that are adjacent in memory and belong to one epoch. */

@@ -6,6 +6,7 @@ import io.beacon.client.OutcomeSubscriber;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.runtime.Address;
@@ -15,20 +16,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Buffers a pair's published outcomes from sequence 1. It stops reading while its queue is full. */
 final class PublishedOutcomes implements OutcomeSubscriber.Listener {
-    /** Small enough that an outcome is still in the processor's cache when it is compared. */
-    private static final int MAX_OUTCOME_COUNT = 2 << 10;
+    private static final int MAX_OUTCOME_COUNT = 16 << 10;
+    private static final int CHUNK_SHIFT = 9;
 
     private final OutcomeSubscriber subscriber;
     private final RecordQueue queue;
     private @Nullable String failure;
     private boolean paused;
 
-    PublishedOutcomes(Environment environment, Catalog catalog, int pairId, String apiKey, RecordQueue.ChunkPool pool) {
+    PublishedOutcomes(Environment environment, Catalog catalog, int pairId, String apiKey) {
         ClientContext context = new ClientContext(environment, ClientSettings.createDefault());
         List<Address> feeds =
                 catalog.getFeeds(pairId).stream().map(Member::getClientAddress).toList();
         subscriber = new OutcomeSubscriber(context, feeds, apiKey, pairId, 1, this);
-        queue = new RecordQueue(pool, 1);
+        queue = new RecordQueue(new RecordQueue.ChunkPool(Records.OUTCOME_LENGTH, CHUNK_SHIFT), 1);
     }
 
     /** The caller removes the outcomes that it has used. */

@@ -5,7 +5,6 @@ import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.journal.JournalClient;
-import io.beacon.matching.PageAllocator;
 import io.beacon.matching.PairState;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.EntryType;
@@ -13,8 +12,8 @@ import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Placement;
 import io.beacon.runtime.Environment;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -27,32 +26,25 @@ import org.jspecify.annotations.Nullable;
  * environment's thread.
  */
 public final class ReplayCheck {
-    /** Replay runs at most this far ahead of the feed's outcomes. */
-    private static final int MAX_UNCOMPARED_COUNT = 64 << 10;
     /** One replica's commit position can lag behind acks, so the end is read this long after its first answer. */
     private static final long END_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    /** A state of this size grows by RESERVED_BYTES at a time, because only large allocations get huge pages. */
-    private static final long LARGE_STATE_BYTES = 1 << 20;
-
-    private static final long RESERVED_BYTES = 32 << 20;
 
     private final Environment environment;
     private final PairDefinition pair;
     private final Consumer<ReplayResult> onResult;
     private final int timeoutSeconds;
-    private final PageAllocator allocator;
-    private final JournalReplayer replayer;
-    private final RecordQueue replayed;
+    private final ReplayPipeline replay;
     private final PublishedOutcomes published;
     private final List<Environment.Cancellable> callbacks = new ArrayList<>();
     private final long startNanos;
     private final OutcomeDecoder outcome = new OutcomeDecoder();
-    private final byte[] replayedBytes = new byte[OUTCOME_LENGTH];
-    private final byte[] publishedBytes = new byte[OUTCOME_LENGTH];
+    private long comparedCount;
+    private @Nullable String failure;
     private long lastEntrySequence = Long.MAX_VALUE;
     private boolean endScheduled;
     private long tradeCount;
     private long epochCount;
+    private long checkedEntrySequence;
     private int stalledSeconds;
 
     /**
@@ -71,17 +63,9 @@ public final class ReplayCheck {
         this.timeoutSeconds = timeoutSeconds;
         this.onResult = onResult;
         startNanos = environment.getMonotonicNanos();
-        JournalReplayer.Pools pools = new JournalReplayer.Pools();
-        replayed = new RecordQueue(pools.outcomes, 1);
-        allocator = new PageAllocator(environment.getRandom().nextLong());
-        replayer = new JournalReplayer(
-                new JournalClient(environment, catalog, pair.journalGroup()),
-                pair.pairId(),
-                new PairState(pair.pairId(), allocator),
-                pools,
-                (partitionId, epoch, firstSequence, buffer, offset, count) ->
-                        replayed.appendRecords(buffer, offset, count));
-        published = new PublishedOutcomes(environment, catalog, pair.pairId(), apiKey, pools.outcomes);
+        replay = new ReplayPipeline(
+                environment, new JournalClient(environment, catalog, pair.journalGroup()), pair.pairId());
+        published = new PublishedOutcomes(environment, catalog, pair.pairId(), apiKey);
     }
 
     public void start() {
@@ -91,55 +75,66 @@ public final class ReplayCheck {
     }
 
     private boolean poll() {
-        if (!endScheduled && replayer.getKnownCommittedSequence() >= 0) {
+        if (!endScheduled && replay.getKnownCommittedSequence() >= 0) {
             endScheduled = true;
-            environment.schedule(END_DELAY_NANOS, () -> lastEntrySequence = replayer.getKnownCommittedSequence());
+            environment.schedule(END_DELAY_NANOS, () -> lastEntrySequence = replay.getKnownCommittedSequence());
         }
-        if (allocator.getUsedBytes() >= LARGE_STATE_BYTES && allocator.getFreeBytes() < LARGE_STATE_BYTES) {
-            allocator.reserveBytes(RESERVED_BYTES);
+        if (failure == null) {
+            failure = published.getFailure();
         }
-        boolean progressed =
-                replayed.getRecordCount() < MAX_UNCOMPARED_COUNT && replayer.replaySlice(lastEntrySequence);
-        long startSequence = replayed.getFirstSequence();
-        String failure = published.getFailure() != null ? published.getFailure() : compareOutcomes();
-        progressed |= replayed.getFirstSequence() > startSequence;
-        if (failure != null
-                || (replayer.getState().getAppliedSequence() >= lastEntrySequence && replayed.getRecordCount() == 0)) {
-            finishCheck(failure);
-            return false;
-        }
-        published.updateSubscription(replayed.getNextSequence() - 1);
-        if (progressed) {
+        RecordQueue replayed = replay.findOutcomes();
+        while (failure == null && replayed != null && published.getQueue().getRecordCount() > 0) {
+            compareOutcomes(replayed, published.getQueue());
             stalledSeconds = 0;
+            replayed = replay.findOutcomes();
         }
-        return progressed;
-    }
-
-    /** Compares and removes the outcomes that both sides have. Returns the first difference, or null. */
-    private @Nullable String compareOutcomes() {
-        RecordQueue queue = published.getQueue();
-        long endSequence = Math.min(replayed.getNextSequence(), queue.getNextSequence());
-        for (long sequence = replayed.getFirstSequence(); sequence < endSequence; sequence++) {
-            DirectBuffer buffer = replayed.getBuffer(sequence);
-            outcome.wrap(buffer, replayed.getOffset(sequence));
-            buffer.getBytes(replayed.getOffset(sequence), replayedBytes);
-            queue.getBuffer(sequence).getBytes(queue.getOffset(sequence), publishedBytes);
-            int byteIndex = Arrays.mismatch(replayedBytes, publishedBytes);
-            if (byteIndex >= 0) {
-                String difference = "outcome differs: pairId=" + pair.pairId() + ", sequence=" + sequence
-                        + ", byteIndex=" + byteIndex + "\n  replayed:  " + outcome + "\n  published: "
-                        + new OutcomeDecoder().wrap(queue.getBuffer(sequence), queue.getOffset(sequence));
-                replayed.removeBefore(sequence);
-                return difference;
+        if (failure != null || (replay.getAppliedSequence() >= lastEntrySequence && replayed == null)) {
+            PairState state = replay.findIdleState();
+            if (state != null) {
+                finishCheck(state);
             }
-            countOutcome();
+        } else {
+            replay.submitEntries(lastEntrySequence);
+            published.updateSubscription(replayed == null ? comparedCount : replayed.getNextSequence() - 1);
         }
-        replayed.removeBefore(endSequence);
-        queue.removeBefore(endSequence);
-        return null;
+        return false;
     }
 
-    private void countOutcome() {
+    /** Compares and removes the first outcomes that are adjacent in both queues, up to the first difference. */
+    private void compareOutcomes(RecordQueue replayed, RecordQueue queue) {
+        long sequence = comparedCount + 1;
+        int count = Math.min(
+                replayed.getContiguousCount(sequence, replayed.getNextSequence() - 1),
+                queue.getContiguousCount(sequence, queue.getNextSequence() - 1));
+        int byteIndex = sliceOutcomes(replayed, count).mismatch(sliceOutcomes(queue, count));
+        int equalCount = byteIndex < 0 ? count : byteIndex / OUTCOME_LENGTH;
+        DirectBuffer buffer = replayed.getBuffer(sequence);
+        for (int index = 0; index < equalCount; index++) {
+            countOutcome(buffer, replayed.getOffset(sequence + index));
+        }
+        comparedCount += equalCount;
+        replayed.removeBefore(comparedCount + 1);
+        queue.removeBefore(comparedCount + 1);
+        if (byteIndex >= 0) {
+            failure = "outcome differs: pairId=" + pair.pairId() + ", sequence=" + (comparedCount + 1) + ", byteIndex="
+                    + byteIndex % OUTCOME_LENGTH + "\n  replayed:  " + formatFirstOutcome(replayed) + "\n  published: "
+                    + formatFirstOutcome(queue);
+        }
+    }
+
+    private static ByteBuffer sliceOutcomes(RecordQueue queue, int outcomeCount) {
+        long sequence = queue.getFirstSequence();
+        return queue.getBuffer(sequence).byteBuffer().slice(queue.getOffset(sequence), outcomeCount * OUTCOME_LENGTH);
+    }
+
+    private String formatFirstOutcome(RecordQueue queue) {
+        long sequence = queue.getFirstSequence();
+        return outcome.wrap(queue.getBuffer(sequence), queue.getOffset(sequence))
+                .toString();
+    }
+
+    private void countOutcome(DirectBuffer buffer, int offset) {
+        outcome.wrap(buffer, offset);
         if (outcome.outcomeType() == OutcomeType.FILL && outcome.placement() == Placement.RESTING) {
             tradeCount++;
         } else if (outcome.entryTypeRaw() == EntryType.EPOCH_START.value()) {
@@ -148,20 +143,22 @@ public final class ReplayCheck {
     }
 
     private void checkProgress() {
-        if (++stalledSeconds > timeoutSeconds) {
-            String source = replayed.getRecordCount() > 0
-                    ? "no feed delivered outcome sequence=" + replayed.getFirstSequence()
-                    : "no journal replica delivered entry sequence="
-                            + (replayer.getState().getAppliedSequence() + 1);
-            finishCheck(source + " within timeoutSeconds=" + timeoutSeconds + ": pairId=" + pair.pairId());
+        if (replay.getAppliedSequence() > checkedEntrySequence) {
+            checkedEntrySequence = replay.getAppliedSequence();
+            stalledSeconds = 0;
+        }
+        if (++stalledSeconds > timeoutSeconds && failure == null) {
+            String source = replay.findOutcomes() != null
+                    ? "no feed delivered outcome sequence=" + (comparedCount + 1)
+                    : "no journal replica delivered entry sequence=" + (replay.getAppliedSequence() + 1);
+            failure = source + " within timeoutSeconds=" + timeoutSeconds + ": pairId=" + pair.pairId();
         }
     }
 
-    private void finishCheck(@Nullable String failure) {
-        PairState state = replayer.getState();
+    private void finishCheck(PairState state) {
         ReplayResult result = new ReplayResult(
                 state.getAppliedSequence(),
-                replayed.getFirstSequence() - 1,
+                comparedCount,
                 tradeCount,
                 epochCount,
                 state.getRestingOrderCount(),
@@ -170,7 +167,7 @@ public final class ReplayCheck {
                 failure);
         callbacks.forEach(Environment.Cancellable::cancel);
         published.close();
-        replayer.close();
+        replay.close();
         onResult.accept(result);
     }
 }

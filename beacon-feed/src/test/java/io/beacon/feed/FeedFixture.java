@@ -16,6 +16,7 @@ import io.beacon.cluster.Role;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
 import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.CatalogUpdateEncoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.runtime.ConnectionKind;
@@ -28,6 +29,8 @@ import io.beacon.snapshot.CheckpointSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** A simulated cluster of a journal group, a {@link TestPartition} and one feed with tiny blocks and segments. */
 final class FeedFixture {
@@ -122,10 +125,23 @@ final class FeedFixture {
     void addEntries(int entryCount) {
         for (int remaining = entryCount; remaining > 0; remaining -= 100) {
             int count = Math.min(100, remaining);
-            int previousCount = partition.outcomes.size();
-            partitionProcess.execute(() -> partition.appendEntries(flow.createEntries(count), count));
-            waitUntil(() -> partition.outcomes.size() > previousCount && partition.isIdle());
+            applyEntries(flow.createEntries(count), 0, count);
         }
+    }
+
+    /** Sequences and applies orderCount orders and one entry that cancels them all. */
+    void addMassCancel(int orderCount) {
+        DirectBuffer entries = flow.createMassCancel(orderCount);
+        for (int index = 0; index <= orderCount; index += 100) {
+            applyEntries(entries, index, Math.min(100, orderCount + 1 - index));
+        }
+    }
+
+    private void applyEntries(DirectBuffer entries, int firstIndex, int count) {
+        int previousCount = partition.outcomes.size();
+        DirectBuffer slice = new UnsafeBuffer(entries, firstIndex * Records.ENTRY_LENGTH, count * Records.ENTRY_LENGTH);
+        partitionProcess.execute(() -> partition.appendEntries(slice, count));
+        waitUntil(() -> partition.outcomes.size() > previousCount && partition.isIdle());
     }
 
     void storeCheckpoint() {

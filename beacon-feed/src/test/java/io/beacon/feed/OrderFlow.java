@@ -37,6 +37,25 @@ final class OrderFlow {
         return entries;
     }
 
+    /** Returns orderCount resting bids of session 1, then its mass cancel. */
+    UnsafeBuffer createMassCancel(int orderCount) {
+        UnsafeBuffer entries = new UnsafeBuffer(new byte[(orderCount + 1) * Records.ENTRY_LENGTH]);
+        for (int i = 0; i <= orderCount; i++) {
+            new EntryEncoder()
+                    .wrap(entries, i * Records.ENTRY_LENGTH)
+                    .entryType(i < orderCount ? EntryType.NEW_ORDER : EntryType.MASS_CANCEL)
+                    .sessionId(1)
+                    .accountId(1)
+                    .requestSequence(RequestSequences.createRequestSequence(1, ++requestCounts[1]))
+                    .side(Side.BUY)
+                    .orderType(OrderType.GOOD_TILL_CANCELLED)
+                    .clientOrderId(requestCounts[1])
+                    .price(1)
+                    .quantity(1);
+        }
+        return entries;
+    }
+
     private static void encodeConfiguration(ConfigurationEntryEncoder entry) {
         entry.entryType(EntryType.PAIR_CONFIGURATION)
                 .rulesVersion(Records.RULES_VERSION)

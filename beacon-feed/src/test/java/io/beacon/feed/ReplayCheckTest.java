@@ -44,6 +44,20 @@ class ReplayCheckTest {
     }
 
     @Test
+    void shouldContinueEntryWhoseOutcomesFillSeveralBatches() {
+        runTraffic();
+        fixture.addMassCancel(20_000);
+        fixture.addEntries(5_000);
+
+        ReplayResult result = runCheck(FeedFixture.PRIVILEGED_KEY);
+
+        assertThat(result.failure()).isNull();
+        assertThat(result.outcomeCount())
+                .isEqualTo(fixture.partition.outcomes.size())
+                .isGreaterThan(45_000);
+    }
+
+    @Test
     void shouldNameFirstDifferentOutcome() {
         fixture.partition.corruptedSequence = 1234;
         runTraffic();

@@ -115,7 +115,7 @@ final class TestPartition implements LogWriter.Listener {
     }
 
     private boolean poll() {
-        boolean replayed = epoch != 0 && replayer.replaySlice(Long.MAX_VALUE);
+        boolean replayed = epoch != 0 && replayer.replaySlice(Long.MAX_VALUE, Long.MAX_VALUE);
         while (subscriptionId != 0 && cursor < outcomes.size()) {
             sendBatch((int) Math.min(37, outcomes.size() - cursor));
         }
