@@ -54,6 +54,7 @@ public final class ClientContext {
     private final List<FailoverLink> links = new ArrayList<>();
     private final Runnable sliceTask = this::runSlice;
     private int nextLinkIndex;
+    private boolean hasClosedLink;
     private boolean timerScheduled;
     private long sliceScheduledNanos;
 
@@ -95,10 +96,15 @@ public final class ClientContext {
         int sliceLength = (links.size() + sliceCount - 1) / sliceCount;
         int endIndex = (int) Math.min(links.size(), nextLinkIndex + elapsedSliceCount * sliceLength);
         while (nextLinkIndex < endIndex) {
-            links.get(nextLinkIndex++).onTick();
+            FailoverLink link = links.get(nextLinkIndex++);
+            link.onTick();
+            hasClosedLink |= link.isClosed();
         }
         if (nextLinkIndex == links.size()) {
-            links.removeIf(FailoverLink::isClosed);
+            if (hasClosedLink) {
+                hasClosedLink = false;
+                links.removeIf(FailoverLink::isClosed);
+            }
             nextLinkIndex = 0;
         }
         timerScheduled = false;

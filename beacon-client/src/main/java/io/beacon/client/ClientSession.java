@@ -58,7 +58,7 @@ public final class ClientSession {
         this.apiKey = apiKey;
         this.cancelOnDisconnect = cancelOnDisconnect;
         this.listener = listener;
-        this.link = new FailoverLink(context, gateways, new LinkEvents());
+        this.link = new FailoverLink(context, gateways, context.settings.idleHeartbeatMillis(), new LinkEvents());
     }
 
     public void start() {

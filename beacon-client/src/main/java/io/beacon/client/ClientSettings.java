@@ -3,7 +3,8 @@ package io.beacon.client;
 /**
  * Timeouts of a client. They are checked about every 100 ms.
  *
- * @param idleHeartbeatMillis time without sending, or without receiving, after which a client sends a heartbeat
+ * @param idleHeartbeatMillis time without sending, or without receiving, after which a client sends a heartbeat. With
+ *     1 s, 60,000 idle sessions cost as much as 60,000 commands/s. A subscriber uses at most 1 s.
  * @param waitingHeartbeatMillis silence after which a client that waits for a result sends a heartbeat
  * @param heartbeatTimeoutMillis time for a connection attempt, or for any frame after a heartbeat
  * @param progressTimeoutMillis time after which a client leaves a server that answers heartbeats but delivers no result
@@ -16,6 +17,6 @@ public record ClientSettings(
         int progressTimeoutMillis,
         int maxReconnectDelayMillis) {
     public static ClientSettings createDefault() {
-        return new ClientSettings(1000, 200, 800, 10_000, 500);
+        return new ClientSettings(3000, 200, 800, 10_000, 500);
     }
 }

@@ -41,6 +41,7 @@ final class FailoverLink {
 
     private final ClientContext context;
     private final List<Address> addresses;
+    private final int idleHeartbeatMillis;
     private final Owner owner;
     private final List<Address> rejectingAddresses = new ArrayList<>();
     private @Nullable Attempt attempt;
@@ -60,12 +61,13 @@ final class FailoverLink {
     private boolean started;
     private boolean closed;
 
-    FailoverLink(ClientContext context, List<Address> addresses, Owner owner) {
+    FailoverLink(ClientContext context, List<Address> addresses, int idleHeartbeatMillis, Owner owner) {
         if (addresses.isEmpty()) {
             throw new IllegalArgumentException("addresses is empty");
         }
         this.context = context;
         this.addresses = List.copyOf(addresses);
+        this.idleHeartbeatMillis = idleHeartbeatMillis;
         this.owner = owner;
     }
 
@@ -139,7 +141,7 @@ final class FailoverLink {
         }
         // The server disconnects a client that only receives.
         millisSinceSend += ClientContext.TICK_MILLIS;
-        if (millisSinceSend > context.settings.idleHeartbeatMillis()) {
+        if (millisSinceSend > idleHeartbeatMillis) {
             sendHeartbeat();
         }
     }
@@ -159,7 +161,7 @@ final class FailoverLink {
                 }
                 failOver("no frame from " + getAddress() + " for " + silentMillis + " ms");
             }
-        } else if (silentMillis >= (waiting ? settings.waitingHeartbeatMillis() : settings.idleHeartbeatMillis())) {
+        } else if (silentMillis >= (waiting ? settings.waitingHeartbeatMillis() : idleHeartbeatMillis)) {
             sendHeartbeat();
             awaitAnswer();
         }

@@ -29,6 +29,9 @@ public final class OutcomeSubscriber {
         default void onTerminated(DisconnectReason reason, String text) {}
     }
 
+    /** Unlike a session, a subscriber does not know that a message is due, so only a heartbeat reveals a failed feed. */
+    private static final int MAX_HEARTBEAT_MILLIS = 1000;
+
     private final ClientContext context;
     private final String apiKey;
     private final int pairId;
@@ -57,7 +60,8 @@ public final class OutcomeSubscriber {
         this.pairId = pairId;
         this.nextSequence = firstSequence;
         this.listener = listener;
-        this.link = new FailoverLink(context, feeds, new LinkEvents());
+        int heartbeatMillis = Math.min(context.settings.idleHeartbeatMillis(), MAX_HEARTBEAT_MILLIS);
+        this.link = new FailoverLink(context, feeds, heartbeatMillis, new LinkEvents());
     }
 
     public void start() {

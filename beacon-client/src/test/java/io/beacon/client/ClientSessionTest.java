@@ -96,7 +96,7 @@ class ClientSessionTest {
 
     @Test
     void shouldKeepAnIdleConnectionAlsoAfterItsOwnPause() {
-        runForSeconds(5);
+        runForSeconds(15);
         assertThat(first.heartbeatCount).isBetween(4, 10);
         client.pause();
         runForSeconds(30);

@@ -185,8 +185,22 @@ public final class ClusterFile {
     }
 
     public ProcessSettings getProcessSettings(Role role) {
+        return getProcessSettings(role, 1);
+    }
+
+    /** Returns member's settings on a machine with coreCount cores, which determine the default batch interval. */
+    public ProcessSettings getProcessSettings(Member member, int coreCount) {
+        Stream<Member> localMembers =
+                catalog.members().stream().filter(other -> other.host().equals(member.host()));
+        return getProcessSettings(member.role(), ProcessSettings.computeBatchFactor(localMembers, coreCount));
+    }
+
+    private ProcessSettings getProcessSettings(Role role, double batchFactor) {
         ProcessSettings common = applySection(
-                "processes", document.processes, ALL_PROCESSES_SECTION, ProcessSettings.createDefault(role));
+                "processes",
+                document.processes,
+                ALL_PROCESSES_SECTION,
+                ProcessSettings.createDefault(role, batchFactor));
         return applySection("processes", document.processes, role.getLabel(), common);
     }
 

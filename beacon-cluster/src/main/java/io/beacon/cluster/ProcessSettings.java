@@ -1,6 +1,7 @@
 package io.beacon.cluster;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * How a role's JVM runs, from the processes section of the cluster file.
@@ -14,6 +15,9 @@ import java.util.List;
  */
 public record ProcessSettings(
         int heapMebibytes, int directMemoryMebibytes, int spinMicros, int batchMicros, List<String> jvmOptions) {
+    private static final double CORES_PER_NODE = 2;
+    private static final double MAX_BATCH_FACTOR = 5;
+
     public ProcessSettings {
         if (heapMebibytes < 0 || directMemoryMebibytes < 0 || spinMicros < 0 || batchMicros < 0) {
             throw new IllegalArgumentException(
@@ -22,13 +26,24 @@ public record ProcessSettings(
         }
     }
 
-    public static ProcessSettings createDefault(Role role) {
+    /** batchFactor is 1, or the result of {@link #computeBatchFactor}. */
+    public static ProcessSettings createDefault(Role role, double batchFactor) {
         int batchMicros =
                 switch (role) {
-                    case GATEWAY, PARTITION -> 200;
+                    case GATEWAY, PARTITION, JOURNAL -> 200;
                     case FEED -> 500;
-                    case JOURNAL, COORDINATOR, ZOOKEEPER -> 0; // A journal's syncs already batch its work.
+                    case COORDINATOR, ZOOKEEPER -> 0;
                 };
-        return new ProcessSettings(0, 0, 0, batchMicros, List.of());
+        return new ProcessSettings(0, 0, 0, (int) (batchMicros * batchFactor), List.of());
+    }
+
+    /**
+     * Returns the factor for the default batch intervals on a machine that runs localMembers. Once their event loops
+     * compete for cores, a round waits longer for a core than a longer interval would delay it. See journal/scheduling.md.
+     */
+    public static double computeBatchFactor(Stream<Member> localMembers, int coreCount) {
+        long nodeCount =
+                localMembers.filter(member -> member.role().carriesOrders()).count();
+        return Math.max(1, Math.min(CORES_PER_NODE * nodeCount / coreCount, MAX_BATCH_FACTOR));
     }
 }

@@ -22,6 +22,10 @@ public enum Role {
         return code;
     }
 
+    public boolean carriesOrders() {
+        return this != ZOOKEEPER && this != COORDINATOR;
+    }
+
     public String getLabel() {
         return name().toLowerCase(Locale.ROOT);
     }

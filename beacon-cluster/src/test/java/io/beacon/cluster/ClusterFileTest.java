@@ -152,6 +152,23 @@ class ClusterFileTest {
     }
 
     @Test
+    void shouldLengthenDefaultBatchIntervalWhereNodesCompeteForCores() throws IOException {
+        ClusterFile file = readText("""
+                partitions: 9
+                spares: 1
+                gateways: 1
+                feeds: 2
+                processes: {journal: {batch_micros: 50}}
+                """);
+        Member partition = file.getMember("partition-0");
+        assertThat(file.getProcessSettings(partition, 32).batchMicros()).isEqualTo(200);
+        assertThat(file.getProcessSettings(partition, 16).batchMicros()).isEqualTo(400);
+        assertThat(file.getProcessSettings(partition, 1).batchMicros()).isEqualTo(1000);
+        assertThat(file.getProcessSettings(file.getMember("journal-0"), 1).batchMicros())
+                .isEqualTo(50);
+    }
+
+    @Test
     void shouldCreateOneSecretThatOnlyTheOwnerCanRead() throws IOException {
         byte[] secret = readText("").readSecret();
         assertThat(readText("").readSecret()).hasSize(64).isEqualTo(secret);

@@ -2,7 +2,6 @@ package io.beacon.gateway;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.protocol.codec.DisconnectReason;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
@@ -19,12 +18,14 @@ final class SessionManager {
     private final IsolationDetector isolation;
     private final boolean hasOtherGateway;
     private final CommandFields controlFields = new CommandFields();
+    private final SessionSweep sweep;
 
     SessionManager(ShardResources resources, Router router, ApiKeys apiKeys, boolean hasOtherGateway) {
         this.resources = resources;
         this.hasOtherGateway = hasOtherGateway;
         isolation = new IsolationDetector(router.getPartitionLinks());
         this.router = router;
+        sweep = new SessionSweep(resources.environment(), this::enforceBufferLimit);
         accessControl = new AccessControl(apiKeys);
         loginScheduler = new LoginScheduler(resources.settings());
         router.getPartitionLinks().setAccessListener(this::applyAccessLists);
@@ -33,6 +34,7 @@ final class SessionManager {
     Session openSession(SessionTransport transport) {
         Session session = new Session(this, transport);
         resources.sessionTable().addSession(session);
+        sweep.addSession(session);
         return session;
     }
 
@@ -64,29 +66,29 @@ final class SessionManager {
 
     /** Runs every {@link #TICK_MILLIS}. Timeouts count ticks, so a pause of this process disconnects no client. */
     void onTick() {
-        List<Session> sessions = resources.sessionTable().copySessions();
-        boolean isolated = hasOtherGateway && isolation.checkIsolation();
-        long totalBytes = 0;
-        for (Session session : sessions) {
-            if (isolated && session.isAuthenticated()) {
-                session.disconnect(
-                        DisconnectReason.UNAVAILABLE,
-                        "the gateway reaches no partition: timeoutMillis=" + IsolationDetector.TIMEOUT_MILLIS);
+        if (hasOtherGateway && isolation.checkIsolation()) {
+            String text = "the gateway reaches no partition: timeoutMillis=" + IsolationDetector.TIMEOUT_MILLIS;
+            for (Session session : resources.sessionTable().copySessions()) {
+                if (session.isAuthenticated()) {
+                    session.disconnect(DisconnectReason.UNAVAILABLE, text);
+                }
             }
-            session.onTick();
-            totalBytes += session.getBufferedBytes();
         }
+        sweep.startSweep();
         loginScheduler.removeAbandonedLogins();
-        if (totalBytes > resources.settings().maxShardBufferBytes()) {
-            disconnectLargestSessions(
-                    sessions, totalBytes - resources.settings().maxShardBufferBytes());
-        }
     }
 
-    private static void disconnectLargestSessions(List<Session> sessions, long excessBytes) {
-        List<BufferUsage> usages = new ArrayList<>();
-        sessions.forEach(session -> usages.add(new BufferUsage(session, session.getBufferedBytes())));
-        usages.sort(Comparator.comparingLong(BufferUsage::bytes).reversed());
+    /** sweptBytes was summed over several rounds, so the sessions are measured again before one is disconnected. */
+    private void enforceBufferLimit(long sweptBytes) {
+        long maxBytes = resources.settings().maxShardBufferBytes();
+        if (sweptBytes <= maxBytes) {
+            return;
+        }
+        List<BufferUsage> usages = resources.sessionTable().copySessions().stream()
+                .map(session -> new BufferUsage(session, session.getBufferedBytes()))
+                .sorted(Comparator.comparingLong(BufferUsage::bytes).reversed())
+                .toList();
+        long excessBytes = usages.stream().mapToLong(BufferUsage::bytes).sum() - maxBytes;
         long freedBytes = 0;
         for (int index = 0; index < usages.size() && freedBytes < excessBytes; index++) {
             BufferUsage usage = usages.get(index);

@@ -55,6 +55,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
     private int conflictCount;
     private int conflictTicks;
     private boolean blocked;
+    private boolean followedClosely = true;
     private boolean notifying;
     private boolean appendedSinceNoticeTimer;
     private boolean closed;
@@ -145,6 +146,14 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
     }
 
     @Override
+    public void setFollowedClosely(boolean followedClosely) {
+        this.followedClosely = followedClosely;
+        if (followedClosely) {
+            sendCommitNotices();
+        }
+    }
+
+    @Override
     public void close() {
         if (!closed) {
             sendCommitNotices();
@@ -219,6 +228,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
                 sendAppend(index, follower.streaming ? follower.sentSequence : getQuorumSequence(), 0);
             }
         }
+        sendCommitNotices();
         releaseEntries();
     }
 
@@ -269,7 +279,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         committedSequence = sequence;
         if (first) {
             sendCommitNotices(); // A new owner waits to read the adopted entries.
-        } else if (!notifying) {
+        } else if (followedClosely && !notifying) {
             notifying = true;
             channel.addNotifyingWriter(this);
         }

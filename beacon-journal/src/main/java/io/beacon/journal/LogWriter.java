@@ -45,6 +45,12 @@ public interface LogWriter {
     /** Returns the writer's epoch; it is final from onStart on. */
     long getEpoch();
 
+    /**
+     * Sets whether a reader is waiting for each commit, which is the initial state. An idle writer then tells the replicas
+     * its committed sequence within 2 ms, which doubles its messages, and otherwise within 25 ms. Valid after onStart.
+     */
+    void setFollowedClosely(boolean followedClosely);
+
     /** Stops the writer. Entries that were already appended may still commit. */
     void close();
 }

@@ -83,6 +83,13 @@ final class Takeover implements LogWriter, WriterChannel.Endpoint {
     }
 
     @Override
+    public void setFollowedClosely(boolean followedClosely) {
+        if (writer != null) {
+            writer.setFollowedClosely(followedClosely);
+        }
+    }
+
+    @Override
     public void close() {
         closed = true;
         stopTerm();

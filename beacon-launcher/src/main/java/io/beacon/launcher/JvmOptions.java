@@ -52,10 +52,10 @@ public final class JvmOptions {
             options.add("--sun-misc-unsafe-memory-access=allow");
         }
         if (settings.jvmOptions().stream().noneMatch(COLLECTOR_OPTION.asMatchPredicate())) {
-            options.addAll(carriesOrders(member.role()) ? CONCURRENT_COLLECTOR_OPTIONS : List.of("-XX:+UseSerialGC"));
+            options.addAll(member.role().carriesOrders() ? CONCURRENT_COLLECTOR_OPTIONS : List.of("-XX:+UseSerialGC"));
         }
         options.addAll(
-                carriesOrders(member.role())
+                member.role().carriesOrders()
                         ? createLatencyOptions(file, member, machine)
                         : List.of("-XX:TieredStopAtLevel=1"));
         options.addAll(settings.jvmOptions());
@@ -83,7 +83,8 @@ public final class JvmOptions {
         options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
         options.addAll(createSchedulingOptions(machine));
         long hostHeapMebibytes = file.getCatalog().members().stream()
-                .filter(other -> other.host().equals(member.host()) && carriesOrders(other.role()))
+                .filter(other ->
+                        other.host().equals(member.host()) && other.role().carriesOrders())
                 .mapToLong(other -> getHeapMebibytes(file, other, machine))
                 .sum();
         // Touching costs seconds of CPU per GiB, which on a small machine would delay the start of every node.
@@ -91,10 +92,6 @@ public final class JvmOptions {
             options.add("-XX:+AlwaysPreTouch");
         }
         return options;
-    }
-
-    private static boolean carriesOrders(Role role) {
-        return role != Role.ZOOKEEPER && role != Role.COORDINATOR;
     }
 
     /** Books, journal entries and outcomes are off the heap. A feed's cache and a gateway's buffers are on it. */

@@ -64,6 +64,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         this.context = context;
         this.replica = replica;
         this.writer = writer;
+        writer.setFollowedClosely(false);
         this.onActive = onActive;
         epoch = events.getEpoch();
         epochStartSequence = events.getEpochStartSequence();
@@ -184,6 +185,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
 
     void startMigration(MigrationReport report, Address targetAddress) {
         migration = new SourceMigration(context, this, report);
+        writer.setFollowedClosely(true);
         migration.start(targetAddress);
     }
 
@@ -202,6 +204,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
 
     void onMigrationEnded() {
         migration = null;
+        writer.setFollowedClosely(false);
         admission.setLimitPerSecond(0);
     }
 

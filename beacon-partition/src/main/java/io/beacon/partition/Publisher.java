@@ -43,6 +43,8 @@ final class Publisher {
     private static final int FEED_BATCH_COUNT = 512;
 
     private static final long FEED_DELAY_NANOS = 2_000_000;
+    /** Lengthens that delay on a machine that is short of cores. */
+    private static final int FEED_DELAY_ROUND_COUNT = 10;
 
     private final PartitionContext context;
     private final RecordQueue outcomes;
@@ -222,7 +224,8 @@ final class Publisher {
             sendBatch(subscription, context.outcomeScratch, 0, 0);
         }
         if (!flush && lastSequence - subscription.sentCursor < FEED_BATCH_COUNT) {
-            context.feedFlush.scheduleOnce(FEED_DELAY_NANOS);
+            context.feedFlush.scheduleOnce(
+                    Math.max(FEED_DELAY_NANOS, FEED_DELAY_ROUND_COUNT * context.environment.getBatchNanos()));
             return;
         }
         while (subscription.scannedCursor < lastSequence) {

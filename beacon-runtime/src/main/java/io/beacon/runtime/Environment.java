@@ -28,6 +28,11 @@ public interface Environment {
     /** Returns the total time that this thread has spent working instead of waiting for events. */
     long getBusyNanos();
 
+    /** Returns the shortest interval between two rounds. It is longer where many nodes share few cores. */
+    default long getBatchNanos() {
+        return 0;
+    }
+
     RandomGenerator getRandom();
 
     Cancellable schedule(long delayNanos, Runnable task);

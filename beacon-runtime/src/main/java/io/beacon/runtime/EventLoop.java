@@ -33,11 +33,16 @@ final class EventLoop {
     private static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
     private final String threadName;
-    private final ManualIoEventLoop netty = new ManualIoEventLoop(null, Transport.createIoHandlerFactory());
+    private final ManualIoEventLoop netty;
+    private final DirectSocketSelector selector;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final Queue<CompletableFuture<?>> pendingCalls = new ConcurrentLinkedQueue<>();
     private volatile long spinNanos;
     private volatile long batchNanos;
+    /** Whether a task was submitted after the current iteration began. */
+    private volatile boolean taskSubmitted;
+
+    private volatile @Nullable Thread sleepingThread;
     private @Nullable Throwable failure;
     private boolean running = true;
     private boolean busy;
@@ -46,6 +51,13 @@ final class EventLoop {
 
     EventLoop(String threadName) {
         this.threadName = threadName;
+        DirectSocketSelector[] created = new DirectSocketSelector[1];
+        netty = new ManualIoEventLoop(null, executor -> {
+            created[0] =
+                    new DirectSocketSelector(Transport.createIoHandlerFactory().newHandler(executor));
+            return created[0];
+        });
+        selector = created[0];
     }
 
     /** round returns true to be called again without waiting. onStop runs last, on the thread. */
@@ -75,6 +87,10 @@ final class EventLoop {
         batchNanos = nanos;
     }
 
+    long getBatchNanos() {
+        return batchNanos;
+    }
+
     boolean isRunning() {
         return running;
     }
@@ -98,7 +114,8 @@ final class EventLoop {
         }
     }
 
-    ChannelFuture register(Channel channel) {
+    ChannelFuture register(Channel channel, @Nullable DirectSocket socket) {
+        selector.setNextSocket(socket);
         EventLoopGroup group = netty;
         return group.register(channel);
     }
@@ -107,6 +124,8 @@ final class EventLoop {
     void execute(Runnable task) {
         try {
             netty.execute(() -> runCallback(task));
+            taskSubmitted = true;
+            LockSupport.unpark(sleepingThread);
         } catch (RejectedExecutionException e) {
             LOG.debug("task discarded after stop: threadName={}", threadName);
         }
@@ -181,6 +200,7 @@ final class EventLoop {
         long idleStartNanos = System.nanoTime();
         while (running) {
             boolean spinning = spinNanos > 0 && System.nanoTime() - idleStartNanos < spinNanos;
+            taskSubmitted = false;
             int eventCount = netty.run(busy || spinning ? DO_NOT_BLOCK : BLOCK_UNTIL_EVENT, MAX_TASK_BATCH_NANOS);
             if (failure == null && (busy || eventCount > 0)) {
                 markBusy();
@@ -194,11 +214,18 @@ final class EventLoop {
         }
     }
 
-    /** Sleeps outside the selector, so that senders need not wake this thread and the next round has a larger batch. */
+    /**
+     * Sleeps outside the selector, so that senders need not wake this thread and the next round has a larger batch. A task
+     * ends the sleep, so a journal acknowledges a sync at once.
+     */
     private void sleepUntilNextBatch(long nowNanos) {
         long sleepNanos = busyStartNanos + batchNanos - nowNanos - TIMER_SLACK_NANOS;
         if (sleepNanos > 0) {
-            LockSupport.parkNanos(sleepNanos);
+            sleepingThread = Thread.currentThread();
+            if (!taskSubmitted) {
+                LockSupport.parkNanos(sleepNanos);
+            }
+            sleepingThread = null;
         }
     }
 

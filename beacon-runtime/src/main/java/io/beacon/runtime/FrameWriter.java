@@ -4,7 +4,6 @@ import io.beacon.runtime.BufferPool.PooledBuffer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
-import io.netty.channel.unix.UnixChannel;
 import java.nio.ByteOrder;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -24,12 +23,20 @@ final class FrameWriter {
     private @Nullable WriteOffload activeOffload;
 
     private boolean incompleteOffload;
+    /** Null if every write has to pass the channel's pipeline. */
+    private @Nullable DirectSocket directSocket;
+    /** Whether the channel's outbound buffer is known to be empty, which saves the cache misses of asking it. */
+    private boolean channelEmpty;
 
     /** pools are ordered by buffer size; the output of one round uses successively larger buffers. */
     FrameWriter(Channel channel, List<BufferPool> pools, Runnable requestFlush) {
         this.channel = channel;
         this.pools = pools;
         this.requestFlush = requestFlush;
+    }
+
+    void setDirectSocket(DirectSocket socket) {
+        directSocket = socket;
     }
 
     void writePrefix(int prefix) {
@@ -60,13 +67,14 @@ final class FrameWriter {
         if (activeOffload != null) {
             activeOffload.finishWrites();
         }
-        if (blocked || getQueuedBytes() == 0) {
+        if (blocked || getQueuedBytes() == 0 || tryWriteDirectly()) {
             return;
         }
         passBufferToChannel();
         incompleteOffload = false;
         channel.flush();
         if (getChannelBytes() == 0) {
+            channelEmpty = directSocket != null;
             nextPoolIndex = 0;
         } else {
             blocked = true;
@@ -105,7 +113,7 @@ final class FrameWriter {
 
     /** Returns false if Netty has to make the next write, and so detect a full socket or an error. */
     boolean canOffloadFlush() {
-        return !blocked && !incompleteOffload && channel instanceof UnixChannel;
+        return !blocked && !incompleteOffload && directSocket != null;
     }
 
     void discardBuffer() {
@@ -116,8 +124,24 @@ final class FrameWriter {
         }
     }
 
+    /** Returns false if the channel has to write the current buffer, or the rest of it. */
+    private boolean tryWriteDirectly() {
+        PooledBuffer buffer = current;
+        if (!channelEmpty || directSocket == null || buffer == null) {
+            return false;
+        }
+        int writtenLength = directSocket.writeBytes(buffer, position);
+        if (writtenLength < position) {
+            buffer.setIndex(writtenLength, position);
+            return false;
+        }
+        discardBuffer();
+        nextPoolIndex = 0;
+        return true;
+    }
+
     private long getChannelBytes() {
-        ChannelOutboundBuffer outbound = channel.unsafe().outboundBuffer();
+        ChannelOutboundBuffer outbound = channelEmpty ? null : channel.unsafe().outboundBuffer();
         return outbound == null ? 0 : outbound.totalPendingWriteBytes();
     }
 
@@ -139,6 +163,7 @@ final class FrameWriter {
             buffer.writerIndex(position);
             current = null;
             position = 0;
+            channelEmpty = false;
             channel.write(buffer, channel.voidPromise());
         }
     }

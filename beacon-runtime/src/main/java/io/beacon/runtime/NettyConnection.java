@@ -29,6 +29,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private final FrameReader reader;
     private final FrameWriter writer;
     private final WritePacer pacer;
+    private final @Nullable DirectSocket directSocket;
     private final Runnable pacedWrite = this::writeWhenDue;
     private @Nullable ConnectionHandler handler;
     /** Created when this end first sends or receives a block. */
@@ -62,6 +63,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         pacer = channel.parent() == null ? network.outgoingPacer : network.acceptedPacer;
         reader = new FrameReader(kind, this);
         writer = new FrameWriter(channel, network.outputPools, this::requestFlush);
+        directSocket = Transport.createDirectSocket(channel, this);
     }
 
     @Override
@@ -107,6 +109,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     public void setReadPaused(boolean paused) {
         if (open) {
             channel.config().setAutoRead(!paused);
+            updateDirectAccess();
         }
     }
 
@@ -149,7 +152,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        ByteBuf input = (ByteBuf) message;
+        onInput((ByteBuf) message);
+    }
+
+    /** Releases input. */
+    void onInput(ByteBuf input) {
         silentIntervalCount = 0;
         try {
             if (input instanceof PooledBuffer pooled) {
@@ -229,6 +236,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
     }
 
+    @Nullable
+    DirectSocket getDirectSocket() {
+        return directSocket;
+    }
+
     /** Returns true if node logic saw queued bytes that this flush may have drained. */
     boolean flushAfterRound() {
         dirty = false;
@@ -240,12 +252,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     /** Replaces {@link #flushAfterRound} if it returns true; the caller then calls {@link #offloadFlush} later. */
     boolean tryDeferFlush() {
-        // An offloaded write would bypass any other handler, such as the one for TLS.
-        boolean deferred = open
-                && kind == ConnectionKind.INTERNAL
-                && setup == null
-                && writer.canOffloadFlush()
-                && channel.pipeline().first() == this;
+        boolean deferred = open && kind == ConnectionKind.INTERNAL && writer.canOffloadFlush();
         dirty &= !deferred;
         return deferred;
     }
@@ -282,6 +289,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
         setup.cancelTimeout();
         setup = null;
+        updateDirectAccess();
         if (kind == ConnectionKind.INTERNAL) {
             network.internalConnections.add(this);
             outputBlocks = network.isRemote(channel) ? getBlocks() : null;
@@ -292,6 +300,15 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             network.loop.fail(e);
         }
         callHandler(opened -> opened.onOpen(this));
+    }
+
+    /** Direct access to the socket would bypass any other handler, such as the one for TLS. */
+    private void updateDirectAccess() {
+        if (directSocket != null && channel.pipeline().first() == this) {
+            writer.setDirectSocket(directSocket);
+            ReadAllocator allocator = channel.config().getRecvByteBufAllocator();
+            directSocket.setReadAllocator(channel.config().isAutoRead() ? allocator : null);
+        }
     }
 
     private void readInput(PooledBuffer input) {
@@ -365,7 +382,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         if (!dirty) {
             dirty = true;
             network.loop.markBusy();
-            network.requestFlush(this);
+            network.requestFlush(this, kind);
         }
     }
 

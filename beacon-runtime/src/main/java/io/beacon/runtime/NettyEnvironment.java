@@ -150,6 +150,11 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
+    public long getBatchNanos() {
+        return loop.getBatchNanos();
+    }
+
+    @Override
     public RandomGenerator getRandom() {
         return random;
     }
@@ -234,6 +239,11 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
             }
         }
         boolean hasDrained = network.flushConnections(offload != null && hasMoreWork && loop.isRunning());
+        if (hasDrained && !hasMoreWork && !hasOffloaded) {
+            // Usually no poller was waiting. Another iteration would read the sockets too, and so shorten the batch.
+            hasMoreWork = loop.isRunning() && pollers.runPollers();
+            hasDrained = network.flushConnections(false);
+        }
         return hasMoreWork || hasDrained || hasOffloaded;
     }
 

@@ -1,15 +1,10 @@
 package io.beacon.runtime;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
-import io.netty.channel.RecvByteBufAllocator;
 import io.netty.util.NetUtil;
-import io.netty.util.UncheckedBooleanSupplier;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -28,11 +23,6 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of closing a channel.
 final class NettyNetwork {
     private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
-    /**
-     * A read this long may have emptied a full socket buffer, which the sender refills at once. Netty would stop at the
-     * first read that does not fill its own, larger buffer, and the kernel would then never grow the socket's.
-     */
-    private static final int MIN_BULK_READ_LENGTH = 16 << 10;
 
     final EventLoop loop;
     /** By ascending buffer size. An idle connection holds no buffer. */
@@ -51,9 +41,12 @@ final class NettyNetwork {
     final BufferPool plaintextPool = new BufferPool(32 << 10, 0);
 
     private final ArrayDeque<NettyConnection> dirtyConnections = new ArrayDeque<>();
+    /** Flushed last: each of a gateway's many writes to clients would delay all the commands of its round. */
+    private final ArrayDeque<NettyConnection> dirtyClientConnections = new ArrayDeque<>();
+
     private final ArrayDeque<NettyConnection> deferredConnections = new ArrayDeque<>();
-    private final RecvByteBufAllocator internalReadAllocator = new ReadAllocator(256 << 10, 16);
-    private final RecvByteBufAllocator clientReadAllocator = new ReadAllocator(32 << 10, 1);
+    private final ReadAllocator internalReadAllocator;
+    private final ReadAllocator clientReadAllocator;
     private final Supplier<Worker> resolverFactory;
     private volatile NetworkSecurity security = NetworkSecurity.NONE;
     private @Nullable Worker resolver;
@@ -64,6 +57,8 @@ final class NettyNetwork {
     NettyNetwork(EventLoop loop, Supplier<Worker> resolverFactory) {
         this.loop = loop;
         this.resolverFactory = resolverFactory;
+        internalReadAllocator = new ReadAllocator(loop, 256 << 10, 16);
+        clientReadAllocator = new ReadAllocator(loop, 32 << 10, 1);
         acceptedPacer = new WritePacer(loop);
         outgoingPacer = new WritePacer(loop);
     }
@@ -142,8 +137,8 @@ final class NettyNetwork {
         }));
     }
 
-    void requestFlush(NettyConnection connection) {
-        dirtyConnections.add(connection);
+    void requestFlush(NettyConnection connection, ConnectionKind kind) {
+        (kind == ConnectionKind.INTERNAL ? dirtyConnections : dirtyClientConnections).add(connection);
     }
 
     /** Submits the writes that the last {@link #flushConnections} deferred. Returns false if there were none. */
@@ -165,7 +160,7 @@ final class NettyNetwork {
         outgoingPacer.runDueWrites();
         acceptedPacer.runDueWrites();
         boolean hasDrained = false;
-        for (NettyConnection next = dirtyConnections.poll(); next != null; next = dirtyConnections.poll()) {
+        for (NettyConnection next = pollDirtyConnection(); next != null; next = pollDirtyConnection()) {
             if (mayDefer && deferredConnections.size() < WriteOffload.MAX_WRITE_COUNT && next.tryDeferFlush()) {
                 deferredConnections.add(next);
             } else {
@@ -173,6 +168,10 @@ final class NettyNetwork {
             }
         }
         return hasDrained;
+    }
+
+    private @Nullable NettyConnection pollDirtyConnection() {
+        return (dirtyConnections.isEmpty() ? dirtyClientConnections : dirtyConnections).poll();
     }
 
     private @Nullable LinkKey getLinkKey(ConnectionKind kind) {
@@ -228,45 +227,8 @@ final class NettyNetwork {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config()
                 .setRecvByteBufAllocator(kind == ConnectionKind.INTERNAL ? internalReadAllocator : clientReadAllocator);
-        channel.pipeline().addLast(new NettyConnection(this, channel, kind, setup, handlerFactory));
-        return loop.register(channel);
-    }
-
-    /**
-     * Bounds the reads per connection and iteration, and so the delay that one connection causes the others. An internal
-     * connection needs several, because it carries the traffic of thousands of clients that each get one.
-     */
-    private final class ReadAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
-        private final int bufferLength;
-        private final BufferPool pool;
-
-        ReadAllocator(int bufferLength, int maxReadCount) {
-            super(maxReadCount);
-            this.bufferLength = bufferLength;
-            pool = new BufferPool(bufferLength, 1);
-        }
-
-        @Override
-        public ExtendedHandle newHandle() {
-            return new MaxMessageHandle() {
-                private final UncheckedBooleanSupplier mayHaveMoreData = () -> lastBytesRead() >= MIN_BULK_READ_LENGTH;
-
-                @Override
-                public boolean continueReading(UncheckedBooleanSupplier unused) {
-                    return super.continueReading(mayHaveMoreData);
-                }
-
-                @Override
-                public ByteBuf allocate(ByteBufAllocator unused) {
-                    loop.markBusy();
-                    return pool.acquire();
-                }
-
-                @Override
-                public int guess() {
-                    return bufferLength;
-                }
-            };
-        }
+        NettyConnection connection = new NettyConnection(this, channel, kind, setup, handlerFactory);
+        channel.pipeline().addLast(connection);
+        return loop.register(channel, connection.getDirectSocket());
     }
 }

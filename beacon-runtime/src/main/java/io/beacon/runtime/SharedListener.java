@@ -100,7 +100,7 @@ final class SharedListener extends ChannelInboundHandlerAdapter {
         channel.config().setRecvByteBufAllocator(new AcceptAllocator());
         channel.pipeline().addLast(listener);
         // On the event loop's own thread both operations complete before they return.
-        ChannelFuture result = owner.loop.register(channel);
+        ChannelFuture result = owner.loop.register(channel, null);
         if (result.isSuccess()) {
             result = channel.bind(new InetSocketAddress(address.host(), address.port()));
         }

@@ -13,6 +13,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Selects native epoll where it loads, and otherwise NIO, whose timers have a resolution of one millisecond. */
@@ -35,6 +36,11 @@ final class Transport {
 
     static Channel createSocketChannel() {
         return EPOLL ? selectCongestionControl(new EpollSocketChannel()) : new NioSocketChannel();
+    }
+
+    /** Returns null without epoll, where the class cannot be initialized. */
+    static @Nullable DirectSocket createDirectSocket(Channel channel, NettyConnection connection) {
+        return EPOLL ? new DirectSocket((EpollSocketChannel) channel, connection) : null;
     }
 
     static Channel createServerChannel() {

@@ -76,7 +76,7 @@ public final class LoadGenerator implements LoadSource {
             sampleFiles.add(samples);
             shards.add(startThread(
                     "load-" + shardIndex,
-                    plan.getScenario().generator.pacingMicros,
+                    target.choosePacingMicros(plan.getScenario().generator),
                     target,
                     environment -> new LoadShard(
                             environment,

@@ -50,7 +50,7 @@ final class LoadShard {
             HistoryWriter history,
             Consumer<Sample> sampleSink) {
         this.shardCount = shardCount;
-        pacingNanos = TimeUnit.MICROSECONDS.toNanos(plan.getScenario().generator.pacingMicros);
+        pacingNanos = TimeUnit.MICROSECONDS.toNanos(target.choosePacingMicros(plan.getScenario().generator));
         context = new ShardContext(environment, plan, history, sampleSink);
         tracker = new CommandTracker(context);
         sessions.forEach(session -> addSession(target, session));

@@ -1,11 +1,14 @@
 package io.beacon.bench.load;
 
+import io.beacon.bench.scenario.GeneratorSettings;
 import io.beacon.bench.scenario.SessionPlan;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.ProcessSettings;
 import io.beacon.cluster.Role;
 import io.beacon.runtime.Address;
+import io.beacon.runtime.FreePorts;
 import io.beacon.runtime.NetworkSecurity;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +23,16 @@ public record LoadTarget(Catalog catalog, ApiKeys apiKeys, int firstSessionId, N
     /** For a cluster without TLS. */
     public LoadTarget(Catalog catalog, ApiKeys apiKeys, int firstSessionId) {
         this(catalog, apiKeys, firstSessionId, NetworkSecurity.NONE);
+    }
+
+    int choosePacingMicros(GeneratorSettings settings) {
+        if (settings.pacingMicros != null) {
+            return settings.pacingMicros;
+        }
+        double batchFactor = ProcessSettings.computeBatchFactor(
+                catalog.members().stream().filter(member -> FreePorts.isLoopback(member.getInternalAddress())),
+                Runtime.getRuntime().availableProcessors());
+        return ProcessSettings.createDefault(Role.GATEWAY, batchFactor).batchMicros();
     }
 
     String createSessionKey(SessionPlan session) {

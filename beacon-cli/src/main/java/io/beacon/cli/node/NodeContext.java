@@ -171,7 +171,8 @@ public final class NodeContext {
     private NettyEnvironment launchEnvironment(String threadName, Consumer<NettyEnvironment> main) {
         NettyEnvironment environment = NettyEnvironment.start(threadName, disk);
         environment.setSecurity(security);
-        ProcessSettings settings = file.getProcessSettings(member.role());
+        ProcessSettings settings =
+                file.getProcessSettings(member, Runtime.getRuntime().availableProcessors());
         environment.setSpinNanos(TimeUnit.MICROSECONDS.toNanos(settings.spinMicros()));
         environment.setBatchNanos(TimeUnit.MICROSECONDS.toNanos(settings.batchMicros()));
 
