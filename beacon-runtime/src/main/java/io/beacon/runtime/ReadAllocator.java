@@ -3,8 +3,10 @@ package io.beacon.runtime;
 import io.beacon.runtime.BufferPool.PooledBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds the reads per connection and iteration, and so the delay that one connection causes the others. An internal
@@ -17,13 +19,24 @@ final class ReadAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
      */
     private static final int MIN_BULK_READ_LENGTH = 16 << 10;
 
+    /**
+     * The connections share one read beyond their limit per this interval. Without it, the rate of a busy client would
+     * fall as other clients lengthen the iterations. See journal/venue.md.
+     */
+    private static final long EXTRA_READ_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static final long MAX_EXTRA_READ_COUNT = 16;
+
     private final EventLoop loop;
+    private final int maxReadCount;
     private final int bufferLength;
     private final BufferPool pool;
+    private long nextExtraReadNanos = System.nanoTime();
 
     ReadAllocator(EventLoop loop, int bufferLength, int maxReadCount) {
-        super(maxReadCount);
+        super(Integer.MAX_VALUE);
         this.loop = loop;
+        this.maxReadCount = maxReadCount;
         this.bufferLength = bufferLength;
         pool = new BufferPool(bufferLength, 1);
     }
@@ -34,13 +47,32 @@ final class ReadAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
     }
 
     boolean shouldReadAgain(int readCount, int lastReadLength) {
-        return lastReadLength >= MIN_BULK_READ_LENGTH && readCount < maxMessagesPerRead();
+        return lastReadLength >= MIN_BULK_READ_LENGTH
+                && (readCount < maxReadCount || tryAcquireExtraRead(System.nanoTime()));
+    }
+
+    boolean tryAcquireExtraRead(long nowNanos) {
+        long savedNanos =
+                Math.min(nowNanos - nextExtraReadNanos, (MAX_EXTRA_READ_COUNT - 1) * EXTRA_READ_INTERVAL_NANOS);
+        if (savedNanos < 0) {
+            return false;
+        }
+        nextExtraReadNanos = nowNanos - savedNanos + EXTRA_READ_INTERVAL_NANOS;
+        return true;
     }
 
     @Override
     public ExtendedHandle newHandle() {
         return new MaxMessageHandle() {
-            private final UncheckedBooleanSupplier mayHaveMoreData = () -> lastBytesRead() >= MIN_BULK_READ_LENGTH;
+            private int readCount;
+            private final UncheckedBooleanSupplier mayHaveMoreData =
+                    () -> shouldReadAgain(++readCount, lastBytesRead());
+
+            @Override
+            public void reset(ChannelConfig config) {
+                super.reset(config);
+                readCount = 0;
+            }
 
             @Override
             public boolean continueReading(UncheckedBooleanSupplier unused) {
