@@ -135,9 +135,7 @@ final class PairChannel implements PairSubscription.Listener {
         GatewaySettings settings = resources.settings();
         long nowNanos = resources.clock().getNanos();
         RefusalReason reason = subscription.isActive() ? RefusalReason.OVERLOADED : RefusalReason.PAIR_UNAVAILABLE;
-        // Reduced credits show that the queue is an overload, and not a short outage that waiting would hide.
-        long overloadIntervalNanos = MILLISECONDS.toNanos(
-                hasReducedCredits() ? settings.maxQueueDelayMillis() : settings.overloadIntervalMillis());
+        long overloadIntervalNanos = MILLISECONDS.toNanos(settings.overloadIntervalMillis());
         for (int remainingCount = waitingSessions.size(); remainingCount > 0; remainingCount--) {
             SessionPair sessionPair = waitingSessions.removeFirst();
             boolean overloading = nowNanos - sessionPair.backlogStartNanos > overloadIntervalNanos;

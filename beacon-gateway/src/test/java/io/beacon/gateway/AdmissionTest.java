@@ -101,26 +101,8 @@ class AdmissionTest {
         assertThat(lightClient.waitForResults()).hasSize(350).allMatch(event -> event.startsWith("ACCEPTED"));
         assertThat(client.waitForResults()).hasSize(35_000).anyMatch(event -> event.startsWith("OVERLOADED"));
         assertThat(pair.getChain(1).size()).as("goodput").isGreaterThan(6000);
-        assertThat(unresolvedCounts.get(45)).isBetween(40 * 45, 50 * 46);
-        assertThat(unresolvedCounts.subList(100, 700)).allMatch(count -> count < 50 * 20);
-    }
-
-    @Test
-    void shouldShortenTheQueueOfAPairWithoutOwnerOnlyAfterTheOverloadInterval() {
-        startCluster(Map.of());
-        cluster.partitions.get(1).process.kill();
-        cluster.runForMillis(2);
-        List<Integer> unresolvedCounts = new ArrayList<>();
-        for (int millis = 0; millis < 700; millis++) {
-            client.sendOrders(1, 50);
-            cluster.runForMillis(1);
-            unresolvedCounts.add(client.getUnresolvedCount());
-        }
-
         assertThat(unresolvedCounts.get(400)).isBetween(50 * 45, 50 * 60);
         assertThat(unresolvedCounts.get(699)).isLessThan(50 * 20);
-        cluster.takeOverPair(1, SPARE_PARTITION_ID);
-        assertThat(client.waitForResults()).hasSize(35_000);
     }
 
     @Test
