@@ -45,8 +45,3 @@ between, the history shows the trigger `unknown`.
   revocations. The catalog is now tracked per connection.
 - The admin server first read one request at a time with Netty's `FlowControlHandler` behind the HTTP aggregator and
   automatic reads off. Requests hung. It now reads freely and closes a connection that pipelines.
-
-## Open
-
-`SubmitEntry` has no reply. An account's cancellation counts as applied after 10 further reports from the same owner,
-epoch and connection with no backlog, and is sent twice. An explicit reply would be exact and faster.

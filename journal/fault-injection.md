@@ -57,8 +57,6 @@ collector's pauses rule it out. A gateway, with a 1 GiB heap, takes about 350 ms
 
 ## Open
 
-- A gateway that is cut off from the cluster keeps its sessions until their 10 s progress timeout.
-- Nothing moves a pair whose owner is cut off only from gateways.
 - A leader's failure adds about 1.5 s to a takeover that is needed at the same time.
 - No run of `slow-catch-up` has yet completed a throttled migration. The cause is not isolated. One candidate: a single
   100 ms window with a high replay rate lifts the throttle for at least two windows, and the queued commands restore the lag.
