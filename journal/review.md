@@ -140,7 +140,8 @@ reading Beacon's calls only.
   prefix would free no space without rewriting those files. A resend of any age also depends on them. A logon reads only
   from the last checkpoint.
 - Old copies of two journal disks are not detected if no checkpoint and no running node has seen more.
-- A gateway that is paused during `account disable` can forward orders that it had already admitted. Refusing them needs the
-  account's status in the matching rules.
+- A gateway that is paused during `account disable` can forward orders when it resumes. They can trade until the leader
+  repeats the cancellation, which it does once that gateway has the catalog. Refusing them needs the account's status in the
+  matching rules.
 - A resume trusts the client's list of pairs. Fencing all of them would cost 1.2 million entries per failed gateway.
 - A resume with missed reports waits for a feed, even if the owner still retains them.

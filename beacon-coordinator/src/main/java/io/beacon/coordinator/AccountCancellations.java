@@ -9,7 +9,8 @@ import java.util.TreeMap;
 
 /**
  * Cancels a disabled account's orders on every trading pair, once the running gateways refuse the account. Each pair
- * gets two CANCEL_ACCOUNT entries; the second follows the orders that were in flight during the first.
+ * gets two CANCEL_ACCOUNT entries; the second follows the orders that were in flight during the first. A gateway
+ * that was not running may forward further orders when it resumes, so both are repeated once it has the catalog.
  */
 final class AccountCancellations {
     private static final int PASS_COUNT = 2;
@@ -26,6 +27,8 @@ final class AccountCancellations {
     private static final class Cancellation {
         final Map<Integer, PairProgress> pairs = new HashMap<>();
         final List<Runnable> callbacks = new ArrayList<>();
+        /** The catalog that some gateway lacked during the passes, or 0. */
+        long missedCatalogVersion;
     }
 
     private final CoordinatorContext context;
@@ -45,10 +48,9 @@ final class AccountCancellations {
     }
 
     void startCancellation(int accountId, Runnable onCancelled) {
-        cancellations
-                .computeIfAbsent(accountId, key -> new Cancellation())
-                .callbacks
-                .add(onCancelled);
+        Cancellation cancellation = cancellations.computeIfAbsent(accountId, key -> new Cancellation());
+        resetPasses(cancellation);
+        cancellation.callbacks.add(onCancelled);
         control.cancellingAccountIds.add(accountId);
         control.record.writeDocument();
     }
@@ -71,6 +73,10 @@ final class AccountCancellations {
     /** Returns whether the cancellation has finished, or is void because the account is enabled. */
     private boolean advanceCancellation(int accountId, Cancellation cancellation) {
         if (context.view.getCatalog().disabledAccountIds().contains(accountId)) {
+            long version = context.view.getCatalog().version();
+            if (cancellation.missedCatalogVersion == 0 && !haveAllGatewaysReceived(version)) {
+                cancellation.missedCatalogVersion = version;
+            }
             boolean finished = true;
             for (PairView pair : context.view.pairs) {
                 if (pair.definition.isTradingPair()) {
@@ -83,11 +89,29 @@ final class AccountCancellations {
                 return false;
             }
             cancellation.callbacks.forEach(Runnable::run);
+            cancellation.callbacks.clear();
+            if (cancellation.missedCatalogVersion != 0) {
+                if (haveAllGatewaysReceived(cancellation.missedCatalogVersion)) {
+                    resetPasses(cancellation);
+                }
+                return false;
+            }
         }
-        cancellation.pairs.values().forEach(progress -> context.unappliedRequestIds.remove(progress.requestId));
+        resetPasses(cancellation);
         control.cancellingAccountIds.remove(accountId);
         control.record.writeDocument();
         return true;
+    }
+
+    private boolean haveAllGatewaysReceived(long catalogVersion) {
+        return context.view.nodes.stream()
+                .noneMatch(node -> node.member.role() == Role.GATEWAY && node.catalogVersion < catalogVersion);
+    }
+
+    private void resetPasses(Cancellation cancellation) {
+        cancellation.pairs.values().forEach(progress -> context.unappliedRequestIds.remove(progress.requestId));
+        cancellation.pairs.clear();
+        cancellation.missedCatalogVersion = 0;
     }
 
     private void advancePair(int accountId, PairView pair, PairProgress progress) {

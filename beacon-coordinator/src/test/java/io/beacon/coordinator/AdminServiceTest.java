@@ -162,6 +162,20 @@ class AdminServiceTest {
     }
 
     @Test
+    void shouldCancelAgainOnceAPausedGatewayHasLearnedOfTheDisabledAccount() {
+        cluster.getProcess("gateway-0").pause();
+        cluster.completeRequest(admin -> admin.setAccountDisabled(42, true));
+        cluster.runMillis(1_000);
+        assertThat(cluster.getLog(9).cancelledAccountIds).hasSize(2);
+
+        cluster.getProcess("gateway-0").resume();
+        cluster.runMillis(3_000);
+
+        assertThat(cluster.getLog(9).cancelledAccountIds).hasSize(4);
+        assertThat(cluster.ensemble.copyRecords().get("control")).contains("\"cancelling_account_ids\":[]");
+    }
+
+    @Test
     void shouldDisableAndEnableAnAccount() {
         cluster.completeRequest(admin -> admin.setAccountDisabled(42, true));
         assertThat(cluster.getLog(9).cancelledAccountIds).containsExactly(42, 42);
