@@ -11,7 +11,7 @@ import static io.beacon.protocol.Records.ENTRY_LENGTH;
  * It changes no state. Entries are not validated yet, so any field can have any value.
  */
 final class EntryPrefetcher {
-    static final int GROUP_SIZE = 64;
+    static final int GROUP_SIZE = 128;
 
     /** While all pairs of the thread use less memory, they stay in the level 2 cache, and extra loads only cost time. */
     private static final long MIN_UNCACHED_BYTES = 768 << 10;
@@ -19,7 +19,6 @@ final class EntryPrefetcher {
     private static final int MIN_ENTRY_COUNT = 3;
 
     private final PageAllocator allocator;
-    private final OutcomeWriter outcomes;
     private final SessionTable sessions;
     private final OrderBook book;
     private final HashIndex orderIndex;
@@ -37,9 +36,8 @@ final class EntryPrefetcher {
     private final int[] additionPositions = new int[GROUP_SIZE];
     private final int[] overflowPositions = new int[GROUP_SIZE];
 
-    EntryPrefetcher(PageAllocator allocator, SessionTable sessions, OrderBook book, OutcomeWriter outcomes) {
+    EntryPrefetcher(PageAllocator allocator, SessionTable sessions, OrderBook book) {
         this.allocator = allocator;
-        this.outcomes = outcomes;
         this.sessions = sessions;
         this.book = book;
         orderIndex = book.getOrdersByClientId();
@@ -58,7 +56,6 @@ final class EntryPrefetcher {
         locateOrders(firstEntry, entryCount);
         addBuckets(entryCount);
         addSessions(firstEntry, entryCount);
-        outcomes.prefetchOutcomes(entryCount, loader);
         loader.loadLines();
         findCandidates(entryCount);
         loadBookLines(firstEntry, entryCount);

@@ -68,15 +68,6 @@ final class OutcomeWriter {
         claimedEnd = nextOutcome;
     }
 
-    /** Adds the lines of up to outcomeCount next outcomes to loader. A queue's chunks are usually in no cache. */
-    void prefetchOutcomes(int outcomeCount, LineLoader loader) {
-        reserveOutcome();
-        long end = Math.min(claimedEnd, nextOutcome + (long) outcomeCount * OUTCOME_LENGTH);
-        for (long address = nextOutcome; address < end; address += PageAllocator.LINE_LENGTH) {
-            loader.addAddress(address);
-        }
-    }
-
     void beginEntry(long entry) {
         reserveOutcome();
         entrySequence++;

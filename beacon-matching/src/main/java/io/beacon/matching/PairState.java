@@ -35,7 +35,7 @@ public final class PairState implements AutoCloseable {
         book = new OrderBook(store, sessions, hashSeed);
         outcomeWriter = new OutcomeWriter(sessions);
         processor = new EntryProcessor(pairId, controls, sessions, book, outcomeWriter);
-        prefetcher = new EntryPrefetcher(allocator, sessions, book, outcomeWriter);
+        prefetcher = new EntryPrefetcher(allocator, sessions, book);
     }
 
     /**
