@@ -48,14 +48,17 @@ final class EntryPrefetcher {
     }
 
     void prefetchEntries(long firstEntry, int entryCount) {
-        if (entryCount < MIN_ENTRY_COUNT
-                || allocator.getUsedBytes() < MIN_UNCACHED_BYTES
-                || orderIndex.getPageCount() == 0) {
+        long usedBytes = allocator.getUsedBytes();
+        if (entryCount < MIN_ENTRY_COUNT || usedBytes < MIN_UNCACHED_BYTES || orderIndex.getPageCount() == 0) {
+            return;
+        }
+        addSessions(firstEntry, entryCount);
+        if (usedBytes - sessions.getSizeBytes() < MIN_UNCACHED_BYTES) {
+            loader.loadLines();
             return;
         }
         locateOrders(firstEntry, entryCount);
         addBuckets(entryCount);
-        addSessions(firstEntry, entryCount);
         loader.loadLines();
         findCandidates(entryCount);
         loadBookLines(firstEntry, entryCount);

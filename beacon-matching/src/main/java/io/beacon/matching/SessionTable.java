@@ -64,6 +64,12 @@ final class SessionTable extends RecordPool {
         return stateHash;
     }
 
+    /** Includes the indexes. */
+    long getSizeBytes() {
+        return ((long) getPageCount() + sessionsById.getPageCount() + accountsById.getPageCount())
+                * PageAllocator.PAGE_LENGTH;
+    }
+
     /** Returns the index of the session if it is cached, and otherwise that of another session or NO_RECORD. */
     int findCachedSession(int sessionId) {
         return cache[sessionId & (cache.length - 1)];

@@ -1,9 +1,14 @@
 package io.beacon.matching;
 
+import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.matching.EntryGenerator.Profile;
+import io.beacon.protocol.codec.EntryEncoder;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -40,6 +45,27 @@ class SnapshotTest {
                 assertEqualChunks(chunks.join(), Snapshots.encodeState(quiescentState));
             }
         }
+    }
+
+    /** Few entries follow each freeze, so that an earlier write to the same line rarely hides a missing barrier. */
+    @Test
+    void shouldPreserveAndRestoreTreeWhileEmptyLevelsAreRemoved() throws SnapshotException {
+        int entryCount = 30_000;
+        DirectBuffer journal = createSparseJournal(entryCount);
+        PairState mutatedState = createState(0);
+        PairState restoredState = createState(0);
+        for (int sequence = 20; sequence <= entryCount; sequence += 20) {
+            List<byte[]> expectedChunks = Snapshots.encodeState(restoredState);
+            try (Snapshot snapshot = mutatedState.freeze()) {
+                Journals.applyUntil(mutatedState, journal, sequence);
+
+                assertEqualChunks(Snapshots.encodeChunks(snapshot), expectedChunks);
+            }
+            restoredState.close();
+            restoredState = Snapshots.loadState(PAIR_ID, allocator, expectedChunks);
+            Journals.applyUntil(restoredState, journal, sequence);
+        }
+        assertThat(mutatedState.getRestingOrderCount()).isBetween(1L, 100L);
     }
 
     @Test
@@ -145,6 +171,29 @@ class SnapshotTest {
         assertThatThrownBy(() -> Snapshots.encodeChunk(snapshot, 0)).hasMessageContaining("closed=true");
         state.close();
         assertThatThrownBy(() -> Journals.applyUntil(state, JOURNAL, 2_001)).hasMessageContaining("closed");
+    }
+
+    /** Bids at distinct prices. The book grows during the first half, and shrinks during the second. */
+    private static DirectBuffer createSparseJournal(int entryCount) {
+        SplittableRandom random = new SplittableRandom(2);
+        UnsafeBuffer journal = new UnsafeBuffer(new byte[entryCount * ENTRY_LENGTH]);
+        journal.putBytes(0, Entries.createUnlimitedConfiguration().buffer(), 0, ENTRY_LENGTH);
+        List<Integer> openIds = new ArrayList<>();
+        for (int index = 1; index < entryCount; index++) {
+            boolean adds = openIds.size() <= Math.min(index, entryCount - index) / 3;
+            EntryEncoder entry = Entries.createEntry(adds ? EntryType.NEW_ORDER : EntryType.CANCEL)
+                    .side(Side.BUY)
+                    .orderType(OrderType.GOOD_TILL_CANCELLED)
+                    .requestSequence(index)
+                    .clientOrderId(adds ? index : openIds.remove(random.nextInt(openIds.size())))
+                    .price(random.nextLong(1, 1L << 40))
+                    .quantity(1);
+            if (adds) {
+                openIds.add(index);
+            }
+            journal.putBytes(index * ENTRY_LENGTH, entry.buffer(), 0, ENTRY_LENGTH);
+        }
+        return journal;
     }
 
     private PairState createState(int appliedSequence) {
