@@ -124,7 +124,9 @@ public final class ReplayCheck {
 
     private static ByteBuffer sliceOutcomes(RecordQueue queue, int outcomeCount) {
         long sequence = queue.getFirstSequence();
-        return queue.getBuffer(sequence).byteBuffer().slice(queue.getOffset(sequence), outcomeCount * OUTCOME_LENGTH);
+        DirectBuffer chunk = queue.getBuffer(sequence);
+        return chunk.byteBuffer()
+                .slice(chunk.wrapAdjustment() + queue.getOffset(sequence), outcomeCount * OUTCOME_LENGTH);
     }
 
     private String formatFirstOutcome(RecordQueue queue) {
