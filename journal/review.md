@@ -43,7 +43,7 @@ replica that restarted stayed a learner. The repair now sends its peers a commit
 
 ## More than 65,534 logs
 
-Each FIX session adds a log to group 0 for good. The recovery answer counted logs in 16 bits, so one replica's restart
+Each FIX session adds a permanent log to group 0. The recovery answer counted logs in 16 bits, so one replica's restart
 would have stopped the peers that answered it. The count now has 32 bits, and the 16 MiB frame holds about 400,000 logs.
 Each idle log also kept a 17 KB chunk, which is now released once its entries are archived.
 
@@ -136,7 +136,7 @@ reading Beacon's calls only.
 ## Accepted limits
 
 - The epoch history of each log, and a partition's set of used seals, grow by one small record per epoch.
-- FIX session logs are not truncated. They share archive files with the pairs' logs, which are kept for good, so dropping a
+- FIX session logs are not truncated. They share archive files with the pairs' logs, which are kept permanently, so dropping a
   prefix would free no space without rewriting those files. A resend of any age also depends on them. A logon reads only
   from the last checkpoint.
 - Old copies of two journal disks are not detected if no checkpoint and no running node has seen more.

@@ -59,7 +59,7 @@ final class CheckpointSchedule {
         return context.getNanos() - delegationEndNanos < 0;
     }
 
-    /** A pair that has just arrived is left alone while its backlog drains. */
+    /** A pair that has just arrived stores no checkpoint while its backlog drains. */
     void postponeStore() {
         earliestStartNanos = context.getNanos() + RETRY_NANOS;
     }

@@ -111,7 +111,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
 
     /**
      * ZooKeeper syncs its log but not its snapshots, and does not start without a valid one. Until a second snapshot
-     * exists, power loss can therefore disable a member for good. The first snapshot is the empty tree by definition,
+     * exists, power loss can therefore disable a member permanently. The first snapshot is the empty tree by definition,
      * and all logs are kept for as long as it is, so it can be written again.
      */
     private static void restoreInitialSnapshot(QuorumPeerConfig config) throws IOException {
