@@ -2,8 +2,6 @@ package io.beacon.runtime;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelPipeline;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -19,13 +17,13 @@ public final class ClientTls {
     private static final int MAX_HANDSHAKE_STEP_COUNT = 100;
 
     /** Null for the JDK's trust store, which is loaded at its first use. */
-    private final @Nullable SslContext privateContext;
+    private final @Nullable TlsContexts privateContexts;
 
     private final @Nullable String serverName;
     private final boolean exemptsLoopback;
 
-    private ClientTls(@Nullable SslContext privateContext, @Nullable String serverName, boolean exemptsLoopback) {
-        this.privateContext = privateContext;
+    private ClientTls(@Nullable TlsContexts privateContexts, @Nullable String serverName, boolean exemptsLoopback) {
+        this.privateContexts = privateContexts;
         this.serverName = serverName;
         this.exemptsLoopback = exemptsLoopback;
     }
@@ -43,30 +41,31 @@ public final class ClientTls {
     /** Trusts only the CAs in a PEM file. Throws IllegalArgumentException if it is missing or malformed. */
     public static ClientTls trustAuthorities(Path caFile) {
         SslContextBuilder builder = createBuilder().trustManager(TlsProtocol.readCertificates(caFile));
-        return new ClientTls(TlsProtocol.buildContext(builder), null, false);
+        return new ClientTls(TlsContexts.buildContexts(builder), null, false);
     }
 
     /** Returns a copy that expects a certificate for hostName, whichever address it connects to. */
     public ClientTls withServerName(String hostName) {
-        return new ClientTls(privateContext, hostName, exemptsLoopback);
+        return new ClientTls(privateContexts, hostName, exemptsLoopback);
     }
 
     /** For other libraries, in which the caller must enable host name verification. */
     public SSLContext getJdkContext() {
-        return ((JdkSslContext) getContext()).context();
+        return getContexts().jdkContext().context();
     }
 
     /** Puts TLS at the start of a channel's pipeline, before the channel connects to server. */
     public void addHandler(ChannelPipeline pipeline, Address server) {
         Address expected = serverName == null ? server : new Address(serverName, server.port());
-        pipeline.addFirst(
-                TlsProtocol.createHandler(getContext(), pipeline.channel().alloc(), expected));
+        pipeline.addFirst(TlsProtocol.createHandler(
+                getContexts().channelContext(), pipeline.channel().alloc(), expected));
     }
 
     /** Runs a handshake in memory. It fails if this client would reject server at address, or its key is wrong. */
     public void verifyServer(ServerTls server, Address address) throws SSLException {
-        SSLEngine clientEngine = getContext().newEngine(ByteBufAllocator.DEFAULT, address.host(), address.port());
-        SSLEngine serverEngine = server.getContext().newEngine(ByteBufAllocator.DEFAULT);
+        SSLEngine clientEngine =
+                getContexts().jdkContext().newEngine(ByteBufAllocator.DEFAULT, address.host(), address.port());
+        SSLEngine serverEngine = server.createJdkEngine();
         ByteBuffer toServer = ByteBuffer.allocate(MAX_HANDSHAKE_BYTES);
         ByteBuffer toClient = ByteBuffer.allocate(MAX_HANDSHAKE_BYTES);
         clientEngine.beginHandshake();
@@ -96,8 +95,8 @@ public final class ClientTls {
         }
     }
 
-    private SslContext getContext() {
-        return privateContext != null ? privateContext : SystemTrust.CONTEXT;
+    private TlsContexts getContexts() {
+        return privateContexts != null ? privateContexts : SystemTrust.CONTEXTS;
     }
 
     private static SslContextBuilder createBuilder() {
@@ -105,6 +104,6 @@ public final class ClientTls {
     }
 
     private static final class SystemTrust {
-        static final SslContext CONTEXT = TlsProtocol.buildContext(createBuilder());
+        static final TlsContexts CONTEXTS = TlsContexts.buildContexts(createBuilder());
     }
 }

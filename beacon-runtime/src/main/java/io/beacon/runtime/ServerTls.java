@@ -8,13 +8,12 @@ import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 
@@ -27,11 +26,11 @@ public final class ServerTls {
                     + HTTP_REFUSAL_BODY.length() + "\r\n\r\n" + HTTP_REFUSAL_BODY)
             .getBytes(US_ASCII);
 
-    private final SslContext context;
+    private final TlsContexts contexts;
     private final X509Certificate certificate;
 
-    private ServerTls(SslContext context, X509Certificate certificate) {
-        this.context = context;
+    private ServerTls(TlsContexts contexts, X509Certificate certificate) {
+        this.contexts = contexts;
         this.certificate = certificate;
     }
 
@@ -43,7 +42,7 @@ public final class ServerTls {
             throw new IllegalArgumentException("the private key file is missing or not readable: path=" + keyFile);
         }
         return new ServerTls(
-                TlsProtocol.buildContext(SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())),
+                TlsContexts.buildContexts(SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())),
                 certificate);
     }
 
@@ -55,21 +54,22 @@ public final class ServerTls {
     public void addHandlers(ChannelPipeline pipeline) {
         pipeline.addFirst(
                 new PlaintextDetector(),
-                TlsProtocol.createHandler(context, pipeline.channel().alloc(), null));
+                TlsProtocol.createHandler(
+                        contexts.channelContext(), pipeline.channel().alloc(), null));
     }
 
     /** Returns the context for a server of the JDK, which must also apply {@link #getJdkParameters}. */
     public SSLContext getJdkContext() {
-        return ((JdkSslContext) context).context();
+        return contexts.jdkContext().context();
     }
 
     /** Returns the protocols and cipher suites of every other port. */
     public SSLParameters getJdkParameters() {
-        return context.newEngine(UnpooledByteBufAllocator.DEFAULT).getSSLParameters();
+        return createJdkEngine().getSSLParameters();
     }
 
-    SslContext getContext() {
-        return context;
+    SSLEngine createJdkEngine() {
+        return contexts.jdkContext().newEngine(UnpooledByteBufAllocator.DEFAULT);
     }
 
     /** Tells a plaintext client why its connection closes; the TLS handler would close it without an answer. */

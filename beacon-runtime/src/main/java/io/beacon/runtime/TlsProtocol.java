@@ -3,9 +3,7 @@ package io.beacon.runtime;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,14 +29,6 @@ public final class TlsProtocol {
 
     static final byte HANDSHAKE_RECORD_TYPE = 0x16;
     static final String GENERIC_FAILURE_PREFIX = "TLS failed: ";
-
-    private static final List<String> CIPHER_SUITES = List.of(
-            "TLS_AES_128_GCM_SHA256",
-            "TLS_AES_256_GCM_SHA384",
-            "TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256",
-            "TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384",
-            "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256",
-            "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384");
 
     /** A peer that does not read must not delay the end of its connection. */
     private static final long CLOSE_NOTIFY_TIMEOUT_MILLIS = 10;
@@ -89,17 +79,6 @@ public final class TlsProtocol {
 
     static boolean isAlertOrHandshake(byte recordType) {
         return recordType == PLAINTEXT_ALERT[0] || recordType == HANDSHAKE_RECORD_TYPE;
-    }
-
-    static SslContext buildContext(SslContextBuilder builder) {
-        try {
-            return builder.sslProvider(SslProvider.JDK)
-                    .protocols("TLSv1.3", "TLSv1.2")
-                    .ciphers(CIPHER_SUITES)
-                    .build();
-        } catch (SSLException e) {
-            throw new IllegalArgumentException("cannot initialize TLS: cause=" + e, e);
-        }
     }
 
     /** server is null on the accepting side. */
