@@ -185,22 +185,23 @@ public final class ClusterFile {
     }
 
     public ProcessSettings getProcessSettings(Role role) {
-        return getProcessSettings(role, 1);
+        return getProcessSettings(role, ProcessSettings.createDefault(role, 0, 1));
     }
 
     /** Returns member's settings on a machine with coreCount cores, which determine the default batch interval. */
     public ProcessSettings getProcessSettings(Member member, int coreCount) {
-        Stream<Member> localMembers =
-                catalog.members().stream().filter(other -> other.host().equals(member.host()));
-        return getProcessSettings(member.role(), ProcessSettings.computeBatchFactor(localMembers, coreCount));
+        // Spares are few and receive the hot pairs, so they keep the shortest interval.
+        long otherNodeCount = member.spare()
+                ? 0
+                : catalog.getMembers(member.role()).stream()
+                        .filter(other -> other.host().equals(member.host()) && !other.spare() && !other.equals(member))
+                        .count();
+        return getProcessSettings(
+                member.role(), ProcessSettings.createDefault(member.role(), otherNodeCount, coreCount));
     }
 
-    private ProcessSettings getProcessSettings(Role role, double batchFactor) {
-        ProcessSettings common = applySection(
-                "processes",
-                document.processes,
-                ALL_PROCESSES_SECTION,
-                ProcessSettings.createDefault(role, batchFactor));
+    private ProcessSettings getProcessSettings(Role role, ProcessSettings defaults) {
+        ProcessSettings common = applySection("processes", document.processes, ALL_PROCESSES_SECTION, defaults);
         return applySection("processes", document.processes, role.getLabel(), common);
     }
 

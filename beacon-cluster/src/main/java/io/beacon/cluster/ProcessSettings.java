@@ -1,7 +1,6 @@
 package io.beacon.cluster;
 
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * How a role's JVM runs, from the processes section of the cluster file.
@@ -15,8 +14,10 @@ import java.util.stream.Stream;
  */
 public record ProcessSettings(
         int heapMebibytes, int directMemoryMebibytes, int spinMicros, int batchMicros, List<String> jvmOptions) {
-    private static final double CORES_PER_NODE = 2;
-    private static final double MAX_BATCH_FACTOR = 5;
+    /** With fewer cores for each other node of a role, the default batch interval grows in proportion. */
+    private static final long CORES_PER_NODE = 6;
+
+    private static final int MAX_DEFAULT_BATCH_MICROS = 2000;
 
     public ProcessSettings {
         if (heapMebibytes < 0 || directMemoryMebibytes < 0 || spinMicros < 0 || batchMicros < 0) {
@@ -26,24 +27,20 @@ public record ProcessSettings(
         }
     }
 
-    /** batchFactor is 1, or the result of {@link #computeBatchFactor}. */
-    public static ProcessSettings createDefault(Role role, double batchFactor) {
-        int batchMicros =
+    /**
+     * Many nodes of one role on a machine each have little traffic, and their rounds compete for the cores. A round then
+     * waits longer for a core than a longer batch interval delays it. See journal/scheduling.md.
+     *
+     * @param otherNodeCount the machine's other nodes of this role
+     */
+    public static ProcessSettings createDefault(Role role, long otherNodeCount, int coreCount) {
+        int minBatchMicros =
                 switch (role) {
                     case GATEWAY, PARTITION, JOURNAL -> 200;
-                    case FEED -> 500;
-                    case COORDINATOR, ZOOKEEPER -> 0;
+                    case FEED, COORDINATOR -> 500;
+                    case ZOOKEEPER -> 0;
                 };
-        return new ProcessSettings(0, 0, 0, (int) (batchMicros * batchFactor), List.of());
-    }
-
-    /**
-     * Returns the factor for the default batch intervals on a machine that runs localMembers. Once their event loops
-     * compete for cores, a round waits longer for a core than a longer interval would delay it. See journal/scheduling.md.
-     */
-    public static double computeBatchFactor(Stream<Member> localMembers, int coreCount) {
-        long nodeCount =
-                localMembers.filter(member -> member.role().carriesOrders()).count();
-        return Math.max(1, Math.min(CORES_PER_NODE * nodeCount / coreCount, MAX_BATCH_FACTOR));
+        long batchMicros = Math.max(minBatchMicros, minBatchMicros * CORES_PER_NODE * otherNodeCount / coreCount);
+        return new ProcessSettings(0, 0, 0, (int) Math.min(batchMicros, MAX_DEFAULT_BATCH_MICROS), List.of());
     }
 }

@@ -157,13 +157,16 @@ class ClusterFileTest {
                 partitions: 9
                 spares: 1
                 gateways: 1
-                feeds: 2
                 processes: {journal: {batch_micros: 50}}
                 """);
         Member partition = file.getMember("partition-0");
-        assertThat(file.getProcessSettings(partition, 32).batchMicros()).isEqualTo(200);
-        assertThat(file.getProcessSettings(partition, 16).batchMicros()).isEqualTo(400);
-        assertThat(file.getProcessSettings(partition, 1).batchMicros()).isEqualTo(1000);
+        assertThat(file.getProcessSettings(partition, 64).batchMicros()).isEqualTo(200);
+        assertThat(file.getProcessSettings(partition, 16).batchMicros()).isEqualTo(600);
+        assertThat(file.getProcessSettings(partition, 1).batchMicros()).isEqualTo(2000);
+        assertThat(file.getProcessSettings(file.getMember("partition-9"), 1).batchMicros())
+                .isEqualTo(200);
+        assertThat(file.getProcessSettings(file.getMember("gateway-0"), 1).batchMicros())
+                .isEqualTo(200);
         assertThat(file.getProcessSettings(file.getMember("journal-0"), 1).batchMicros())
                 .isEqualTo(50);
     }

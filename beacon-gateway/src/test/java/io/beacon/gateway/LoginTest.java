@@ -118,6 +118,18 @@ class LoginTest {
     }
 
     @Test
+    void shouldApplyTimeoutToEveryConnectionOfSweepWithSeveralSlices() {
+        for (int index = 0; index < 300; index++) {
+            new TestClient(cluster, 2 + index).connect(0);
+        }
+        cluster.runForMillis(9000);
+        assertThat(cluster.gateways[0].getConnectionCount()).isEqualTo(300);
+
+        cluster.runForMillis(1300);
+        assertThat(cluster.gateways[0].getConnectionCount()).isZero();
+    }
+
+    @Test
     void shouldDisconnectRevokedKeyAndRejectItsLogin() {
         client.logIn(0);
         TestClient otherClient = TestClient.createLoggedIn(cluster, 2, 0);

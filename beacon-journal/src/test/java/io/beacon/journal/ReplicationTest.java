@@ -8,9 +8,11 @@ import io.beacon.journal.SimulatedClient.Handoff;
 import io.beacon.journal.SimulatedClient.Reader;
 import io.beacon.journal.SimulatedClient.Writer;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.JournalCommitNoticeDecoder;
 import io.beacon.protocol.codec.JournalFenceDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Checks writers and readers against three real replicas. */
@@ -39,6 +41,26 @@ class ReplicationTest {
         assertThat(successor.committedSequence).isEqualTo(1 + 40 + 2 + 10);
         assertThat(templateIds).doesNotContain(JournalFenceDecoder.TEMPLATE_ID);
         group.verifyLog(PAIR_ID);
+    }
+
+    @Test
+    void shouldSendFewerCommitNoticesUnlessFollowedClosely() {
+        AtomicInteger noticeCount = new AtomicInteger();
+        group.world
+                .getNetwork()
+                .addSendObserver((sender, receiver, buffer, offset, length) -> noticeCount.addAndGet(
+                        Messages.getTemplateId(buffer, offset) == JournalCommitNoticeDecoder.TEMPLATE_ID ? 1 : 0));
+        List<Integer> noticeCounts = new ArrayList<>();
+        for (boolean followedClosely : List.of(false, true)) {
+            source.process.execute(() -> writer.log.setFollowedClosely(followedClosely));
+            for (int index = 0; index < 100; index++) {
+                writer.commitEntries(1);
+                group.world.runFor(SECOND / 200);
+            }
+            noticeCounts.add(noticeCount.getAndSet(0));
+        }
+
+        assertThat(noticeCounts.get(0)).isBetween(1, noticeCounts.get(1) / 2);
     }
 
     @Test

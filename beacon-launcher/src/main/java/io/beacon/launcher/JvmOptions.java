@@ -45,6 +45,8 @@ public final class JvmOptions {
                 "-XX:+PerfDisableSharedMem",
                 "-XX:+UnlockDiagnosticVMOptions",
                 "-XX:GuaranteedSafepointInterval=0",
+                // Netty otherwise records a stack trace for every 128th buffer of a TLS connection.
+                "-Dio.netty.leakDetection.level=disabled",
                 "-Xlog:async",
                 "-Xlog:gc:stdout:utctime",
                 "--enable-native-access=ALL-UNNAMED"));

@@ -44,7 +44,7 @@ final class Publisher {
 
     private static final long FEED_DELAY_NANOS = 2_000_000;
     /** Lengthens that delay on a machine that is short of cores. */
-    private static final int FEED_DELAY_ROUND_COUNT = 10;
+    private static final int FEED_DELAY_ROUND_COUNT = 6;
 
     private final PartitionContext context;
     private final RecordQueue outcomes;

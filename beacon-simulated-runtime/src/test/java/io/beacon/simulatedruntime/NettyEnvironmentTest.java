@@ -22,10 +22,12 @@ import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -174,6 +176,39 @@ class NettyEnvironmentTest extends EnvironmentContract {
         runTask(client, () -> sendText(clientHandler.connection, "resumed"));
         waitUntil(() -> !serverHandler.frames.isEmpty());
         assertThat(serverHandler.events).containsExactly("open");
+    }
+
+    @Test
+    void shouldEndBatchSleepWhenTaskIsSubmitted() {
+        ((NettyEnvironment) server).setBatchNanos(SECONDS.toNanos(3600));
+        AtomicInteger runCount = new AtomicInteger();
+        for (int index = 1; index <= 100; index++) {
+            int expectedCount = index;
+            ((NettyEnvironment) server).execute(runCount::incrementAndGet);
+            waitUntil(() -> runCount.get() == expectedCount);
+        }
+        runTask(server, () -> ((NettyEnvironment) server).setBatchNanos(0));
+    }
+
+    /** Each flush fits one buffer, so the socket first accepts them directly, and then a part of one. */
+    @Test
+    void shouldKeepOrderOfSmallWritesThatFillTheSocket() {
+        openConnection(ConnectionKind.INTERNAL);
+        runTask(server, () -> serverHandler.connection.setReadPaused(true));
+        Random random = new Random(1);
+        List<String> expected = new ArrayList<>();
+        runTask(client, () -> {
+            while (clientHandler.connection.getQueuedBytes() < 10_000) {
+                expected.add(
+                        random.ints(777, '!', '~').mapToObj(Character::toString).collect(Collectors.joining()));
+                sendText(clientHandler.connection, expected.get(expected.size() - 1));
+                clientHandler.connection.flush();
+            }
+        });
+
+        runTask(server, () -> serverHandler.connection.setReadPaused(false));
+        waitUntil(() -> serverHandler.frames.size() == expected.size());
+        assertThat(serverHandler.frames).isEqualTo(expected);
     }
 
     @Test

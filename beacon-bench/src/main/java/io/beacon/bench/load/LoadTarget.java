@@ -29,10 +29,14 @@ public record LoadTarget(Catalog catalog, ApiKeys apiKeys, int firstSessionId, N
         if (settings.pacingMicros != null) {
             return settings.pacingMicros;
         }
-        double batchFactor = ProcessSettings.computeBatchFactor(
-                catalog.members().stream().filter(member -> FreePorts.isLoopback(member.getInternalAddress())),
-                Runtime.getRuntime().availableProcessors());
-        return ProcessSettings.createDefault(Role.GATEWAY, batchFactor).batchMicros();
+        long localGatewayCount = catalog.getMembers(Role.GATEWAY).stream()
+                .filter(gateway -> FreePorts.isLoopback(gateway.getInternalAddress()))
+                .count();
+        return ProcessSettings.createDefault(
+                        Role.GATEWAY,
+                        localGatewayCount - 1,
+                        Runtime.getRuntime().availableProcessors())
+                .batchMicros();
     }
 
     String createSessionKey(SessionPlan session) {

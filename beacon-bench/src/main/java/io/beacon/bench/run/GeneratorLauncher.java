@@ -29,6 +29,7 @@ final class GeneratorLauncher implements AutoCloseable {
             "-XX:PerMethodTrapLimit=0",
             "-XX:PerBytecodeTrapLimit=0",
             "-XX:+PerfDisableSharedMem",
+            "-Dio.netty.leakDetection.level=disabled",
             "--enable-native-access=ALL-UNNAMED");
 
     private final List<Process> processes = new ArrayList<>();
