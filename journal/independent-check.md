@@ -33,6 +33,7 @@ of promise 10. The [third check](#third-check-three-protocols-tls-and-market-dat
 | 17 | FIX reports describe the outcomes in order, and a session keeps its orders' state | FIX | Standard fields against the chain, without `IncludeOutcomes`; status requests against earlier reports |
 | 18 | After each market data message the book equals the matcher's; each trade appears once; both continue on any feed | Market data | Level totals and trades derived from the stream, across resumes and new snapshots |
 | 19 | With TLS, all of this holds, and clients can verify the certificate | Security | Python's default verification of the chain and host name; `between_nodes` on |
+| 20 | A feed that is cut off ends its subscriptions within 3 s | Guarantees, market data, binary protocol | The longest trading time in which a subscription received only heartbeats; from run 22 on |
 
 ## Set-up of runs 1 to 5
 
@@ -198,6 +199,8 @@ feeds had lost their disks, except in run 20. The Python matcher reproduced ever
 | 19 | Cluster | d845f18 | 38811207 | 20,000 | 15 | 277,430 | 5,536,997 | 1,169 | 0 |
 | 20 | Cluster, TLS | 6e4404b | 71550924 | 100,000 | 0 | 55,092 | 4,009,002 | 172 | 0 |
 | 21 | Cluster | 6e4404b | 15902266 | 60,000 | 10 | 115,891 | 6,104,226 | 378 | 0; see finding 10 |
+| 22 | One machine | b1b5bab | 8841209 | 20,000 | 23 | 207,281 | 3,404,268 | 400 | 0 |
+| 23 | Cluster, TLS | b1b5bab | 62177409 | 20,000 | 11 | 184,339 | 3,852,515 | 763 | 0 |
 
 - Run 18: power loss of single nodes, of each whole role except the partitions, and twice of the whole cluster; one emptied replica.
 - Run 19: 9 network cuts, among them a split of every role into two sides; 10 to 20 ms of delay with 1% loss; a paused gateway;
@@ -206,6 +209,8 @@ feeds had lost their disks, except in run 20. The Python matcher reproduced ever
   FIX's three commits and the Python client. `bench` measured 22 to 57 ms on the hot pair's 11 migrations, three of them above
   50 ms, and a p99 of 40 ms before the surge.
 - Run 21: delay, then 9 power losses in 40 s, the last of all partitions.
+- Run 23: 5 network cuts, 4 of which affected a feed, then power losses as in runs 18 and 19. A subscription was silent for at most
+  2.3 s on the outcome stream and 1.9 s on market data. Sessions left a gateway that was cut off after at most 2.2 s.
 
 **A control run shows that the whole set-up can fail.** One replica was cut off for 3 s, all machines lost power, and the
 other two journal disks were emptied, which is outside the fault model. Beacon (6e4404b) refused to continue and named the cause.
@@ -216,10 +221,10 @@ The checker reported 941 `unresolved`. After `declare-lost --accept-data-loss` i
 |---|---|
 | Power loss of one partition or replica, or of all coordinators with ZooKeeper | Under 1 s; 1.6 s under delay and loss |
 | Power loss of one gateway | 2.1 s |
-| Power loss of both feeds | 7.2 s, only for sessions that resumed |
+| Power loss of both feeds | 7.2 s for sessions that resumed; 10.3 s together with a gateway |
 | Power loss of both gateways; all replicas; all partitions | 7.7 s; 9.1 s; 9.7 s |
 | Power loss of the whole cluster | 12.6 to 13.9 s |
-| A gateway is cut off or paused | The client's own timeout of 2, 5 or 10 s |
+| A gateway is cut off or paused | The client's own timeout of 2, 5 or 10 s; in run 23, 5.3 s for a FIX logon on a gateway without a journal quorum |
 
 ### Findings
 

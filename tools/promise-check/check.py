@@ -13,6 +13,7 @@ from findings import Findings
 from fix_check import FixSessionCheck
 from market_data_check import MarketDataCheck
 from recording import read_manifest, read_records
+from silence_check import check_silence, classify_stream_frame, create_market_data_classifier
 from stream_check import Streams, check_matching
 from websocket_check import WebSocketSessionCheck
 
@@ -45,6 +46,14 @@ def check_sessions(directory, manifest, streams, findings):
                 cutover_latency=timing.summarize_cutover_latency(latencies, streams.handoffs))
 
 
+def check_subscriptions(directory, manifest, streams, findings):
+    """Returns the longest silence of each kind of subscriber."""
+    classifiers = {"subscriber": classify_stream_frame, "market-data": create_market_data_classifier(manifest.pairs)}
+    return {kind: max((check_silence(path.stem, read_records(path), classifier, streams, findings)
+                       for path in directory.glob(f"{kind}-*.rec")), default=0)
+            for kind, classifier in classifiers.items()}
+
+
 def check_recording(directory, final_directories):
     """Returns the report."""
     findings, manifest = Findings(), read_manifest(directory)
@@ -62,6 +71,7 @@ def check_recording(directory, final_directories):
             check_pair, [(pair, path, manifest.end_time) for pair in manifest.pairs for path in paths], chunksize=1)
         streams.check_streams([session.session_id for session in manifest.sessions])
         figures = check_sessions(directory, manifest, streams, findings)
+        figures["max_silence_seconds"] = check_subscriptions(directory, manifest, streams, findings)
         for pair_findings in results.get():
             findings.merge_findings(pair_findings)
     return dict(figures, examples=findings.examples, counts=dict(sorted(findings.counts.items())),

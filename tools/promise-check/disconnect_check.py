@@ -1,8 +1,7 @@
 """Checks cancel-on-disconnect: a session's orders end with their login if it has the flag, and survive it otherwise."""
-from bisect import bisect_left, bisect_right
+from bisect import bisect_left
 
 import protocol as p
-from stream_check import TICK_NANOS
 
 DISCONNECTED = p.REASON_NAMES.index("DISCONNECTED")
 # Only time in which the pair sequences entries counts, because the cancellation needs an owner and a journal quorum.
@@ -21,7 +20,11 @@ def check_cancel_on_disconnect(session, login_end_times, streams, findings):
         if not session.cancel_on_disconnect:
             continue
         for ack, last_outcome in iterate_order_lifetimes(session.name, pair_id, chain, findings):
-            delay_seconds = compute_delay_seconds(ack, last_outcome, login_end_times, streams.active_ticks[pair_id])
+            login_index = bisect_left(login_end_times, ack.timestamp_nanos / 1e9)
+            if login_index == len(login_end_times):
+                continue
+            delay_seconds = streams.compute_trading_seconds(
+                pair_id, login_end_times[login_index], last_outcome.timestamp_nanos / 1e9)
             max_delay_seconds = max(max_delay_seconds, delay_seconds)
             if delay_seconds > CANCELLATION_TIMEOUT_SECONDS:
                 findings.report_violation("late_cancellation", f"{session.name} {pair_id=} {delay_seconds=} {last_outcome}")
@@ -46,11 +49,3 @@ def iterate_order_lifetimes(name, pair_id, chain, findings):
         elif outcome.order_id in open_orders and not outcome.remaining_quantity:
             yield open_orders.pop(outcome.order_id), outcome
     report_open_orders()
-
-
-def compute_delay_seconds(ack, last_outcome, login_end_times, active_ticks):
-    login_index = bisect_left(login_end_times, ack.timestamp_nanos / 1e9)
-    if login_index == len(login_end_times):
-        return 0
-    first_index = bisect_right(active_ticks, login_end_times[login_index] * 1e9 // TICK_NANOS)
-    return max(0, bisect_right(active_ticks, last_outcome.timestamp_nanos // TICK_NANOS) - first_index) * TICK_NANOS / 1e9

@@ -1,5 +1,6 @@
 """Assembles each pair's outcome stream from the subscribers' recordings, and checks what needs no session's recording."""
 import struct
+from bisect import bisect_right
 from collections import Counter, defaultdict, deque
 
 import protocol as p
@@ -36,6 +37,12 @@ class Streams:
 
     def iterate_outcomes(self, pair_id):
         return map(p.Outcome._make, p.OUTCOME.iter_unpack(self.data[pair_id]))
+
+    def compute_trading_seconds(self, pair_id, start_time, end_time):
+        """Returns the part of an interval of Unix times in which the pair sequenced entries, to TICK_NANOS."""
+        first_index, end_index = (bisect_right(self.active_ticks.get(pair_id, ()), unix_time * 1e9 // TICK_NANOS)
+                                  for unix_time in (start_time, end_time))
+        return max(0, end_index - first_index) * TICK_NANOS / 1e9
 
     def add_subscriber(self, name, records, expected_lengths=None):
         """`expected_lengths` is the least number of outcomes that the subscriber must have received on each pair."""
