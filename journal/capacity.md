@@ -67,3 +67,19 @@ TLS, and the NIO transport, are not offloaded.
 - **Copies.** Sending journal and feed frames directly from the record queues would save at most 8%.
 
 2.0M/s needs a further 25% of the thread's time at the measured 670 ns. It was not reached.
+
+## Taking work off the owner
+
+| Change | Evidence | Gain |
+|---|---|---|
+| A standby stores the checkpoints | In `choke`, the new owner had a second with a p99 of 240 to 530 ms at each checkpoint | No such second in later runs. `capacity` has no standby and does not gain |
+| An empty spare touches memory for the cluster's largest pair | `prepare` took 1.0 to 1.1 s for 10M orders | 3 to 6 ms |
+| A worker touches the entry and outcome queues' chunks, in blocks | Computed: a new owner retains its first second of outcomes, 75 MB beyond its reserve at 1M/s | Not measured separately |
+
+The owner could instead have looked for the standby's checkpoints on the servers before each store. That needs no message,
+but the standby would have to store twice as often to be first. The coordinator already knows both, so it renews the
+delegation five times a second, and the owner stores again when it stops.
+
+With 10M orders at 1M/s, the thread then spends 61% on matching, 12% on reads, 11% on publishing, 7% on appending and 9% on
+handing over writes. Sending directly from the record queues, and one scan for all gateway shards, would save about a
+tenth together, and were not built.

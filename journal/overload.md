@@ -60,3 +60,35 @@ disconnection, so the gain is not measured.
 The send lag accounts for most of the figures of the last three populations, so these runs neither confirm nor refute the
 floor of 50 ms for `colocated`. In the saturated seconds with a send lag under 10 ms, its p99 was 21 and 28 ms without
 migration.
+
+## A saturated source
+
+At C = 1.1M/s, `choke` missed the floor for `colocated` (79 ms, and 169 at worst), and its migration took 1.1 to 1.3 s
+against 0.2 s in `slice`. The worst second of `colocated` came after the cutover, not during the overload, and `other` had
+it too: about 300,000 held results and their retries reached the gateways and the generator at once. So the overload had to
+become shorter.
+
+Each row is one run unless it lists several. "Shared" means that other work was using a quarter of the machine.
+
+| Change, added to the adopted ones above it | Machine | Migration, ms | `colocated` worst second | `hot` worst second | Adopted |
+|---|---|---|---|---|---|
+| None | shared | 842, 1,189, 1,233 | 67, 97, 129 | 979, 2,097, 2,327 | |
+| The generator shares the nodes' scheduling group ([latency](latency.md)); a cheaper open snapshot; the snapshot's bytes per round grow with the round | idle | 370, 460 | 17, 29 | 219, 1,860 | yes |
+| Credits follow the backlog; refusal after 10 ms as soon as they fall | idle | 328 | 88 | infinite | credits only |
+| The same at 1.15 times the load, with a faster matcher | shared | 320, 337 | 75, 37 | infinite | |
+| Refusal after 50 ms again, at that load | shared | 333 | 22 | 234 | yes |
+
+- **The snapshot** was limited to 192 KiB per round. A saturated round takes 2.5 ms, which made 77 MB/s. The work is the
+  same at any speed, so spreading it only prolonged the overload. Its own gain is the migration column of the second row.
+- **Credits** were an equal share of a fixed total. That was 50 to 100 ms of queue for a pair that gets half of a thread,
+  and too little for one busy shard among 80. The limit per shard now moves by the ratio of the target delay, 4 ms, to the
+  smallest backlog of a period. The median time of a cancel in the overloaded second fell from between 100 and 340 ms to
+  between 17 and 47; the shorter overload has a share in that.
+- **Refusing sooner** was my wrong guess. A refused order returns up to seven times, so the offered load tripled, the
+  gateways saturated, and the new owner's goodput fell to 0.7M/s with its matcher half idle. A queue of 50 ms absorbs a
+  third of the deficit without any retry.
+- **Not built:** a retry-after field in refusals, which only cooperative clients obey, and moving the small pairs first,
+  which ends the overload in about 30 ms but uses a spare without isolating the hot pair.
+
+The hot pair's first answer still exceeds 50 ms around the cutover: the deficit of the 0.4 s before it drains only at the
+target's spare capacity, a fifth of C.
