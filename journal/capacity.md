@@ -83,3 +83,6 @@ delegation five times a second, and the owner stores again when it stops.
 With 10M orders at 1M/s, the thread then spends 61% on matching, 12% on reads, 11% on publishing, 7% on appending and 9% on
 handing over writes. Sending directly from the record queues, and one scan for all gateway shards, would save about a
 tenth together, and were not built.
+
+Rounds three times as long while only one pair has work left matching at 58% of the thread in one profile of `choke`, so
+they showed no gain and were dropped.
