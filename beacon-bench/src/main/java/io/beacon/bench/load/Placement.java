@@ -18,6 +18,9 @@ public record Placement(int processIndex, int processCount, boolean onGatewayMac
     /** With one write and one read per command, a thread is about half busy at this rate. */
     private static final double COMMANDS_PER_SECOND_PER_THREAD = 30_000;
 
+    /** With many commands per write, this rate leaves a thread enough time for the retries of an overload. */
+    private static final double BATCHED_COMMANDS_PER_SECOND_PER_THREAD = 125_000;
+
     /** Returns this process's sessions, divided among its load threads. */
     List<List<SessionPlan>> divideSessions(LoadPlan plan, LoadTarget target, int coreCount) {
         List<SessionPlan> sessions = plan.getSessions().stream()
@@ -27,8 +30,12 @@ public record Placement(int processIndex, int processCount, boolean onGatewayMac
         if (threadCount == 0) {
             // Most cores are left to the nodes. The processes' rates differ, so only some reach this limit.
             double maxThreadCount = onGatewayMachines ? coreCount / 2.0 : coreCount / 4.0 / Math.sqrt(processCount);
+            double peakPerSecond = plan.getPeakPerSecond(sessions);
+            double batchedThreadCount = Math.min(
+                    peakPerSecond / BATCHED_COMMANDS_PER_SECOND_PER_THREAD, coreCount * 3 / 8.0 / processCount);
             threadCount = (int) Math.min(
-                    maxThreadCount, Math.ceil(plan.getPeakPerSecond(sessions) / COMMANDS_PER_SECOND_PER_THREAD));
+                    Math.max(maxThreadCount, batchedThreadCount),
+                    Math.ceil(peakPerSecond / COMMANDS_PER_SECOND_PER_THREAD));
         }
         return plan.divideSessions(sessions, Math.max(1, Math.min(threadCount, sessions.size())));
     }
