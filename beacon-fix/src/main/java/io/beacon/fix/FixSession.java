@@ -1,5 +1,6 @@
 package io.beacon.fix;
 
+import io.beacon.journal.JournalClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
@@ -36,7 +37,11 @@ final class FixSession implements SessionLog.Owner {
     /** QuickFIX/J queues the messages after a gap without a bound. */
     private static final int MAX_EARLY_MESSAGE_COUNT = 1000;
 
+    /** Another gateway may reach the journal, so a Logon does not wait for it as long as for a slow session load. */
+    private static final int JOURNAL_TIMEOUT_MILLIS = 1000;
+
     private final FixConnection connection;
+    private final JournalClient journal;
     private final int sessionId;
     private final SessionLog log;
     private final LogMessageStore store;
@@ -45,6 +50,7 @@ final class FixSession implements SessionLog.Owner {
     private final FixApplication application;
     private final int heartbeatSeconds;
     private long heldMillis;
+    private long journalSilenceMillis;
     private boolean recovered;
     private boolean closing;
     private int earlyMessageCount;
@@ -53,8 +59,9 @@ final class FixSession implements SessionLog.Owner {
     FixSession(FixAcceptor acceptor, FixConnection connection, int sessionId, InboundMessage logon) {
         this.connection = connection;
         this.sessionId = sessionId;
-        log = new SessionLog(
-                acceptor.logonHandler.getJournal(), sessionId, acceptor.settings.checkpointEntryCount(), this);
+        journal = acceptor.logonHandler.getJournal();
+        journal.probeWriterLinks();
+        log = new SessionLog(journal, sessionId, acceptor.settings.checkpointEntryCount(), this);
         store = new LogMessageStore(log);
         output = new MessageOutput(connection, log);
         application = acceptor.logonHandler.createApplication(this, logon);
@@ -154,6 +161,9 @@ final class FixSession implements SessionLog.Owner {
     /** A client is not silent while this gateway does not read its messages, unless the client does not read either. */
     void onTick(boolean inputHeld) {
         application.onTick();
+        if (!recovered) {
+            checkJournal();
+        }
         if (isWaiting()) {
             return;
         }
@@ -192,6 +202,15 @@ final class FixSession implements SessionLog.Owner {
     @Override
     public void onFenced() {
         connection.abortConnection("SUPERSEDED retryable=false: the session has a later logon");
+    }
+
+    private void checkJournal() {
+        journalSilenceMillis = journal.isQuorumReachable() ? 0 : journalSilenceMillis + FixAcceptor.TICK_MILLIS;
+        if (journalSilenceMillis >= JOURNAL_TIMEOUT_MILLIS) {
+            connection.abortConnection(
+                    "UNAVAILABLE retryable=true: the gateway reaches no journal quorum: timeoutMillis="
+                            + JOURNAL_TIMEOUT_MILLIS);
+        }
     }
 
     private void applyRecord(RecordType type, RecordBuffer record, long transactionSequence) {

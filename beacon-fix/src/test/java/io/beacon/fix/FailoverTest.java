@@ -170,6 +170,16 @@ class FailoverTest extends VenueTest {
     }
 
     @Test
+    void shouldRefuseLogonOnAGatewayThatReachesNoJournalQuorum() {
+        venue.world.getNetwork().cut("gateway-1", "journal-0");
+        venue.world.getNetwork().cut("gateway-1", "journal-1");
+
+        sendLogon(1, apiKey, 1, "").expectMessage("35=5|34=0|58=UNAVAILABLE retryable=true...");
+
+        logOn(1);
+    }
+
+    @Test
     void shouldSendNoAnswerWithoutAJournalQuorum() {
         RawClient client = logOn(1);
         venue.runForMillis(100);
