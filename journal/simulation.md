@@ -74,6 +74,10 @@ The first run detected all 21. Eighteen fell within the first 17 seeds. A standb
 that serves uncommitted entries 910, and a handoff tail taken as committed 1,641. The voting learner shows first as a
 recovery that never ends, not as a lost entry.
 
+At 1b8de09 the handoff tail passed all 5,000 seeds, because it shows in an outcome only if that tail never commits. The
+monitor now also checks the applied sequences in load reports. It detects that defect at seed 1, and the uncommitted reads at
+seed 2 instead of 156. The unmodified build passed seeds 7,420,000 to 7,422,999.
+
 A second model, which wrote neither change, checked the simulator's TCP retransmission and the stricter `RecoveryCheck`.
 The first only adds what a kernel does (a first retry after 200 ms, then doubling) and relaxes no check. The second
 accepts a subset of what its predecessor accepted.

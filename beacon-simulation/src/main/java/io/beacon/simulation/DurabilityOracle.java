@@ -22,10 +22,11 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class DurabilityOracle {
     private static final int TIMESTAMP_OFFSET = EntryDecoder.timestampNanosEncodingOffset();
 
-    /** Competing writers give different entries the same sequence, but their timestamps differ. */
-    private record EntryKey(int pairId, long sequence, long timestampNanos) {}
+    private record EntryKey(int pairId, long sequence) {}
 
-    private final Map<EntryKey, Long> hashesByKey = new HashMap<>();
+    /** By timestamp. Competing writers give different entries the same sequence, but their timestamps differ. */
+    private final Map<EntryKey, Map<Long, Long>> hashesByKey = new HashMap<>();
+
     private final LongHashSet timestamps = new LongHashSet();
 
     /** One bit per journal member. */
@@ -38,9 +39,9 @@ final class DurabilityOracle {
         long timestampNanos = entry.getLong(offset + TIMESTAMP_OFFSET);
         timestampPrefix = (byte) (timestampNanos >>> 56);
         timestamps.add(timestampNanos);
-        hashesByKey.computeIfAbsent(
-                new EntryKey(pairId, sequence, timestampNanos),
-                key -> Fingerprints.hashBytes(0, entry, offset, Records.ENTRY_LENGTH));
+        hashesByKey
+                .computeIfAbsent(new EntryKey(pairId, sequence), key -> new HashMap<>())
+                .computeIfAbsent(timestampNanos, key -> Fingerprints.hashBytes(0, entry, offset, Records.ENTRY_LENGTH));
     }
 
     void recordSync(Member journal, byte[] bytes) {
@@ -74,7 +75,23 @@ final class DurabilityOracle {
 
     /** Returns how many disks have synced the entry, including those that have lost it since. */
     int countDurableCopies(int pairId, long sequence, long timestampNanos) {
-        Long hash = hashesByKey.get(new EntryKey(pairId, sequence, timestampNanos));
-        return hash == null ? 0 : Long.bitCount(diskMasksByHash.get((long) hash));
+        Long hash = getHashes(pairId, sequence).get(timestampNanos);
+        return hash == null ? 0 : countDisks(hash);
+    }
+
+    /** Returns the highest such count among the entries that have had this sequence. */
+    int countMaxDurableCopies(int pairId, long sequence) {
+        return getHashes(pairId, sequence).values().stream()
+                .mapToInt(this::countDisks)
+                .max()
+                .orElse(0);
+    }
+
+    private Map<Long, Long> getHashes(int pairId, long sequence) {
+        return hashesByKey.getOrDefault(new EntryKey(pairId, sequence), Map.of());
+    }
+
+    private int countDisks(long hash) {
+        return Long.bitCount(diskMasksByHash.get(hash));
     }
 }

@@ -12,6 +12,7 @@ import io.beacon.protocol.codec.MigrationDiscardDecoder;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.PartitionLoadDecoder;
 import io.beacon.protocol.codec.StreamOutcomesDecoder;
 import io.beacon.simulatedruntime.FrameObserver;
 import io.beacon.simulatedruntime.SimulatedProcess;
@@ -33,6 +34,7 @@ final class SafetyMonitor implements FrameObserver {
         final Long2LongHashMap sealSequencesByEpoch = new Long2LongHashMap(Long.MAX_VALUE);
         final Long2LongHashMap chainEndsBySessionId = new Long2LongHashMap(0);
         long lastOutcomeSequence;
+        long highestAppliedSequence;
     }
 
     final DurabilityOracle durability = new DurabilityOracle();
@@ -44,6 +46,7 @@ final class SafetyMonitor implements FrameObserver {
     private final OutcomeBatchDecoder batch = new OutcomeBatchDecoder();
     private final ExecutionReportDecoder report = new ExecutionReportDecoder();
     private final StreamOutcomesDecoder stream = new StreamOutcomesDecoder();
+    private final PartitionLoadDecoder load = new PartitionLoadDecoder();
     private final OutcomeDecoder batchOutcome = new OutcomeDecoder();
     private final byte[] outcomeBytes = new byte[Records.OUTCOME_LENGTH];
     private long traceHash;
@@ -85,6 +88,7 @@ final class SafetyMonitor implements FrameObserver {
                     checkOutcome(sender, pairId, element.outcome());
                 }
             }
+            case PartitionLoadDecoder.TEMPLATE_ID -> checkLoadReport(sender, buffer, offset);
             case MigrationDiscardDecoder.TEMPLATE_ID ->
                 throw new Violation(
                         "state hashes differ: source=" + sender.getHost().getName() + ", target="
@@ -123,6 +127,23 @@ final class SafetyMonitor implements FrameObserver {
                 index < offset + length;
                 index += Records.OUTCOME_LENGTH) {
             checkOutcome(sender, pairId, batchOutcome.wrap(buffer, index));
+        }
+    }
+
+    /** A takeover requires every entry that a partition has reported as applied, even if no outcome was sent. */
+    private void checkLoadReport(SimulatedProcess sender, DirectBuffer buffer, int offset) {
+        for (PartitionLoadDecoder.PairsDecoder row :
+                Messages.wrapMessage(load, buffer, offset).pairs()) {
+            PairRecord pair = getPair(row.pairId());
+            if (row.appliedSequence() > pair.highestAppliedSequence) {
+                pair.highestAppliedSequence = row.appliedSequence();
+                int copyCount = durability.countMaxDurableCopies(row.pairId(), row.appliedSequence());
+                if (copyCount < QUORUM_SIZE) {
+                    throw new Violation("entry applied before it was durable: pairId=" + row.pairId()
+                            + ", entrySequence=" + row.appliedSequence() + ", durableCopyCount=" + copyCount
+                            + ", sender=" + sender.getHost().getName());
+                }
+            }
         }
     }
 
