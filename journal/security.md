@@ -31,8 +31,11 @@ including their overhead. JDK 17.0.15, the best of 6 passes, on a 32-core AMD EP
 | JDK | 2.68 µs | 3.1 KB | 11.5 µs | 5.9 KB |
 | netty-tcnative (BoringSSL) | 1.90 µs | 0.6 KB | 4.2 µs | 0.6 KB |
 
-A command with its own socket read and write costs a gateway about 22 µs, so 0.8 µs does not justify a native library. The
-JDK's garbage is the reason to reconsider, if collections show in the latency of `slice-tls`.
+The first choice was the JDK, because 0.8 µs is little beside the 22 µs of a command's socket read and write. That
+benchmark had one warm connection. With 6,000, the JDK's engine is dozens of cold objects per record, and in `slice-tls` its
+garbage made each gateway collect every 2.3 s and the generator 4 times in 14 s. Channels now use BoringSSL where
+netty-tcnative loads, which the `beacon` command includes and the client archive does not.
+[Latency](latency.md#second-round) has the runs.
 
 A full handshake costs the server 1.7 ms and the client 3.4 ms with the JDK, and 0.3 ms and 0.7 ms with BoringSSL. All but
 the client's first 1 ms runs off the event loop. With 6,000 sessions on one load thread, that millisecond made rounds so long

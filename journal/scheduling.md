@@ -1,0 +1,68 @@
+# Many processes on one machine: scheduling groups and batch intervals
+
+## Problem
+
+`venue-local` runs 73 nodes and 4 generators on 32 cores. At only 220,000 commands/s its hot pair had a settled p99 of
+56 ms and a worst second of 138 to 369. In `choke`, the generator's own send lag reached 182 ms while its busiest thread
+was 48% busy.
+
+The figures are from 32-core virtual machines on shared hosts. Per-thread run and wait times come from
+`/proc/PID/task/*/schedstat`. The host withheld from 0 to 17 cores, which changes a p99 more than any option below, so
+options were switched every 4 s inside one run where possible, and seconds with over 2 cores withheld are left out.
+Latencies are the hot pair's p50 and the p99 of three successive seconds, in ms.
+
+## The generator waited for a core
+
+In `choke`, a load thread ran 60% of a second and waited on a run queue for another 38%. Linux divides the CPU equally
+between sessions (autogroup), and each node had its own. The generator's 20 threads together therefore weighed as much
+as one node's compiler thread, whose nice value of 15 counted only inside its own process.
+
+A benchmark's nodes now stay in its session, and the generator's compiler and history threads run at nice 15. The worst
+window of the send lag fell from 182 to 5.7 ms, and that of `colocated` from 202 to 54 (one run each; the second was also
+better protected from builds on the machine). My first guesses, page faults and garbage collection, were wrong: the run
+had no collection. `beacon cluster start` keeps a session per node, because those nodes outlive the terminal.
+
+## Where the CPU went in `venue-local`
+
+| Threads | Cores running, base load and surge | Cores' worth of waiting for a core | Wake-ups per second |
+|---|---|---|---|
+| 42 partitions | 7.0, 6.5 | 7.1, 8.9 | 106,000, 90,000 |
+| 20 gateway shards | 4.6, 6.1 | 4.3, 5.7 | 67,000, 61,000 |
+| 10 load threads | 2.2, 3.5 | 3.4, 4.8 | 29,000, 24,000 |
+| 3 journals | 1.4, 1.2 | 1.5, 1.6 | 8,800, 8,000 |
+
+Threads waited as long as they ran, while 10 to 14 cores were idle. Journals and load threads were saturated by the sum.
+Compilers took under 1 core, and collectors and page faults were negligible.
+
+A quiet partition spends about 300 µs per command, of which matching is a few. It wakes five times for each command, on
+a core whose caches hold another process, and 40 JVMs share no compiled code. Its profile is flat: 37 to 51% kernel, and
+no method above 4%. Code of the first compiler tier was 2 to 3%, so a longer warm-up would not help.
+
+## Options
+
+| Option | p50 | p99 | Adopted |
+|---|---|---|---|
+| Every loop at 200 µs, journals unbatched (2 runs) | 8 to 10 | 38 to 257 | |
+| Plus fewer heartbeats, commit notices and feed batches (the same runs) | 7.1, 7.7 | 15 to 58 | yes |
+| Plus every loop at 1 ms (the same runs) | 6.1, 6.5 | 9 to 13 | |
+| Every loop at 840 µs, with the changes of [latency](latency.md#second-round) | 6.5 | 11, 11, 11 | |
+| Partitions 1.7 ms, gateways and load 600 µs, journals 400, spares 200 | 4.4, 4.9 | 7 to 9 | nearly |
+| Threads pinned to cores, at 200 µs (3 runs) | 3.4 to 4.4 | 11 to 21 | no: Java 17 has no call for it, and one slow core delays its threads |
+| Huge pages for the code cache; the serial collector or Shenandoah with huge pages | | | no: the partitions' CPU stayed at 1.5 times the generator's |
+| Unix domain sockets between local nodes | | | not built: 35% less CPU per message in a C echo test, but only on one machine, and it would hide TCP's cost from every benchmark |
+
+The separate gains of the three message reductions, from runs that switched one at a time:
+
+| Reduction | Gain | Cost |
+|---|---|---|
+| An idle session's heartbeat every 3 s instead of 1 s | 0.5 to 0.9 cores of gateways, 0.3 to 0.5 of load threads. At 1 s, heartbeats outnumbered the base load 3 to 1. | An idle session leaves a paused gateway after up to 4 s instead of 2. One that waits for a result still leaves after 1 s. |
+| A quiet pair's commit notice waits for the 25 ms timer, unless the pair is migrating | 0.1 to 0.4 cores of partitions | A standby of a quiet pair trails by up to 25 ms. |
+| A feed's incomplete batch waits 6 batch intervals, at least 2 ms | Not separable from the noise | Market data is up to 9 ms later in `venue-local`, and unchanged in `slice`. |
+
+## Choice
+
+The default batch interval of a role grows once its machine has fewer than 6 cores for each further node of that role:
+1,460 µs for the partitions of `venue-local` and 710 µs for its gateways and load threads. The three journals and the
+spares, which every hot command passes, stay at 200 µs, and so does every such node in `slice` or on its own machine.
+A controller on the measured run-queue wait was rejected without a trial: it would also lengthen the interval of the few
+busy threads, which are the ones that should stay fast.
