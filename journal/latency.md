@@ -57,13 +57,94 @@ Hot population, in ms. Each row adds to the last adopted one.
 - **Uncommon traps.** The first cutover runs branches in gateways and journals that the compiler has never seen, so it
   discards the code of their hottest methods. The guess is supported only by the cutover column.
 
-## What remains
+## What remained after the first round
 
 A log of every round and sync over 3 ms shows two causes. One is the disk, above. The other is that a gateway or load
 thread, normally 70% busy, sometimes saturates for about a second, with rounds of 4 to 12 ms, at an unchanged load and
 without a collection. That fits a vCPU that shares a physical core with another busy one; the guest cannot confirm it.
 More threads made those episodes rarer but raised the median, since every gateway thread is one more socket for every
-partition. Fewer system calls per command (io_uring) were not tried.
+partition.
+
+## Second round
+
+The largest gain was in [scheduling](scheduling.md): a benchmark's nodes and its generator now share one scheduling group.
+
+### Roofline of a client connection
+
+A C program echoed 120 bytes over 3,000 loopback connections, 25,000 requests/s per thread in rounds of 200 µs, with no
+other work. CPU per request, over three runs on a busy machine:
+
+| Interface | Server | Client |
+|---|---|---|
+| epoll, `recv` and `send` | 9.6 to 10.5 µs | 11.2 to 12.2 |
+| io_uring, multishot receive and one submission per round | 10.6 to 12.1 | 12.6 to 14.2 |
+| Unix domain sockets with epoll | 6.3 to 6.6 | 6.7 to 7.4 |
+
+io_uring gains nothing, and was not adopted: the cost is TCP's work on cold sockets, not entering the kernel. At 317,000
+commands/s that work is up to 7 cores, less what the busiest sessions batch. Gateways and load threads use 10.3 to 11.
+A third of their time was in user space, and nearly half of that was cache misses on Netty's objects of each connection.
+
+### Attempts
+
+Options were switched every 4 s inside a run of `slice` at its peak, in two runs. Only CPU time resolves such changes;
+the p99 of a second varied more between periods with equal settings.
+
+| Change | Gain by itself | Adopted |
+|---|---|---|
+| `DirectSocket`: plain connections bypass Netty's pipeline and outbound buffer | Gateways 5.8 to 6.1 cores → 5.3 to 5.9; load threads 5.3 to 5.5 → 4.8 to 5.4 | yes |
+| Drained output reruns only the pollers, instead of a whole iteration that shortened the batch | Partitions 0.1 to 0.3 cores | yes |
+| Journals batch for 200 µs, and a completed sync ends the sleep | Partitions 0.3 to 0.4 cores, for 0.1 to 0.3 ms of p50 | yes |
+| Internal links are flushed before clients | Not separable from the noise | yes; it costs nothing |
+| A gateway visits its sessions in slices (`SessionSweep`) | Removes a round of about 1.4 ms every 100 ms with 3,000 sessions, by the profile; not timed alone | yes |
+| Gateways and load threads at 100 µs | p50 2.2 instead of 2.4, for 1 core | no |
+| The same at 400 µs | 1 core less, for 0.3 to 0.8 ms of p50 | no |
+| 6 shards per gateway and 12 load threads | None seen, on a contended host; threads waited ten times as long for a core | no |
+| One core for each event loop | p50 unchanged, p99 6 to 9 instead of 4 to 8 | no |
+| Shenandoah with huge pages | None | no |
+
+The first `DirectSocket` initialized an epoll class on every platform, so no NIO connection opened. The contract tests,
+which also run on NIO, caught it.
+
+### Result
+
+Full runs of `slice` on an idle machine with a quiet host; none had a violation or a refusal.
+
+| Run | Hot: settled p50, p99 | Worst window, worst population | Cutover p99 |
+|---|---|---|---|
+| 1 | 2.2, 4.2 | 6.0 | 7.0, 4.0 |
+| 2, seed 465921582 | 2.3, 6.1 | 10.4 | 7.3, 5.3 |
+| 3, seed 244297675 | 2.4, 5.2 | 11.1 | 8.5, 6.4 |
+| With a log of slow rounds | 2.5, 5.7 | 34.6 | 11.0, 6.9 |
+
+Where the time of run 1 went, at the peak. Rows marked "derived" are differences.
+
+| Stage | ms | Source |
+|---|---|---|
+| The generator creates the command late | 0.14 at p50, 0.48 at p99 | Its send lag |
+| Client to gateway and back, with the waits for both threads' rounds | about 0.4 | Derived |
+| Inside the gateway, from arrival to ack | 1.65 mean; 90% under 2.1, 99.9% under 4.2 | `beacon_gateway_ack_latency_seconds` |
+| Of that, the write and fdatasync | 0.51 mean | `beacon_journal_sync_seconds_total` |
+| Of that, waiting for the running sync; each replica syncs continuously | about 0.25 | Half a sync |
+| Of that, five passes through an event loop: partition twice, journal twice, gateway once | about 0.9 | Derived |
+
+The median is 2.2 ms against the roofline's 0.8, because a loaded sync takes 0.5 ms instead of 0.28 and each pass waits for a
+round. The goal of 5 ms in the worst second is missed because of isolated stalls. The log of slow rounds shows about one
+round of 6 to 9 ms per second somewhere in the cluster, often in several processes within the same 200 ms, and all charged as
+CPU time. That fits the host taking a vCPU away; the guest cannot confirm it. One such stall on the hot path delays nearly 1%
+of a second's commands. The 35 ms window came from rounds of up to 41 ms in load threads, whose cause was not found.
+
+### TLS
+
+| `slice-tls`, hot pair | Settled p50 | p99 | Collections of a gateway |
+|---|---|---|---|
+| The JDK's engine, a contended host, shortened | 21 | 71 | Every 2.3 s |
+| BoringSSL and the changes above, a quiet host | 2.6 | 14.6 (worst window 26) | Every 20 s |
+
+The hosts differ, so BoringSSL's own gain is not established; earlier runs with the JDK had a p99 of 29 and 52. The settled p99
+still misses 10 ms: gateway shards and load threads are 90% busy, and one at a time saturates with rounds of 7 to 15 ms. Six
+shards and 12 load threads did not help (p99 15 to 22 in most seconds), since the machine is then short of cores. TLS connections
+still pass Netty's pipeline, about 14% of a shard's time. Bypassing it means sharing the engine's state with `SslHandler`, and was
+not built.
 
 ## Baseline
 

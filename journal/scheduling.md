@@ -8,7 +8,7 @@ was 48% busy.
 
 The figures are from 32-core virtual machines on shared hosts. Per-thread run and wait times come from
 `/proc/PID/task/*/schedstat`. The host withheld from 0 to 17 cores, which changes a p99 more than any option below, so
-options were switched every 4 s inside one run where possible, and seconds with over 2 cores withheld are left out.
+options were switched every 4 s inside one run where possible, and periods with over 2.5 cores withheld are left out.
 Latencies are the hot pair's p50 and the p99 of three successive seconds, in ms.
 
 ## The generator waited for a core
@@ -66,3 +66,22 @@ The default batch interval of a role grows once its machine has fewer than 6 cor
 spares, which every hot command passes, stay at 200 µs, and so does every such node in `slice` or on its own machine.
 A controller on the measured run-queue wait was rejected without a trial: it would also lengthen the interval of the few
 busy threads, which are the ones that should stay fast.
+
+## Result
+
+Full runs of `venue-local`, each with a new seed, no violation and no refusal.
+
+| Run | Hot: settled p50, p99 | Worst population: settled p99, worst window | Cutover p99 | vCPUs' wait for the host, s |
+|---|---|---|---|---|
+| Every loop at 840 µs | 6.4, 11.3 | 11.3, 19.7 | 22.7, 10.3 | 254 |
+| The choice above | 3.8, 7.7 | 8.3, 13.4 | not kept | 3 |
+| The same, seed 300173315 | 4.7, 9.0 | 10.4, 18.8 | 10.2, 22.7 | 20 |
+| The same, seed 364009899 | 3.7, 6.0 | 7.3, 9.2 | 8.8, 7.0 | 1 |
+| The same, with builds on 8 cores, seed 414735787 | 5.6, 11.8 | 11.8, 32.8 | 14.2, 20.5 | not known |
+
+With seed 364009899, partitions ran for 4.6 cores and waited for 1.8, gateways 4.9 and 1.0, and
+load threads 3.5 and 0.4. The summary of the run marked "not kept" listed no single migration, as happens with none or over eight;
+its latencies show that the hot pair moved. Its report was not kept, so the cause is unknown.
+
+The scenario still needs about 18 cores. In a run whose host withheld 10 to 17, the hot pair's p99 was up to 13 s with every
+interval tried.

@@ -14,6 +14,7 @@ thousands of mostly idle client connections per thread.
   no timer.
 - Reads go into one buffer per thread, and handlers get views of it. Only a frame that spans two reads is copied.
 - `send` copies once, into a pooled direct buffer that the socket writes from. An idle connection holds none.
+- Without TLS, an established epoll connection bypasses Netty's pipeline; see [latency](latency.md#second-round).
 
 ## Measurements
 

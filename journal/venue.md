@@ -98,7 +98,8 @@ early), so the run's percentiles are void. On this network, clients must be loca
 `venue-local`, with a load average of 80 from other work: 73 nodes ready in 16 s, 60,000 logins in 9 s, no connection
 lost, latency void. At 20,000/s the partitions used 5.2 cores and the gateways 3.7; at 220,000/s, 6.4 and 5.4. Outside the
 heaps a partition had 180 MiB and 28 threads, and a gateway 95 MiB and 28. On a less busy host the baseline p99 was 16,
-the settled p99 71, and both migrations were throttled, with a cutover p99 of 194 and 504: the floors are missed.
+the settled p99 71, and both migrations were throttled, with a cutover p99 of 194 and 504. [Scheduling](scheduling.md)
+has the work that later brought it to the floors.
 
 - Shards and heap now follow the cores per gateway: 20 shards and 9 GiB instead of 80 and 20 GiB.
 - Idle cursors advance every 100 ms instead of 25. With 80 shards that is 320,000 messages/s instead of 1.3M.
