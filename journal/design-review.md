@@ -14,6 +14,7 @@ cluster file, scenarios and key files about 90 variants of valid input.
 | A no-break space became part of a YAML value, or was reported on another line. | An error with its line. |
 | A path that starts with `~` created a directory of that name. | An error. |
 | The coordinator accepted negative timeouts and a `surge_factor` of NaN. | An error. |
+| The simulation missed one of its 21 introduced defects in 5,000 seeds. | A [further check](simulation.md#introduced-defects) detects it at the first seed. |
 | The architecture guide's path of an order led to classes that only connect components. | Two tables name the methods for one order and one migration, and a test checks the names. |
 
 ## Structure

@@ -84,7 +84,7 @@ Each row is one run unless it lists several. "Shared" means that other work was 
   and too little for one busy shard among 80. The limit per shard now moves by the ratio of the target delay, 4 ms, to the
   smallest backlog of a period. The median time of a cancel in the overloaded second fell from between 100 and 340 ms to
   between 17 and 47; the shorter overload has a share in that.
-- **Refusing sooner** was my wrong guess. A refused order returns up to seven times, so the offered load tripled, the
+- **Refusing sooner** was a wrong guess. A refused order returns up to seven times, so the offered load tripled, the
   gateways saturated, and the new owner's goodput fell to 0.7M/s with its matcher half idle. A queue of 50 ms absorbs a
   third of the deficit without any retry.
 - **Not built:** a retry-after field in refusals, which only cooperative clients obey, and moving the small pairs first,

@@ -35,7 +35,7 @@ writes per round trip. One run at 1.2M/s changed K every 5 s; the figures are th
 | 128, without LZ4 | 33-34, 82-205 | |
 | No pacing | 34-38, 144-729 | |
 
-I expected a larger K to remove the pacing delay. It does not: what the pacer does not hold, the tunnel queues, and
+A larger K was expected to remove the pacing delay. It does not: what the pacer does not hold, the tunnel queues, and
 the tail grows. Below 32 the delay limit of 10 ms decides. Two shards lower the p50 by 3 ms and raised the p99, so the
 default stays 4. Each setting had only 5 s, and a slot's backlog reaches into the next.
 
