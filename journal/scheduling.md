@@ -81,7 +81,10 @@ Full runs of `venue-local`, each with a new seed, no violation and no refusal.
 
 With seed 364009899, partitions ran for 4.6 cores and waited for 1.8, gateways 4.9 and 1.0, and
 load threads 3.5 and 0.4. The summary of the run marked "not kept" listed no single migration, as happens with none or over eight;
-its latencies show that the hot pair moved. Its report was not kept, so the cause is unknown.
+its latencies show that the hot pair moved. Its report was not kept, so the cause is unknown. A takeover
+during the preload could explain it, since the pairs return to their partitions when the policy starts: with seed 506322336, a
+commit that stalled for 540 ms in the preload moved one pair that way.
 
 The scenario still needs about 18 cores. In a run whose host withheld 10 to 17, the hot pair's p99 was up to 13 s with every
-interval tried.
+interval tried. The full run with seed 506322336 lost 10 to 20 cores: it had no violation, but refused 15% of the hot pair's
+commands and missed every floor.
