@@ -16,6 +16,8 @@ import org.openjdk.jmh.annotations.State;
             "-Xmx4g",
             "-XX:MaxDirectMemorySize=8g",
             "-XX:+UseParallelGC",
+            // Only exchange-core allocates, and it would otherwise pay for the first touch of the heap.
+            "-XX:+AlwaysPreTouch",
             "-XX:+UseTransparentHugePages"
         })
 public abstract class SingleShotBenchmark {}
