@@ -46,4 +46,4 @@ and converting indexes to addresses takes 9%.
 
 A cancel in a deep book reads seven uncached lines in three dependent steps: two buckets, the order and its session, and
 the neighbors. The prefetch passes overlap these within a batch. [Matcher and replay speed](matcher-speed.md) has the
-later changes, which also prefetch the tree, and the comparison with exchange-core.
+later changes, which also prefetch the tree and replace the table of emptied levels, and the comparison with exchange-core.

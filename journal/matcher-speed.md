@@ -1,11 +1,16 @@
 # Matcher and replay speed
 
-## Problem
+The first round kept the page layout and missed the floor on small books. The [second round](#second-round) changed it.
+[Matcher performance](../docs/matcher-performance.md) has the current figures.
+
+## First round
+
+### Problem
 
 The goals are twice the speed of exchange-core's order book on every book shape, and a replay above 5M entries/s. Stored
 checkpoints exist, so outcomes, the state hash and the page layout could not change.
 
-## Method
+### Method
 
 The machine was a 32-core AMD EPYC virtual machine with a load average of 29 to 77 and no hardware counters. The same code
 varied by 40% between runs. The variants therefore ran in one JVM, each in its own class loader, and applied the same
@@ -13,7 +18,7 @@ stream in alternating intervals of 100,000 commands. That harness is not in the 
 CPU time in nanoseconds per command, with OpenJDK 17, the parallel collector and batches of 256 unless stated. Only the
 figures in one cell are comparable. The Beacon variants ended with equal checksums of their trades and state hash.
 
-## Result
+### Result
 
 Seeds 11, 12 and 13. The ratio is the median of the three runs' ratios.
 
@@ -28,7 +33,7 @@ Seeds 11, 12 and 13. The ratio is the median of the three runs' ratios.
 of exchange-core take twice its usual time, for an unknown reason, and that ratio came from two such runs out of three.
 Six runs of `MatchingBenchmark` gave 130 to 168 for Beacon and 106 to 127 for exchange-core, a ratio of 0.7 to 0.9.
 
-## Roofline
+### Roofline
 
 In 160 MiB of huge pages, a dependent random load took 190 ns, and an independent one 10 ns.
 
@@ -41,7 +46,7 @@ A deep book is thus limited more by instructions than by memory. 5M entries/s al
 small book allows about 60 ns. Both need less work per command. The profile of a small book is flat: no line has more than
 8% of the samples.
 
-## Attempts
+### Attempts
 
 "Journal" is a recorded pair of 8.25M entries: a preload of 2.1M orders, then 150,000 commands/s from 2,000 sessions.
 
@@ -59,7 +64,7 @@ small book allows about 60 ns. Both need less work per command. The profile of a
 Prefetching needs a batch. With the nodes' options, `DEEP` takes about 1,000 ns with batches of 1 and 400 ns with batches
 of 16. In both cases the changes cost about 3%.
 
-## Cost of the nodes' JVM options
+### Cost of the nodes' JVM options
 
 | `SMALL` | Parallel collector | ZGC | `PerMethodTrapLimit=0` | Both |
 |---|---|---|---|---|
@@ -69,7 +74,7 @@ of 16. In both cases the changes cost about 3%.
 The two methods disagree, so the cost is known only to be from 0 to about 45 ns per command. That is at most 1% of a core
 at 200,000 commands/s. On `DEEP` it was below the noise. The options stay, because they shorten the cutover.
 
-## Replay
+### Replay
 
 `beacon replay` ran on the recorded pair, three times for each version. Its thread is busy throughout, and 82% of its
 Java samples were in the matcher.
@@ -85,3 +90,84 @@ A lower inlining limit and `-XX:-TieredCompilation` gained nothing either. The c
 at 3.5M entries/s. The rest of the 500 ns per entry is receiving, comparing and JIT warm-up. A second thread could hide
 part of it, but not exceed the matcher's rate, and was not built. The sources are near the goal too: the feed spent 200 ns
 of CPU per entry, and the journal replica 150 ns.
+
+## Second round
+
+### Problem and method
+
+With 1,000 orders the matcher took 169 ns per command against exchange-core's 127. Inside a loaded partition it took 600 to
+800 ns, with ten books of 5,000 orders at lognormal prices, which no benchmark covered.
+
+The method is that of the first round, with intervals of 20,000 commands at a load average of 25 to 60. A gain is the
+median ratio of adjacent intervals, in three JVMs; differences under 3% are noise. "Ten books" is ten `LOGNORMAL` pairs
+taking turns of 100 commands, with 250,000 retained outcomes. "Journal" is a recorded pair with 2.1M orders.
+
+The earlier profiles were by source line, and looked flat. A profile of the machine code showed two causes. The command
+loop exceeded the JIT's inlining budget, so even `NativeMemory.getLong` was a call. And each index became an address through
+four dependent loads and a bounds check, whose traps made the JIT spill most values.
+
+### Attempts
+
+| Change | Time, relative to the version without it | Kept |
+|---|---|---|
+| Together: build and move orders in place, write each outcome field once, read entries in place, one barrier test per operation, no lookup pass, empty levels bounded by a count | `SMALL` 0.69 to 0.71; not measured separately | yes |
+| A handler class per command, so that each is compiled alone, with a lookup pass for sessions and hashes | `SMALL` 0.99 to 1.12 | handlers only |
+| Removing that pass again | `SMALL` 0.85 to 0.91 | yes |
+| An off-heap page table without bounds checks | `SMALL` 0.89 to 0.99 | no; its growth takes page faults |
+| The same on the heap, with a null check so that the JIT adds no barriers | `SMALL` 0.89 to 1.01 of the previous row | yes |
+| A three-operation tag search, with no tag of 1 | `SMALL` 0.92 to 1.01 | yes |
+| Hash the entry's `accountId` without waiting for the session | `SMALL` 0.91 to 0.95 | yes |
+| Skip the directory of an index with one page | `SMALL` 0.99 to 1.01 | yes |
+| Tables extend `PageTable`, and the trading status is precomputed | `SMALL` 0.94 to 0.98 | yes |
+| One path for resting and matching new orders; reserve the ack in the loop | `SMALL` 0.96 to 1.01 | yes |
+| Remember the slot of the last lookup for the removal | `SMALL` 0.91 to 1.02, median 0.99 | no |
+| Load the bucket before the dispatch; load the next entry's session | `SMALL` 1.00; 1.04 | no |
+| `dontinline` options for rare paths | `SMALL` about 0.92 before the single path for new orders, 1.00 after | no |
+| The cleanup skips the 1,024 keys nearest the best | `LOGNORMAL` 0.92 to 0.95; ten books 0.93 | yes |
+| Search a moved level in its old leaf first | `LOGNORMAL` 0.98; ten books 1.01 | no |
+| A session cache of bare indexes, read in its own loop | `DEEP` 0.89 to 0.96 | yes |
+| Prefetch the overflow bucket and its candidate | `DEEP` 0.98 to 1.00 | yes |
+| Groups of 128 instead of 64 | `DEEP` 0.98 | yes |
+| Prefetch only sessions if the rest fits the cache | `SMALL_MANY_ACCOUNTS` 0.76 to 0.79 | yes |
+| Prefetch the outcomes' lines | Journal 1.00 to 1.03; ten books 1.03 | no |
+| Do not prefetch a cancel's neighbors in its account | Journal 1.12 to 1.14 | no |
+| Reuse the prefetcher's hashes; an index load of 2/3 | Journal 0.98 each | no |
+
+The ten books took 0.44 to 0.50 of the old time before the cleanup's change. Two changes aimed at them. The old table of 512
+retained levels was direct-mapped, and thousands of lognormal prices evicted each other from it. And prefetching had
+depended on one book's size, although the books share the cache.
+
+The guess that a separate lookup pass would hide latency was wrong for cached books: it added instructions, and the sibling
+hardware thread leaves few spare cycles. Direct addresses were not built. They need either one address range per pair, which
+Java 17 cannot remap, or the relocation of every link in a snapshot.
+
+### Roofline of the small book
+
+The core runs at about 3 GHz, and a mispredicted branch costs 10 ns. Twice exchange-core is about 55 ns.
+
+| Removed from `SMALL`, cumulatively | Time | Of exchange-core's time |
+|---|---|---|
+| Nothing | 1.00 | 0.78 to 0.81 |
+| The state hash | 0.92 | |
+| Account lists | 0.88 | |
+| Acks | 0.81 | 0.64 |
+
+So the goal is out of reach even without these three, which exchange-core's book lacks. The state hash therefore kept its
+definition. An earlier version took 72 ns instead of 104 on a stream with predictable command types, 8 accounts and no
+trades; that difference is mispredictions and level 1 misses.
+
+### Replay
+
+The journal has 17.5M entries, of which 2.1M fill the book. The first two rows share one cluster start.
+
+| Version | Entries/s |
+|---|---|
+| The new matcher on one thread with receiving and comparing | 2.2M |
+| The matcher on its own worker; outcomes compared in runs | 3.5M, 3.7M, 3.6M |
+| The final version, 35 minutes later | 3.3M, 2.9M, 3.1M |
+
+The worker is busy 94% of the time, at 255 to 330 ns per entry. The feed's reader takes 135 to 180 ns, and the receiving thread
+150 to 195 ns, so both are near the 200 ns that the goal allows. Without the network, the worker takes 350 to 500 ns for
+each of the first 2.5M entries, which include the JIT's warm-up and the index's growth, and then 190 to 260 ns. A third of that
+is waiting for prefetched lines, which Java cannot overlap with other work because it has no prefetch instruction. Writing
+outcomes to a private queue and copying them in bulk gained nothing, and neither did the nodes' trap limits.
