@@ -7,8 +7,9 @@ commands/s and nothing batches by itself. The test network carries about 115 MiB
 machine. Unbatched, a gateway would exchange 70,000 packets/s each way with the partitions, and the hot pair's owner
 would send 120 MB/s: 3 x 68 bytes to the journal, 2 x 116 to the feeds and 116 to a gateway, per command.
 
-All figures are from 98 AMD EPYC virtual machines on shared hosts (8 cores for gateways and the verifier, 4 or 2 for the
-rest), with a tunnelled network. Every completed run passed verification with no unresolved command. Latencies are in ms.
+Unless stated, figures are from about 98 AMD EPYC virtual machines on shared hosts (8 cores for gateways and the verifier,
+4 or 2 for the rest), with a tunnelled network. The small cluster has 4 gateways, 6 partitions and 60 pairs, with the
+whole surge: 380,000/s. Every completed run passed verification with no unresolved command. Latencies are in ms.
 
 ## Load from several processes
 
@@ -44,6 +45,45 @@ owner sends 45 MB/s, for 14% of its thread; socket writes take another 14%, of 6
 the three replicas would save about 3% and was not built. Feeds in a chain would save a fifth of the owner's bytes and add
 a failure mode; not built.
 
+### Second round
+
+Settings changed every 3 s within one run. Each cell is the median second's p50 and p99.
+
+| Small cluster, seed 563430551, about 10 s each | `hot` | `other` | TCP segments/s sent by a partition, a journal |
+|---|---|---|---|
+| Before | 18.4, 49 | 18.3, 48 | 42,000, 32,000 |
+| The accepting end answers each block at once | 18.7, 52 | 18.0, 49 | 44,000, 33,000 |
+| A batch costs 16 more writes, so at most 2 per round trip | 19.1, 46 | 18.4, 51 | 29,000, 16,000 |
+| Both (chosen) | 16.9, 48 | 16.3, 48 | 30,000, 18,000 |
+| Both, with a cost of 32 | 17.8, 46 | 17.0, 47 | 24,000, 13,000 |
+
+The segments include the tunnel's own. The gain is 2 ms of the median and a third of the packets; the p99 does not move.
+
+| Full size, seed 737989242, 4 s each | `other` | Gateway's UDP echo, p50 |
+|---|---|---|
+| Before | 32, 66 | 7.1 |
+| Answers at once, fewer journal writes | 30, 82 | 7.4 |
+| The same, with pinned threads (as in the following rows) | 29, 75 | 8.2 |
+| Delay limit 5 ms | 33, 76 | 15.7 |
+| Delay limit 15 ms, K = 8 (`hot` p50 rises from 34 to 41) | 28, 59 | 5.4 |
+| Rounds at least 1 ms apart, and half as many journal writes again | 30, 66 | 7.9 |
+| All shards of a gateway write at the same instant, every 7 ms | 30, 73 | 11.2 |
+
+I expected immediate answers to save 5 ms here, the mean wait for the partition's pacer. They saved 1 to 2. The p99 varies
+more between seconds than between rows.
+
+Also tried, and not kept:
+
+- **Pinning** each event loop and load thread to a core. The load threads' lateness is partly the guest's scheduler: they
+  waited 1.4 s for a core per 3.3 s of running, on a machine that was 35% idle. Pinning lowered the send lag's p99 from
+  6.8 to 4.6 and the p99 from 35 to 30 on the small cluster, and gained nothing at the full size.
+- **Polling at idle priority** on every core, to avoid waking halted vCPUs. The median rose from 13 to 26, and steal time
+  tripled on the gateways.
+- **A shorter cutover.** From the code, it already adds only one round trip: the route to the gateways, and their
+  subscription with the resent commands to the target. In most runs its p99 is near that of the seconds around it.
+- **A slower snapshot.** At 200,000/s it raised the hot pair's p50 from 24 to 33 on the small cluster and left the p99 about
+  the same. It ends before the cutover.
+
 ## The hot pair
 
 | Run | Change before it | Cutover p99, automatic and requested | Hot: worst second, settled p99 | Hot refused | Other: settled p99 |
@@ -62,36 +102,114 @@ counted as saturated, and an equal share of the credits among 80 shards starves 
 commands. The hosts' noise is larger than most of these changes (see the last column), so their separate gains are not
 established. The hot pair remains the weak point: its worst second in run 7 was during the snapshot at 200,000/s, when
 the owner sends about 80 MB/s, and in run 8 it had seconds with a p99 of 400 to 470 well after the cutover, whose cause
-was not isolated.
+was not isolated then.
 
-Two reduced runs (`--scale 0.25`, 350,000/s; the second on a later commit) had a cutover p99 of 65, 60, 61 and 48, and a
-baseline p99 of 39 to 64. No rate was found at which the full shape always cuts over within 50 ms on these machines.
+Two reduced runs (`--scale 0.25`, 350,000/s) then had a cutover p99 of 65, 60, 61 and 48.
+
+### The slow seconds after a cutover
+
+I suspected checkpoints, standby snapshots and credits. A run with 2 shards per gateway (seed 855440462) had such seconds
+throughout, up to 1,090, with almost no refusal, so the commands were not waiting for credits. The maximum equalled the
+p99, which points to one connection. A gateway read 32 KiB per client and round, about 500 commands. The most active
+session sends 60,000/s, so it falls behind once other sessions, or steal time, stretch a shard's rounds beyond 8 ms.
+
+One 8-core machine reproduces it, with one overloaded shard, that session, and 3,000 others at 47,500/s. With a rising
+load, the socket's receive queue reached 2.7 MB. Three alternating runs each:
+
+| Settled p99 | That session | The others |
+|---|---|---|
+| One read per round | 4,260, 4,620, 4,178; 5 to 8% refused | 457, 465, 414 |
+| The connections share one more read every 2 ms, and save up to 16 (chosen) | 578, 614, 268; none refused | 602, 655, 299 |
+
+A limit per connection that grows with the round was rejected without a run: with several flooding clients, longer rounds
+would allow more reads, which lengthen the rounds.
+
+The hot pair's stream was also recorded on the machine of its most active session, which received 38 MB/s against 12 for
+the others. The last generator now records it.
+
+## Final runs
+
+Every run of the last session, in order. Each has both migrations' figures. The commits are `b1b5bab` (runs 1 to 9),
+`1d1640f` (10 to 15) and `2ffa5c0`. Roles were reassigned between most runs by recent steal time, and three gateway machines
+were replaced. Steal is the mean, in cores, of the worst gateway and the worst partition.
+
+| Run | Commands/s | Seed | Cutover p99 | Duration, s | `hot`: settled p50, p99, worst second | `hot` refused | `other`: the same | Steal |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 1.4M | 757105510 | 73, 61 | 0.7, 2.6 | 34, 79, 113 | 0 | 30, 90, 147 | 0.6, 1.1 |
+| 2 | 1.4M, 2 shards | 369402709 | 75, 86 | 0.9, 1.6 | 27, 66, 84 | 0 | 26, 71, 84 | 1.1, 0.7 |
+| 3 | 350,000 | 868346411 | 31, 36 | 0.2, 0.5 | 17, 40, 47 | 0 | 15, 39, 45 | 1.1, 0.7 |
+| 4 | 1.4M | 62225825 | 291, 97 | 1.1, 7.2 | 42, 1819, infinite | 2.68% | 27, 76, 123 | 0.9, 0.8 |
+| 5 | 700,000 | 682495942 | 227, none | 2.8, 16.0 | 150, 1868, infinite | 8.30% | 20, 54, 82 | 1.4, 1.8 |
+| 6 | 1.4M, 2 shards | 25680856 | 86, 72 | 1.2, 1.9 | 24, 61, 119 | 0 | 24, 64, 107 | 1.0, 0.5 |
+| 7 | 350,000 | 9613381 | 25, 61 | 0.2, 0.3 | 14, 35, 97 | 0 | 14, 56, 156 | 2.3, 0.6 |
+| 8 | 1.4M | 838589086 | 55, 46 | 1.0, 1.2 | 27, 56, 68 | 0 | 26, 57, 81 | 0.4, 0.7 |
+| 9 | 700,000 | 594155861 | 45, 38 | 0.4, 0.8 | 20, 46, 51 | 0 | 20, 52, 57 | 1.2, 0.7 |
+| 10 | 1.4M, source killed | 306453229 | 86, 142 | 2.6, 2.4 | 32, 72, 135 | 0.02% | 25, 119, 198 | 0.5, 1.9 |
+| 11 | 1.4M, 21 gateways | 598929162 | 101, 83 | 1.5, 2.7 | 29, 81, 124 | 0 | 25, 88, 135 | 2.0, 0.9 |
+| 12 | 700,000 | 238856168 | 52, 32 | 0.4, 0.5 | 19, 43, 67 | 0 | 18, 46, 75 | 1.1, 0.6 |
+| 13 | 1.4M | 723155456 | 64, 60 | 1.1, 1.6 | 28, 58, 72 | 0 | 25, 58, 70 | 0.9, 0.5 |
+| 14 | 700,000 | 542383500 | 90, 109 | 0.6, 0.9 | 19, 76, 127 | 0 | 19, 65, 99 | 1.7, 1.2 |
+| 15 | 1.4M, power loss | 852961975 | 101, 105 | 1.3, 6.1 | 38, 78, 301 | 0.12% | 26, 68, 239 | 1.3, 0.8 |
+| 16 | 350,000 | 19086978 | 43, 36 | 0.6, 0.3 | 12, 32, 69 | 0 | 14, 42, 114 | 2.2, 0.8 |
+| 17 | 350,000 | 780090323 | 33, 38 | 0.4, 0.7 | 16, 35, 51 | 0 | 14, 35, 41 | 1.0, 0.7 |
+| 18 | 350,000 | 472675800 | 32, 30 | 0.4, 0.2 | 14, 30, 36 | 0 | 15, 36, 40 | 1.3, 0.7 |
+| 19 | 525,000 | 888939412 | 35, 37 | 0.5, 0.4 | 21, 46, 54 | 0 | 18, 42, 52 | 0.7, 0.6 |
+| 20 | 525,000 | 998242758 | 48, 47 | 0.6, 0.4 | 21, 47, 57 | 0 | 18, 67, 110 | 1.0, 1.6 |
+| 21 | 525,000 | 948120777 | 49, 104 | 0.5, 0.5 | 23, 97, 354 | 0 | 18, 134, 387 | 2.1, 0.6 |
+| 22 | 1.4M | 778087384 | 87, 66 | 1.8, 1.1 | 28, 65, 80 | 0 | 26, 67, 115 | 0.9, 0.4 |
+
+In runs 4 and 5 the hot pair's new owner had 0.7 and 1.8 cores of steal time. In run 5 its UDP echo took up to 54 ms in a
+second's median, and the second cutover came after the load had ended. The policy left the pair there. Steal time moves
+between machines within a minute or two, so choosing machines by the previous run helps only against the persistent cases.
+At 350,000/s the machines usually have the reserve to absorb it; run 7 is the exception.
+
+Run 11 was meant to have the power loss, which came too late. Runs 11 and 15 have a 21st gateway without a generator,
+because a generator's records would be lost with it. An earlier attempt gave that gateway 3,000 remote connections at
+70,000 commands/s, which exceeded its packet rate before the fault (latencies up to 10 s), so it now has 300. In run 15 the
+journal replica and the gateway lost power within the snapshot's first second, and were restarted about 1.5 s later.
+
+At the full rate, the preload and warm-up have 0.5M to 0.8M refusals, which the report does not measure. The cause was not
+examined; the load starts there at once, on gateways whose code is not yet compiled.
 
 ## Which limit prevents 50 ms
 
-A UDP echo from a separate process, 30 times a second, during the 40-partition run. Median machine, p50 and p99:
+`tools/network_floor.c` has the same links and syncs and nothing else, so it separates the machines from Beacon. It ran
+on 20 gateways, 40 partitions and 15 journals at 1.4M/s, in steps of 4 or 5 s, on two sets of machines. A separate process
+measured a UDP echo from each gateway to a partition.
 
-| Path | After the load | 400,000/s | 1.2M/s | 2.4M/s |
-|---|---|---|---|---|
-| Gateway to partition | 3.1, 16 | 5.7, 15 | 6.8, 20 | 6.9, 18 |
-| Journal to partition | 2.7, 6.5 | 3.8, 9.5 | 3.7, 11 | 3.9, 10 |
+| Links per gateway | Write interval | Writes/s per gateway | Tunnel's cores | Echo p50 | p50 | p99 of each step |
+|---|---|---|---|---|---|---|
+| 160 | 20 | 8,000 | 0.37 | 3.0 | 31 | 88 |
+| 160 | 14 | 11,400 | 0.46 | 3.0-3.3 | 23-26 | 86, 83, 40 |
+| 160 | 10 | 16,000 | 0.58 | 3.8-4.4 | 20-22 | 126, 44, 41 |
+| 160 | 7 | 23,000 | 0.67 | 6.5-7.4 | 20-22 | 46, 83, 47 |
+| 160 | 5 | 32,000 | 0.77 | 12-13 | 23-25 | 73, 110 |
+| 80 | 10 | 8,000 | 0.39 | 2.7-3.0 | 18-20 | 56, 34 |
+| 40 | 5 | 8,000 | 0.39 | 2.7-3.0 | 13-15 | 51, 24 |
 
-A command needs both in sequence, and a cutover adds a third. The hosts also withheld 0.2 to 1.1 cores of many machines,
-and 3.1 of one gateway in run 5, whose echo then took 33 and 137 ms. That machine had 5% of the sessions, so it alone set
-the p99. Load threads that were 60 to 80% busy created commands 9 to 24 ms late at the p99, which counts as latency. The
-median of 30 ms at 1.2M/s is thus about 11 of network, up to 10 of pacing that the packet limit forces, and the rest
-rounds and syncs. Bandwidth and Beacon's CPU are not the limit: the same machines accept 2.4M/s. The claim that dedicated
-machines would meet 50 ms is untested. The scaling table is in [deployment](../docs/deployment.md#measurements).
+1. **Packet rate.** Above about 16,000 writes/s, a gateway machine's tunnel adds as much delay as the shorter interval
+   saves. No interval gives 160 links a median under 20 or a p99 under 40. Beacon's median is 25 to 30, with a client, a
+   load generator on the same cores, and results in submission order.
+2. **Steal time.** In the two later steps at 10 ms, gateways with at most 0.2 cores of it had a p99 of 28 to 34, and the one
+   with 1.5 cores had 67 and 56. On the first set, one gateway with 2.8 cores had 303, and with two partitions at 1.5 cores
+   every other gateway was above 50. A gateway is 5% of the commands and a partition 2.5%, so the worst of 60 machines
+   sets the p99. Beacon shows the same, by gateway, in runs 8, 11 and 13:
 
-## Power loss
+| Gateway's steal time, in cores | Gateways | Median p50 | Median p99 (range) |
+|---|---|---|---|
+| Under 0.05 | 12 | 21 | 47 (36-67) |
+| To 0.25 | 31 | 25 | 55 (41-84) |
+| To 0.65 | 11 | 29 | 58 (50-72) |
+| More | 3 | 33 | 77 (68-201) |
 
-The hot pair's first journal replica lost power 1 s into the requested migration, and a gateway 1 s later, around its
-cutover. Both restarted after about 6 s. The migration completed in 2.4 s. The gateway's sessions resumed on 19 others;
-the longest latency in that second was 1.2 s, and 0.27 s in the next.
+Bandwidth and Beacon's CPU are not the limit: the same kind of machines accept 2.4M/s
+([scaling](../docs/deployment.md#measurements)).
 
-That gateway had no generator of its own, because its records would have been lost. Its 3,000 remote connections at
-70,000 commands/s exceeded the machine's packet rate before the fault (latencies up to 10 s, and 1,200 sessions left it
-early), so the run's percentiles are void. On this network, clients must be local or batch.
+This proves the limit for Beacon's layout of links, not for every design. With one link per gateway and partition the
+program's median is 7 lower, and its p99 was 24 on the quieter machines. Shards that share links are therefore the next
+thing to build; they need a multiplexing thread in the gateway, and a hop between threads in each direction. Two shards
+per gateway (runs 2 and 6) halved the send lag's p99 to 6 and lowered the median by about 2, but not the tail: a shard
+then has no reserve against steal time. Dedicated machines are untested.
 
 ## One machine
 
@@ -111,8 +229,36 @@ has the work that later brought it to the floors.
 
 ## Endurance
 
-Reduced: 25 minutes at `--scale 0.3` on one 8-core machine, 18.1M commands, 24 of 24 migrations completed, cutover p99
-from 2 to 30. Memory outside the heaps was flat for the data nodes; ZooKeeper grew from 284 to 299 MiB and the
-coordinators from 403 to 438, the latter almost all in the first 5 minutes. The p99 of the median second was 3.5, 4.3,
-4.2, 4.2 and 5.3 in successive 5 minutes. The archive had 511 MiB per replica, 30 bytes per command. The 60-minute run at
-full scale has not been made.
+All on one 8-core machine, and reduced. The first run, 25 minutes at `--scale 0.3`, had a median second's p99 of 3.5, 4.3,
+4.2, 4.2 and 5.3 in successive 5 minutes, which looked like drift. It did not record steal time.
+
+The second (`de35f11`, seed 759843998) ran the full 60 minutes at 0.7, which left 3 GB of the disk: 100.6M commands, 60 of
+60 migrations completed, no takeover.
+
+| Minute | 0 | 6 | 12 | 18 | 24 | 30 | 36 | 42 | 48 | 54 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Median second's p99 | 13.1 | 9.5 | 9.0 | 12.7 | 9.4 | 7.7 | 7.9 | 11.4 | 8.0 | 12.5 |
+| Steal time, % | 5.1 | 2.0 | 3.4 | 6.8 | 2.8 | 2.0 | 3.5 | 8.1 | 3.5 | 9.5 |
+
+The p99 follows steal time, and at equal steal time it does not rise. Between surges, in intervals with under 1%, 1 to 5%,
+5 to 10% and more, it was 7.0, 9.2, 12.6 and 21.1 in the first half hour and 5.2, 7.6, 10.0 and 13.6 in the second.
+
+The surges' latency in that run is void: the two load threads were up to 2.2 s late in the first surges, and 0.1 to 0.3 s in
+the last. Cutover p99 had a median of 13, and exceeded 50 three times (up to 66), all during such lag. The partitions' memory
+went from 2,060 to 2,110 MiB, and by 3 MiB in the last 20 minutes. After a restart, `replay` reproduced all 19.9M, 18.6M and
+1.4M outcomes of three pairs from the archive. The feeds had deleted most of that range, so there it compared two replays.
+
+`max_segment_count` in the scenario went from 16 to 4: a reduced run never wrote 2 GiB, so it showed no deletion.
+
+## False failovers
+
+`steady` ran twice for 30 minutes, with 73M commands each. Every pair ended in its first epoch, and no log has a takeover
+after the initial placement.
+
+| Commit, seed | Busy | Steal time: mean, worst 10 s | Longest latency | Takeovers |
+|---|---|---|---|---|
+| `de35f11`, 126971839 | 65%; 70% in the 20 minutes with little steal time | 11%, 43% | 528 | 0 |
+| `b1b5bab`, 131327206 | 64% | 1.6%, 12% | 125 | 0 |
+
+The first attempt did not start: that machine's ephemeral ports begin at 16,384, and an outgoing connection took a node's
+port. Temporary clusters now choose ports below the machine's range.
