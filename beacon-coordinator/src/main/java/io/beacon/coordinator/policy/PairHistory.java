@@ -25,6 +25,7 @@ final class PairHistory {
     private boolean returned;
     private boolean hot;
     private long surgeNanos;
+    private int surgeMoveCount;
 
     PairHistory(PolicySettings settings) {
         this.settings = settings;
@@ -33,6 +34,7 @@ final class PairHistory {
     void recordState(SurgeDetector.State state, long nowNanos) {
         if (state.isHot() && !hot) {
             surgeNanos = nowNanos;
+            surgeMoveCount = 0;
         }
         hot = state.isHot();
     }
@@ -49,6 +51,7 @@ final class PairHistory {
         }
         returned = trigger == Trigger.RETURN;
         movedNanos = nowNanos;
+        surgeMoveCount = Math.min(surgeMoveCount + 1, MAX_DOUBLING_COUNT);
         abortCount = 0;
     }
 
@@ -75,9 +78,13 @@ final class PairHistory {
         return movedNanos <= nowNanos - getCoolDownNanos();
     }
 
-    /** An overload justifies another move sooner: one decided during a ramp can turn out to be wrong. */
+    /**
+     * An overload justifies another move sooner: one decided during a ramp can turn out to be wrong. The delay doubles
+     * with each move of a surge, because pairs would otherwise keep exchanging places when every partition is too slow.
+     */
     boolean canLeaveOverload(long nowNanos) {
-        return movedNanos <= nowNanos - getCoolDownNanos() / OVERLOAD_COOL_DOWN_DIVISOR;
+        return movedNanos
+                <= nowNanos - ((getCoolDownNanos() / OVERLOAD_COOL_DOWN_DIVISOR) << Math.max(0, surgeMoveCount - 1));
     }
 
     long getCoolDownNanos() {

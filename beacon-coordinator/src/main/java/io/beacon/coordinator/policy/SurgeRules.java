@@ -15,6 +15,8 @@ import java.util.function.Predicate;
 final class SurgeRules {
     /** A pair displaces those whose rate is lower by this factor. Loads alone are too noisy to compare. */
     private static final double DISPLACEMENT_FACTOR = 1.5;
+    /** Relief leaves room for a ramp that continues: a later move would start from a nearly saturated spare. */
+    private static final double RELIEVED_FRACTION = 0.7;
 
     private final MigrationPlan plan;
     private final PolicySettings settings;
@@ -36,7 +38,7 @@ final class SurgeRules {
             }
         }
         for (PlannedPartition partition : plan.partitions.values()) {
-            if (partition.reported.spare()) {
+            if (partition.reported.spare() && isContended(partition)) {
                 relieveSpare(partition);
             }
         }
@@ -106,7 +108,8 @@ final class SurgeRules {
                 .filter(pair -> pair.state().isHot())
                 .sorted(Comparator.comparingDouble(PairLoad::load))
                 .toList();
-        for (int index = 0; index < occupants.size() - 1 && isContended(spare); index++) {
+        double relievedLoad = RELIEVED_FRACTION * settings.contentionUtilization();
+        for (int index = 0; index < occupants.size() - 1 && spare.getPairLoad() > relievedLoad; index++) {
             PairLoad pair = occupants.get(index);
             if (pair.state() != State.SURGING || pair.pinned() || !plan.isMovable(pair)) {
                 continue;

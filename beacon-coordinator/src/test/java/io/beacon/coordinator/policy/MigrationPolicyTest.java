@@ -141,13 +141,15 @@ class MigrationPolicyTest {
     }
 
     @Test
-    void shouldMoveOnlyAsManyOfTheSmallestPairsAsEndASparesContention() {
-        pairs.add(new PairLoad(1, 2, 0, -1, List.of(), false, State.SURGING, 4e5, 1e4, 0.4, 0));
-        pairs.add(new PairLoad(2, 2, 0, -1, List.of(), false, State.SURGING, 1.5e5, 1e4, 0.15, 0));
+    void shouldMoveTheSmallestPairsOffAContendedSpareUntilItHasHeadroom() {
+        pairs.add(new PairLoad(1, 2, 0, -1, List.of(), false, State.SURGING, 2e5, 1e4, 0.2, 0));
+        pairs.add(new PairLoad(2, 2, 0, -1, List.of(), false, State.SURGING, 1.9e5, 1e4, 0.19, 0));
         pairs.add(new PairLoad(3, 2, 1, -1, List.of(), false, State.SURGING, 1.2e5, 1e4, 0.12, 0));
         addPair(4, 1, State.COOL, 0.2);
+        assertThat(decideMigrations()).isEmpty();
 
-        assertThat(decideMigrations()).containsExactly("OVERLOAD 3 to 1");
+        pairs.add(new PairLoad(5, 2, 0, -1, List.of(), false, State.SURGING, 1.3e5, 1e4, 0.13, 0));
+        assertThat(decideMigrations()).containsExactly("OVERLOAD 3 to 1", "OVERLOAD 5 to 0");
     }
 
     @Test
@@ -211,6 +213,20 @@ class MigrationPolicyTest {
 
         pairs.set(0, createPairOnSpare(20));
         assertThat(decideMigrations()).containsExactly("RETURN 1 to 0");
+    }
+
+    @Test
+    void shouldDoubleTheDelayAfterEachMoveOfOneSurge() {
+        spareIds = Set.of();
+        addPair(1, 0, State.SURGING, 0.4);
+        pairs.add(new PairLoad(2, 0, 0, -1, List.of(), true, State.SURGING, 3e5, 1e4, 0.3, 0));
+        for (int delaySeconds : new int[] {1, 2, 4}) {
+            assertThat(decideMigrations()).containsExactly("SURGE 1 to 1");
+            recordResult(Trigger.SURGE, MigrationPhase.COMPLETED);
+            nowNanos += SECONDS.toNanos(delaySeconds) - 1;
+            assertThat(decideMigrations()).isEmpty();
+            nowNanos++;
+        }
     }
 
     @Test
