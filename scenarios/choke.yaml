@@ -1,7 +1,7 @@
 description: >-
-  Real overload. With C = 1,100,000 commands/s from the capacity scenario, a pair with over 2M resting orders steps to
+  Real overload. With C = 1,400,000 commands/s from the capacity scenario, a pair with over 2M resting orders steps to
   0.8 C on a partition whose nine other pairs total 0.4 C. Compare with --no-migration. On another machine, pass its
-  own C / 1,100,000 as --scale.
+  own C / 1,400,000 as --scale.
 
 cluster:
   partitions: 2
@@ -22,7 +22,7 @@ sessions:
 
 flows:
   - {pairs: all, per_second: 3000}
-  - {pairs: 2-10, per_second: 49000}
+  - {pairs: 2-10, per_second: 62500}
   - pairs: 1
     per_second: 50000
     prices: {mid: 1000000, oscillation_amplitude: 3, oscillation_period_seconds: 10}
@@ -32,4 +32,4 @@ preloads:
   - {pairs: 1, order_count: 2100000}
 
 surges:
-  - {pairs: 1, at_seconds: 3, ramp_seconds: 0.1, per_second: 880000}
+  - {pairs: 1, at_seconds: 3, ramp_seconds: 0.1, per_second: 1120000}

@@ -19,7 +19,7 @@ preloads:
   - {pairs: 1, order_count: 2100000}
 
 surges:
-  - {pairs: 1, at_seconds: 2, ramp_seconds: 0.1, hold_seconds: 4, decline_seconds: 0.1, per_second: 1650000}
+  - {pairs: 1, at_seconds: 2, ramp_seconds: 0.1, hold_seconds: 4, decline_seconds: 0.1, per_second: 2100000}
 
 # With more attempts or fewer threads, the retries saturate the generator before the cluster.
 generator: {max_attempt_count: 4, thread_count: 12}
