@@ -100,6 +100,15 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
         });
     }
 
+    /**
+     * Makes later internal connections read 256 KiB per iteration instead of 4 MiB. It suits a thread that does much work
+     * per byte, where one connection's backlog would delay the others. See journal/overload.md.
+     */
+    public void shortenInternalReads() {
+        loop.requireOwnThread();
+        network.shortenInternalReads();
+    }
+
     /** Call on this environment's thread. */
     long getOffloadedBytes() {
         return writeOffload == null ? 0 : writeOffload.getTotalWrittenBytes();

@@ -45,10 +45,10 @@ final class NettyNetwork {
     private final ArrayDeque<NettyConnection> dirtyClientConnections = new ArrayDeque<>();
 
     private final ArrayDeque<NettyConnection> deferredConnections = new ArrayDeque<>();
-    private final ReadAllocator internalReadAllocator;
     private final ReadAllocator clientReadAllocator;
     private final Supplier<Worker> resolverFactory;
     private volatile NetworkSecurity security = NetworkSecurity.NONE;
+    private ReadAllocator internalReadAllocator;
     private @Nullable Worker resolver;
     private BlockStream.@Nullable Codec blockCodec;
     private boolean loopbackRemote;
@@ -61,6 +61,10 @@ final class NettyNetwork {
         clientReadAllocator = new ReadAllocator(loop, 32 << 10, 1);
         acceptedPacer = new WritePacer(loop);
         outgoingPacer = new WritePacer(loop);
+    }
+
+    void shortenInternalReads() {
+        internalReadAllocator = new ReadAllocator(loop, 32 << 10, 8);
     }
 
     void treatLoopbackAsRemote(long roundTripNanos) {
