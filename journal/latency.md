@@ -59,7 +59,7 @@ Hot population, in ms. Each row adds to the last adopted one.
 
 ## What remained after the first round
 
-A log of every round and sync over 3 ms shows two causes. One is the disk, above. The other is that a gateway or load
+A log of every round and sync over 3 ms shows two causes. One is the slow syncs, which [are mostly waits for a core](sync-latency.md). The other is that a gateway or load
 thread, normally 70% busy, sometimes saturates for about a second, with rounds of 4 to 12 ms, at an unchanged load and
 without a collection. That fits a vCPU that shares a physical core with another busy one; the guest cannot confirm it.
 More threads made those episodes rarer but raised the median, since every gateway thread is one more socket for every

@@ -116,8 +116,27 @@ estimate, and the noise of a slope over 150 ms is as large as the differences th
 |---|---|---|---|---|---|---|
 | Displacement only, with block tracing | 772201729 | 13 | 4,564 | 61 | 57 | 37 |
 | Sharing, then relief | 619455274 | 16 | 207 | 15 | 26 | 15 |
+| The same; baseline p50 2.8 instead of 1.8 | 444268766 | 16 | 192 | 33 | 31 | 28 |
+| The same; baseline p50 5.5 | 270786317 | 16 | 212 | 51 | 209 | 93 |
+| The same; baseline p50 2.1 | 354481563 | 16 | 205 | 63 | 74 | 57 |
 
-The cost is more migrations, which take 7 to 190 ms each in that run.
+Detection meets its goal in all four runs, at the cost of more migrations. The latency floors hold in two. In the last run
+the spare was relieved to just below its limit, the ramp went on, and the next pair left it with a queue delay of 6.8 ms.
+Its estimated load was then only 0.64 at about 680,000/s: matching time grows more slowly than the rate. Four standbys
+also began to load in that second; the two causes were not separated. Relief now continues to 70% of the limit.
+
+That change has no measured gain, because the host was starved in every later run:
+
+| Version | Seed | Time that the vCPUs waited, s | Migrations | Worst detection | Worst window: `colocated` |
+|---|---|---|---|---|---|
+| Relief to 70% | 851688281 | 1,154 | 20 | 313 | 5,734 |
+| Relief to 70% | 403597308 | 1,020 | 24 | 311 | 3,244 |
+| Relief to 70% | 156360653 | 544 | 22 | 238 | 868 |
+| With a doubling delay | 309494257 | 836 | 35 | 349 | 1,311 |
+
+In the second of these, every partition was too slow, and one pair moved five times in 6 s. The delay before a pair may
+leave a contended partition therefore doubles with each move of a surge. The policy still cannot tell a starved machine
+from an overload that a move would end.
 
 ## Detection times after a change of leader
 

@@ -27,3 +27,8 @@ the warm-up already fills 89% of the heap. Neither was tried.
 | Change | Before | After |
 |---|---|---|
 | A migration's source stays as the standby of a pair that has none | Source and target killed: 1,542 ms (seed 566931366) | 146 ms (seed 238323314) |
+| Takeovers are spread by their count, and only then by rate | A shared partition killed: 314, 430, 332 and 452 ms (seed 238323314) | 278, 231, 304 and 340 ms (seed 24999214) |
+
+Each figure is from one run, on a contended host. In `failover` (seed 663160788), where the killed owner has only the hot
+pair, recovery took 128 ms. A shared partition still misses the goal: freeing its memory and loading the small pairs take
+about half of the time each. More frequent checkpoints would shorten the second half, and were not tried.

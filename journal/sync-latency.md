@@ -61,8 +61,8 @@ are medians over 6 seconds of the hot pair's p50 and p99, in ms. The host was mo
 | Only the journals' threads `SCHED_FIFO` | | 5.9, 43.1 |
 | Latency threads `SCHED_FIFO` | 2.4, 8.2 | 4.3, 12.6 |
 
-Only the real-time class for all latency threads helped. It needs a privilege, and a spinning thread in that class can
-starve a small machine.
+Only the real-time class for all latency threads helped. It was not adopted: it needs a privilege, and a saturated thread in
+that class could starve the kernel worker that issues disk flushes. A part of its gain may be protection from the builds.
 
 ## What Beacon did cause
 
@@ -83,3 +83,4 @@ disk. A smaller limit would slow recovery on a slow disk, and replicas do not sh
 The longest gap in results after a replica was killed was 21 to 28 ms, 17 to 28 ms and 20 to 38 ms in three runs, the last
 with both changes. The longest latency of a second without any fault was 18 to 57 ms in those runs, so they show no effect
 of either the fault or the changes on it.
+In a later run of `failover` (seed 663160788), the gap was 12 ms.
