@@ -248,6 +248,18 @@ the last. Cutover p99 had a median of 13, and exceeded 50 three times (up to 66)
 went from 2,060 to 2,110 MiB, and by 3 MiB in the last 20 minutes. After a restart, `replay` reproduced all 19.9M, 18.6M and
 1.4M outcomes of three pairs from the archive. The feeds had deleted most of that range, so there it compared two replays.
 
+The third (`6e4404b`, seed 432723057) repeated it on another machine, whose host was overloaded at first and then quiet.
+
+| Minute | 0 | 6 | 12 | 18 | 24 | 30 | 36 | 42 | 48 | 54 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Median second's p99 | 113 | 103 | 84 | 20 | 14 | 4.2 | 3.4 | 5.1 | 5.8 | 3.9 |
+| Steal time, % | 48 | 45 | 39 | 15 | 12 | 0.3 | 0.1 | 2.3 | 3.4 | 0.2 |
+
+So the latency at the end of an hour is as low as at any time, and 2 to 3% of steal time is enough to explain the first
+run's 5.3. There was no takeover even at 48%. The three journals together still gained 11 to 15 MiB over the last 48
+minutes of each run; the cause was not examined. Both long runs precede the thinning of old checkpoints (`ff7352e`). With
+it, a node's checkpoint files in `steady` went from 147 after 5 minutes to 222 after 30, by 21 in the second 5 minutes and 12 in the last.
+
 `max_segment_count` in the scenario went from 16 to 4: a reduced run never wrote 2 GiB, so it showed no deletion.
 
 ## False failovers
