@@ -166,7 +166,7 @@ Neither affects a promise's safety, and neither was fixed at d463b38.
 
 ## Third check: three protocols, TLS and market data
 
-A third author extended the tool from the protocol docs, without reading the implementation. The docs were sufficient: the
+A third author extended the tool from the protocol docs, without reading the implementation first. The docs were sufficient: the
 binary, WebSocket and market data checks agreed with the product on their first run. FIX needed two corrections, both in the
 tool (see the mistakes below).
 
@@ -253,3 +253,59 @@ None of them lost, repeated or reordered a command.
   left most nodes down. It was repeated with the same seeds. A first attempt at run 20 had no surge, because its scenario
   file was invalid; it had no violation.
 - Until run 15, and in runs 18 and 19, a resume without unresolved commands did not count as a stall.
+
+### Final round, on the frozen code
+
+All runs used 8a7c3fe, with new seeds. **One run had a violation, a late cancel-on-disconnect (finding 11).** No command was
+lost, repeated, reordered or left without a result. `beacon replay` passed on every pair, and `bench` passed its own verifier.
+
+| Run | Set-up | Seed | Surge per second | Faults | Recorded commands | Outcomes | Handoffs | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 24 | One machine, TLS | 47712268 | 20,000 | 8 | 210,168 | 3,293,977 | 329 | 0 |
+| 25 | One machine | 47712269 | 20,000 | 20 | 200,417 | 3,319,955 | 391 | 0 |
+| 26 | One machine | 93055268 | 20,000 | 22 | 191,972 | 3,312,378 | 461 | 0 |
+| 27 | One machine, TLS | 93055269 | 20,000 | 15 | 197,794 | 3,358,887 | 376 | 0 |
+| 28 | Cluster, TLS | 20486613 | 20,000 | 12 | 200,613 | 4,321,094 | 818 | 0 |
+| 29 | Cluster | 84120975 | 60,000 | 10 | 114,551 | 6,262,570 | 444 | **6 `late_cancellation`** |
+| 30 | Cluster, TLS | 30998147 | 100,000 | 0 | 58,849 | 3,990,471 | 202 | 0 |
+
+- Run 28: 4 network cuts, then 7 power losses: single nodes, all coordinators, both feeds, and twice the whole cluster. Before
+  the first of those two, two journal disks ran at 60 IOPS, and after it the third was emptied.
+- Run 29: delay and loss, and 9 power losses in 45 s, the last of all replicas. A replica and a gateway restarted with empty disks.
+- Run 30 has no faults, and its feeds kept their disks.
+
+| Promises | Evidence in runs 24 to 29 |
+|---|---|
+| 1, 5, 15, 17 | 1,930,156 reports and FIX answers agree with the stream, as do 95,381,006 feed deliveries, about half of them after the feeds lost their disks |
+| 2, 3 | 23,868,861 outcomes without a gap, all reproduced by the Python matcher, with 839,130 trades |
+| 4 | 2,819 handoffs, and 81 takeovers after the first epochs, without a second emitter |
+| 6 to 8, 14 | 1,115,515 commands with one result each, across 706 disconnects with unresolved commands |
+| 9 | Run 30: a cutover p99 of 39.5 ms at the recorded sessions, over all handoffs. `bench` measured 21 to 46 ms on the hot pair's 11 migrations. One run. |
+| 10 | Every order ended before the next login's commands, and none without the flag. **The delay exceeded 5 s once**; otherwise it was at most 3.1 s. |
+| 11 to 13 | No command was unresolved at the end. A power loss of the whole cluster stalled sessions for 10.5 and 13.2 s; one of all coordinators for under 1 s. |
+| 16 | 21,985 messages resent by gateways and 8,748 requests resent by clients; no copy differed, and no request ran twice |
+| 18, 20 | 1,255,906 books and 1,616,926 trades compared; silence of at most 2.7 s on the stream and 1.9 s on market data |
+| 19 | Runs 24, 27, 28 and 30 |
+
+11. **Each migration postpones cancel-on-disconnect after a gateway loss** (run 29; not fixed at 8a7c3fe). A pair that was not
+    moving wrote `GATEWAY_LOST` 1.0 s after the connection broke. Another pair started seven epochs less than 1 s apart, and
+    wrote it 1.0 s after the last, so six orders could trade for 5.7 s. Each new owner apparently starts
+    `gateway_loss_millis` again. The delay has no bound while a pair moves more than once a second, which here was requested
+    through the admin API. `docs/binary-protocol.md` promises the cancellation as soon as the pair has an owner.
+12. **A network split with the leader on the minority side stalled all sessions for 6.5 s** (run 28). The old leader still
+    heard two partitions, and led for another 2.8 s. The new one was elected after 6.1 s, and its takeovers took 0.35 s.
+    ZooKeeper's leader was probably on the minority side too. Binary and WebSocket logins on that side's gateway waited until
+    the network healed, for up to 10.6 s; FIX logons were refused after 1 s.
+
+Finding 7 remains: while both feeds restarted, resumes waited 3.1 to 12.8 s. A pause of a gateway and a partition for 3.9 s
+stalled a FIX session for 4.3 s. Findings 6 and 9 have fixes in b104216 and 13232d7, which no run retested specifically. Finding 10
+is documented and not fixed. In run 28 `bench` also waited for its whole drain timeout with nothing pending; the author read
+its drain loop, the only implementation code consulted, and did not establish the cause.
+
+### Not checked in the third check
+
+- Full disks, old or damaged disks, torn blocks and fsync errors; more than one journal group.
+- Faults above 60,000 commands/s, or with books above about 300,000 orders.
+- Faults aimed at the seal. Only one stream had a takeover directly after a `SEAL` (run 26); runs 6 and 7 aimed at it.
+- A client that is cut off from its gateway; halts, revoked keys and disabled accounts; a login without state after the first.
+- FIX's `NextExpectedMsgSeqNum`, `ResetSeqNumFlag` and `PossResend`.
