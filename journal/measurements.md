@@ -1,8 +1,37 @@
 # Measurement log
 
-Every run behind [the performance page](../docs/performance.md). None had a violation or an unresolved command. Times are
+The runs behind [the performance page](../docs/performance.md). None had a violation or an unresolved command. Times are
 in ms. Wait is the total time in seconds that the vCPUs waited for the host; above 60 a run is disturbed. Worst is the
 worst-window p99. The scenarios ran on several commits, and most were not repeated on the last one.
+
+The next section has the current runs; the ones after it are earlier.
+
+## Runs on the code of 265b586
+
+| `slice`, alternating | Seed | Wait | Worst, any population | Settled p99, hot | Cutover p99 | Duration | Pause | Detection |
+|---|---|---|---|---|---|---|---|---|
+| `baseline` | 215161515 | 27 | 17.5 | 9.1 | 19.2, 15.2 | 128, 178 | 0.23, 0.35 | 204 |
+| 265b586 | 787319505 | 7 | 8.0 | 4.7 | 8.8, 8.8 | 121, 203 | 0.21, 0.50 | 192 |
+| `baseline` | 60636470 | 1 | 16.3 | 9.4 | 23.9, 10.2 | 145, 171 | 0.09, 0.29 | 203 |
+| 265b586 | 136257789 | 19 | 8.0 | 4.9 | 6.3, 8.6 | 113, 182 | 0.27, 0.36 | 199 |
+| `baseline` | 236884438 | 1 | 10.6 | 6.8 | 11.4, 5.1 | 153, 167 | 0.23, 0.34 | 205 |
+| 265b586 | 740579634 | 2 | **389** | **77** | 7.8, 6.7 | 164, 168 | 0.47, 0.55 | 196 |
+
+The last run's worst windows began at 14.4 s for `hot` and at 27.2 s for the others. Its logs were not kept. No `baseline` run
+has shown this, so it may be a regression. The candidates are untested: the standby's checkpoints, which fall due at about
+those times; the gateway's shorter reads from a partition; and a stall of the host's disk. Three more runs on a second VM
+(631122740, 182547600, 347310200) had no such stall, but that VM was slow throughout.
+
+| Scenario | Seed (wait) | Figures, in the order of the seeds |
+|---|---|---|
+| `choke` | 323245725 (7), 494561138 (9), 861539571 (14), 316534661 (4), 10972041 (1) | Colocated worst 66, 23, 40, 19, 17 |
+| `choke --no-migration` | 897544709 (1), 730968912 (3), 586272058 (3) | Colocated worst 40, 25, 22 |
+| `correlated` | 69091762 (2), 672488196 (1), 761186231 (0) | Worst cutover p99 38, 18, 10; colocated worst 42, 14, 19 |
+| `venue-local` | 34375530 (3), 355443672 (1), 386030358 (1) | Worst 21, 14, 10 |
+| `slow-catch-up` | 166775726 (110), 350426468 (57) | Cutover p99 50, 52; 63, 55. On the second VM (406830465): 174, 96 |
+| `capacity` | 686310000 (71) and 633776121 (1), both at d243c35; 228733134 (3) | 1.0M, 1.4M, 1.4M |
+| `overload`, `headroom`, `failover` | 27154864 (61), 552849479 (11), 772343652 (18) | |
+| `crash`, on the second VM | 644244551 | 8% steal in one sample. Detection median 6,510, worst 12,810, and the paused gateway's infinite recovery: neither investigated |
 
 ## `slice`, alternating with the `baseline` tag (ede98f0)
 

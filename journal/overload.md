@@ -92,3 +92,8 @@ Each row is one run unless it lists several. "Shared" means that other work was 
 
 The hot pair's first answer still exceeds 50 ms around the cutover: the deficit of the 0.4 s before it drains only at the
 target's spare capacity, a fifth of C.
+
+At C = 1.4M/s, nine runs gave `colocated` 17 to 129 ms, with a median of 43. A log of slow iterations showed gateway rounds of
+15 to 60 ms after the cutover, nearly all of it in reads: one partition's link could deliver 4 MiB, or 36,000 outcomes, per
+round. With 256 KiB, five runs gave 17 to 66 ms, with a median of 23. In both series the worst run was the first on a new
+VM. The logged one also had journal event loops that stalled for 140 to 155 ms; first-touch page faults are the suspect.

@@ -81,3 +81,10 @@ seed 2 instead of 156. The unmodified build passed seeds 7,420,000 to 7,422,999.
 A second model, which wrote neither change, checked the simulator's TCP retransmission and the stricter `RecoveryCheck`.
 The first only adds what a kernel does (a first retry after 200 ms, then doubling) and relaxes no check. The second
 accepts a subset of what its predecessor accepted.
+
+## Open: a resume that spans more than the feeds retain
+
+Of 100,000 seeds from 7000000 at commit 8a7c3fe, seed 7019379 timed out while waiting for trading. Its feeds retain about 100
+outcomes, the pair has no checkpoint, and two sessions resume over about 1,000 outcomes. The chain is walked backward, and
+each step beyond the retained range replays the journal from its start. One resume finished after 7 s and the other had not.
+No result was wrong. The likely fix is to collect a session's outcomes in one forward replay; it is not built.
