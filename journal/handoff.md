@@ -48,3 +48,20 @@ true route. Only the holder of an epoch or of its `SEAL` announces it.
 simulated environment would train the compiler on the wrong classes. Each partition instead runs a throwaway cluster on
 loopback for 4 s, about 170 migrations. A run without warm-up was not measured; a cold JVM took 368 ms to load a snapshot
 that a warm one loads in 109 to 163 ms.
+
+## A lost gateway during repeated migrations
+
+Each epoch counted a gateway's absence from 0, so a pair that moved more than once a second never journaled
+`GATEWAY_LOST`. The independent check saw orders stay tradable for 5.7 s. In `GatewayLossTest`, the old code wrote no such
+entry during 6 s of migrations, and wrote it after 1.7 s with one take-back.
+
+| Option | Result |
+|---|---|
+| Carry the time without a subscription | Not built. Every cutover ends all subscriptions, so a live gateway that misses several short epochs would be lost. |
+| Each partition times its own missing connections | Not built. A target whose cut has just healed would declare a reconnecting gateway lost at the cutover. |
+| Carry the time without a connection to the owner | Chosen. The entry follows a kill within 1.2 s at every migration interval, and with a take-back. |
+
+`ConsumerHello` names the gateway, and `Handoff` has the counts, which raised the internal protocol version to 3. A
+connection to either partition resets the count. The time without a subscription still counts within one epoch, for a
+gateway that is connected and does not subscribe. A takeover after the owner's failure has no counts to inherit, and
+waits the whole second.

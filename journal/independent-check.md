@@ -287,7 +287,7 @@ lost, repeated, reordered or left without a result. `beacon replay` passed on ev
 | 18, 20 | 1,255,906 books and 1,616,926 trades compared; silence of at most 2.7 s on the stream and 1.9 s on market data |
 | 19 | Runs 24, 27, 28 and 30 |
 
-11. **Each migration postpones cancel-on-disconnect after a gateway loss** (run 29; not fixed at 8a7c3fe). A pair that was not
+11. **Each migration postpones cancel-on-disconnect after a gateway loss** (run 29; fixed after 8a7c3fe, see `handoff.md`). A pair that was not
     moving wrote `GATEWAY_LOST` 1.0 s after the connection broke. Another pair started seven epochs less than 1 s apart, and
     wrote it 1.0 s after the last, so six orders could trade for 5.7 s. Each new owner apparently starts
     `gateway_loss_millis` again. The delay has no bound while a pair moves more than once a second, which here was requested

@@ -60,8 +60,9 @@
   </types>
 
   <!-- Gateway or feed to partition: the first message. The partition answers with a Route for each pair that it
-       owns, and sends another whenever it activates or seals a pair. -->
+       owns, and sends another whenever it activates or seals a pair. A feed's gatewayId is 0. -->
   <sbe:message name="ConsumerHello" id="100">
+    <field name="gatewayId" id="1" type="int32"/>
   </sbe:message>
 
   <!-- Partition to consumer. The highest epoch wins. -->
@@ -340,10 +341,15 @@
   <sbe:message name="MigrationDiscard" id="144">
   </sbe:message>
 
-  <!-- Source to target; the payload is the entries from firstSequence to the SEAL. -->
+  <!-- Source to target; the payload, after the group, is the entries from firstSequence to the SEAL. The group has
+       the gateways with cancel-on-disconnect sessions that are not connected, and for how many ticks of 25 ms. -->
   <sbe:message name="Handoff" id="145">
     <field name="committedSequence" id="1" type="int64"/>
     <field name="firstSequence" id="2" type="int64"/>
+    <group name="disconnectedGateways" id="3">
+      <field name="gatewayId" id="4" type="int32"/>
+      <field name="tickCount" id="5" type="int32"/>
+    </group>
   </sbe:message>
 
   <!-- Target to source: the EPOCH_START of the new epoch has committed. -->

@@ -190,7 +190,7 @@ public final class PartitionLinks {
         @Override
         public void onOpen(Connection connection) {
             pingOutstanding = false;
-            message.beginMessage(new ConsumerHelloEncoder());
+            message.beginMessage(new ConsumerHelloEncoder()).gatewayId(gatewayId);
             connection.send(message.getBuffer(), message.getLength());
             for (PairSubscription subscription : getRoutedSubscriptions()) {
                 subscription.onConnect();

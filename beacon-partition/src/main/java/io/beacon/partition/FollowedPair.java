@@ -11,6 +11,7 @@ import io.beacon.protocol.codec.MigrationOfferDecoder;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.runtime.Environment;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
     private @Nullable LogWriter writer;
     private @Nullable WriterEvents writerEvents;
     private long takeoverMinimumEpoch = NO_TAKEOVER;
+    private Int2IntHashMap takeBackTickCounts = new Int2IntHashMap(0);
     private long observedSequence;
     private boolean readerPaused;
     private boolean caughtUp;
@@ -70,6 +72,12 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
             closeMigration();
             loadCheckpoint();
         }
+    }
+
+    /** Takes the pair back after an unconfirmed handoff, and continues the sealed epoch's disconnectedTickCounts. */
+    void requestTakeBack(long grantedEpoch, Int2IntHashMap disconnectedTickCounts) {
+        takeBackTickCounts = disconnectedTickCounts;
+        requestTakeover(grantedEpoch);
     }
 
     /** Records that another partition has applied the entry at sequence, which a takeover must therefore find. */
@@ -114,7 +122,12 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
      * @param tail the entries up to the SEAL, starting no later than committedSequence + 1
      * @return false if the journal shows that sourceEpoch has already been superseded
      */
-    boolean acceptHandoff(long sourceEpoch, long committedSequence, RecordQueue tail, Runnable onActive) {
+    boolean acceptHandoff(
+            long sourceEpoch,
+            long committedSequence,
+            RecordQueue tail,
+            Int2IntHashMap disconnectedTickCounts,
+            Runnable onActive) {
         PairReplica current = replica;
         if (current == null || getNewestEpoch(current) > sourceEpoch) {
             return false;
@@ -136,7 +149,7 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
                         tail,
                         events);
         entries.appendRecords(events.getEpochStartEntry(), 0, 1);
-        new OwnedPair(context, current, handoffWriter, events, onActive).start();
+        new OwnedPair(context, current, handoffWriter, events, disconnectedTickCounts, onActive).start();
         return true;
     }
 
@@ -206,7 +219,7 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
                 getPairId(),
                 Epochs.formatEpoch(writerEvents.getEpoch()),
                 writerEvents.getEpochStartSequence());
-        new OwnedPair(context, current, writer, writerEvents, null).start();
+        new OwnedPair(context, current, writer, writerEvents, takeBackTickCounts, null).start();
         return true;
     }
 
@@ -300,6 +313,7 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
         writer = null;
         writerEvents = null;
         takeoverMinimumEpoch = NO_TAKEOVER;
+        takeBackTickCounts.clear();
         context.pairs.markChanged();
     }
 

@@ -4,34 +4,83 @@ import io.beacon.matching.PairState;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.codec.HandoffDecoder;
+import io.beacon.protocol.codec.HandoffEncoder;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntHashSet;
-import org.agrona.collections.Long2LongHashMap;
 
-/** Journals GATEWAY_LOST for a gateway that has cancel-on-disconnect sessions on a pair and stays unsubscribed. */
+/**
+ * Journals GATEWAY_LOST for a gateway that has cancel-on-disconnect sessions on a pair, and for gatewayLossMillis has
+ * had no subscription in this epoch or no connection to the pair's owner. Every cutover ends the subscriptions, so only
+ * the time without a connection continues in the next epoch. Both times are counted in ticks, so that a pause of this
+ * process is not taken for the gateway's absence.
+ */
 final class GatewayLossDetector {
-    private static final long PRESENT = -1;
-
     private final PartitionContext context;
     private final PairState state;
     private final RecordQueue entries;
     private final Publisher publisher;
     private final Sequencer sequencer;
+    private final long timeoutNanos;
+    private final IntConsumer connectionCheck = this::checkConnection;
     private final IntConsumer gatewayCheck = this::checkGateway;
-    /** Counts ticks instead of time, so that a pause of this process is not taken for the gateway's absence. */
-    private final Long2LongHashMap absentTickCounts = new Long2LongHashMap(PRESENT);
+    private final Int2IntHashMap unsubscribedTickCounts = new Int2IntHashMap(0);
+    /** The identifiers whose connection belongs to a restarted shard that {@link #admitSubscription} has refused. */
+    private final IntHashSet reusedGatewayIds = new IntHashSet();
 
-    GatewayLossDetector(PartitionContext context, PairReplica replica, Publisher publisher, Sequencer sequencer) {
+    private Int2IntHashMap disconnectedTickCounts;
+    private Int2IntHashMap previousTickCounts = new Int2IntHashMap(0);
+    private long lastLossSequence;
+
+    GatewayLossDetector(
+            PartitionContext context,
+            PairReplica replica,
+            Publisher publisher,
+            Sequencer sequencer,
+            Int2IntHashMap disconnectedTickCounts) {
         this.context = context;
         state = replica.state;
         entries = replica.entries;
         this.publisher = publisher;
         this.sequencer = sequencer;
+        this.disconnectedTickCounts = disconnectedTickCounts;
+        timeoutNanos = TimeUnit.MILLISECONDS.toNanos(context.settings.gatewayLossMillis());
+    }
+
+    /** Also runs before the epoch is active and after its seal. Drops the counts of gateways without such sessions. */
+    void countDisconnectedTick() {
+        Int2IntHashMap emptyCounts = previousTickCounts;
+        previousTickCounts = disconnectedTickCounts;
+        disconnectedTickCounts = emptyCounts;
+        state.forEachCancelOnDisconnectGateway(connectionCheck);
+        previousTickCounts.clear();
     }
 
     void checkGateways() {
-        state.forEachCancelOnDisconnectGateway(gatewayCheck);
+        if (state.getAppliedSequence() >= lastLossSequence) {
+            state.forEachCancelOnDisconnectGateway(gatewayCheck);
+        }
+    }
+
+    Int2IntHashMap getDisconnectedTickCounts() {
+        return disconnectedTickCounts;
+    }
+
+    void encodeDisconnectedTickCounts(HandoffEncoder handoff) {
+        HandoffEncoder.DisconnectedGatewaysEncoder group =
+                handoff.disconnectedGatewaysCount(disconnectedTickCounts.size());
+        disconnectedTickCounts.forEachInt(
+                (gatewayId, tickCount) -> group.next().gatewayId(gatewayId).tickCount(tickCount));
+    }
+
+    static Int2IntHashMap decodeDisconnectedTickCounts(HandoffDecoder handoff) {
+        Int2IntHashMap tickCounts = new Int2IntHashMap(0);
+        for (HandoffDecoder.DisconnectedGatewaysDecoder gateway : handoff.disconnectedGateways()) {
+            tickCounts.put(gateway.gatewayId(), gateway.tickCount());
+        }
+        return tickCounts;
     }
 
     /**
@@ -46,7 +95,12 @@ final class GatewayLossDetector {
         publisher.rejectGatewaySubscriptions(gatewayId);
         IntHashSet pendingGatewayIds = new IntHashSet();
         state.forEachCancelOnDisconnectGateway(pendingGatewayIds::add);
-        return !pendingGatewayIds.contains(gatewayId) && !hasUnappliedEntry(gatewayId);
+        if (pendingGatewayIds.contains(gatewayId) || hasUnappliedEntry(gatewayId)) {
+            reusedGatewayIds.add(gatewayId);
+            return false;
+        }
+        reusedGatewayIds.remove(gatewayId);
+        return true;
     }
 
     private boolean hasUnappliedEntry(int gatewayId) {
@@ -61,16 +115,25 @@ final class GatewayLossDetector {
         return false;
     }
 
+    private void checkConnection(int gatewayId) {
+        if (!publisher.isSubscribed(gatewayId)
+                && (!context.routes.isGatewayConnected(gatewayId) || reusedGatewayIds.contains(gatewayId))) {
+            disconnectedTickCounts.put(gatewayId, previousTickCounts.get(gatewayId) + 1);
+        }
+    }
+
     private void checkGateway(int gatewayId) {
-        long tickCount = Math.max(absentTickCounts.remove(gatewayId), 0) + 1;
+        int tickCount = unsubscribedTickCounts.remove(gatewayId) + 1;
         if (publisher.isSubscribed(gatewayId)) {
             return;
         }
-        if (tickCount * PartitionNode.TICK_NANOS
-                < TimeUnit.MILLISECONDS.toNanos(context.settings.gatewayLossMillis())) {
-            absentTickCounts.put(gatewayId, tickCount);
-        } else if (sequencer.hasCapacity()) {
+        if (Math.max(tickCount, disconnectedTickCounts.get(gatewayId)) * PartitionNode.TICK_NANOS >= timeoutNanos
+                && sequencer.hasCapacity()) {
+            // The disconnected count stays until the entry is applied, because a seal drops unsequenced entries.
+            lastLossSequence = entries.getNextSequence();
             sequencer.enqueueEntries(context.controlEntries.encodeGatewayLost(gatewayId), 0, 1);
+        } else {
+            unsubscribedTickCounts.put(gatewayId, tickCount);
         }
     }
 }

@@ -11,6 +11,7 @@ import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,12 +55,18 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     private long sampledCommitNanos;
     private long queueDelayNanos;
 
-    /** The replica's entries must end with the writer's EPOCH_START. onActive runs when that entry has committed. */
+    /**
+     * The replica's entries must end with the writer's EPOCH_START.
+     *
+     * @param disconnectedTickCounts the previous epoch's, by gatewayId; see {@link GatewayLossDetector}
+     * @param onActive runs when EPOCH_START has committed
+     */
     OwnedPair(
             PartitionContext context,
             PairReplica replica,
             LogWriter writer,
             WriterEvents events,
+            Int2IntHashMap disconnectedTickCounts,
             @Nullable Runnable onActive) {
         this.context = context;
         this.replica = replica;
@@ -81,7 +88,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
                 replica.state.getAppliedSequence());
         replica.checkpoints.postponeStore();
         regeneration = new OutcomeRegeneration(context, replica, epoch);
-        gatewayLossDetector = new GatewayLossDetector(context, replica, publisher, sequencer);
+        gatewayLossDetector = new GatewayLossDetector(context, replica, publisher, sequencer, disconnectedTickCounts);
         events.setReceiver(this);
     }
 
@@ -156,6 +163,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
 
     @Override
     public void onTick() {
+        gatewayLossDetector.countDisconnectedTick();
         if (!active || sealed) {
             return;
         }

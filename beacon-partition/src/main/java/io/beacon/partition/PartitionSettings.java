@@ -17,7 +17,7 @@ import static io.beacon.cluster.SettingChecks.requireRange;
  * @param reserveMebibytes free, touched memory beyond what a snapshot of the largest pair may need
  * @param spareReserveMebibytes the least free, touched memory of a spare that holds no pair
  * @param checkpointEntryCount entries between checkpoints of a small pair; a large pair waits for twice its order count
- * @param gatewayLossMillis how long a gateway stays unsubscribed before cancel-on-disconnect applies to its sessions
+ * @param gatewayLossMillis how long a gateway stays absent before cancel-on-disconnect applies to its sessions
  * @param snapshotBytesPerSecond a cap on a migration's snapshot transfer, or 0 for flow control alone
  * @param cutoverBudgetMicros the target's lag at which cutover starts, beyond the commit latency; it grows by 2% of the time spent in catch-up
  * @param catchUpMillis the time in which a throttled catch-up should converge; intake is throttled only if catch-up

@@ -37,7 +37,8 @@ final class PeerHandler implements ConnectionHandler {
             case CommandBatchDecoder.TEMPLATE_ID -> onCommandBatch(connection, buffer, offset, length);
             case SubscribeDecoder.TEMPLATE_ID ->
                 onSubscribe(connection, Messages.wrapMessage(subscribeDecoder, buffer, offset));
-            case ConsumerHelloDecoder.TEMPLATE_ID -> onConsumerHello(connection);
+            case ConsumerHelloDecoder.TEMPLATE_ID ->
+                onConsumerHello(connection, Messages.wrapMessage(new ConsumerHelloDecoder(), buffer, offset));
             case ReadGatewayOutcomesDecoder.TEMPLATE_ID ->
                 onOutcomeRead(connection, Messages.wrapMessage(new ReadGatewayOutcomesDecoder(), buffer, offset));
             case PingEncoder.TEMPLATE_ID -> {
@@ -94,8 +95,8 @@ final class PeerHandler implements ConnectionHandler {
         }
     }
 
-    private void onConsumerHello(Connection connection) {
-        context.routes.addConsumer(connection);
+    private void onConsumerHello(Connection connection, ConsumerHelloDecoder hello) {
+        context.routes.addConsumer(connection, hello.gatewayId());
         for (HostedPair pair : context.pairs.getPairs()) {
             if (pair instanceof OwnedPair) {
                 context.routes.sendRoute(connection, pair.getPairId());

@@ -16,18 +16,20 @@ import org.jspecify.annotations.Nullable;
 final class RouteAnnouncer {
     private record KnownRoute(int partitionId, long epoch) {}
 
+    private record Consumer(Connection connection, int gatewayId) {}
+
     private static final KnownRoute UNKNOWN = new KnownRoute(-1, Epochs.NONE);
 
     private final Int2ObjectHashMap<KnownRoute> routes = new Int2ObjectHashMap<>();
-    private final List<Connection> consumers = new ArrayList<>();
+    private final List<Consumer> consumers = new ArrayList<>();
     private final MessageBuffer message = new MessageBuffer();
     private final RouteEncoder routeEncoder = new RouteEncoder();
     private final SubscriptionRejectedEncoder rejectionEncoder = new SubscriptionRejectedEncoder();
 
     private @Nullable AccessLists accessLists;
 
-    void addConsumer(Connection connection) {
-        consumers.add(connection);
+    void addConsumer(Connection connection, int gatewayId) {
+        consumers.add(new Consumer(connection, gatewayId));
         if (accessLists != null) {
             accessLists.sendUpdate(connection, message);
         }
@@ -35,13 +37,22 @@ final class RouteAnnouncer {
 
     void announceAccessLists(AccessLists lists) {
         if (accessLists == null || !accessLists.hasSameContent(lists)) {
-            consumers.forEach(consumer -> lists.sendUpdate(consumer, message));
+            consumers.forEach(consumer -> lists.sendUpdate(consumer.connection(), message));
         }
         accessLists = lists;
     }
 
     void removeConsumer(Connection connection) {
-        consumers.remove(connection);
+        consumers.removeIf(consumer -> consumer.connection() == connection);
+    }
+
+    boolean isGatewayConnected(int gatewayId) {
+        for (int index = 0; index < consumers.size(); index++) {
+            if (consumers.get(index).gatewayId() == gatewayId) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Sends the route to every consumer, unless a newer one is known. */
@@ -51,8 +62,9 @@ final class RouteAnnouncer {
         }
         routes.put(pairId, new KnownRoute(partitionId, epoch));
         for (int index = 0; index < consumers.size(); index++) {
-            sendRoute(consumers.get(index), pairId);
-            consumers.get(index).flush(); // Commands wait for this message, so it bypasses write pacing.
+            Connection connection = consumers.get(index).connection();
+            sendRoute(connection, pairId);
+            connection.flush(); // Commands wait for this message, so it bypasses write pacing.
         }
     }
 

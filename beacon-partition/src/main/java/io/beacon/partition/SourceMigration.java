@@ -219,6 +219,7 @@ final class SourceMigration implements ConnectionHandler {
                 .beginMessage(handoffEncoder)
                 .committedSequence(pair.replica.getCommittedSequence())
                 .firstSequence(firstSequence);
+        pair.gatewayLossDetector.encodeDisconnectedTickCounts(handoffEncoder);
         context.sendMessage(target, tail, 0, length);
         target.flush();
         context.observer.onSeal(report.pairId, context.partitionId, report.targetPartitionId);
@@ -241,7 +242,10 @@ final class SourceMigration implements ConnectionHandler {
     private void fail(AbortReason reason) {
         if (report.getPhase() == MigrationPhase.CUTOVER) {
             abort(AbortReason.HANDOFF_UNCONFIRMED);
-            pair.becomeFollower().requestTakeover(Epochs.getNextHandoffEpoch(pair.getEpoch()));
+            pair.becomeFollower()
+                    .requestTakeBack(
+                            Epochs.getNextHandoffEpoch(pair.getEpoch()),
+                            pair.gatewayLossDetector.getDisconnectedTickCounts());
         } else if (!report.isEnded()) {
             abort(reason);
         }

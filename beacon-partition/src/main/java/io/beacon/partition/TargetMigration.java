@@ -19,6 +19,7 @@ import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
 import io.beacon.snapshot.SnapshotReceiver;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -210,7 +211,8 @@ final class TargetMigration implements ConnectionHandler {
 
     private void onHandoff(DirectBuffer buffer, int offset, int length) {
         Messages.wrapMessage(handoffDecoder, buffer, offset);
-        int payloadOffset = Messages.getPayloadOffset(buffer, offset);
+        Int2IntHashMap disconnectedTickCounts = GatewayLossDetector.decodeDisconnectedTickCounts(handoffDecoder);
+        int payloadOffset = handoffDecoder.limit();
         RecordQueue tail = new RecordQueue(context.entryPool, handoffDecoder.firstSequence());
         tail.appendRecords(buffer, payloadOffset, Sequencer.getEntryCount(offset + length - payloadOffset));
         PairReplica replica = pair.getReplica();
@@ -218,7 +220,8 @@ final class TargetMigration implements ConnectionHandler {
             replica.checkpoints.recordCheckpoint(checkpointSequence);
         }
         if (JournalClient.endsWithSeal(tail, Epochs.getNextHandoffEpoch(sourceEpoch), context.incarnation)
-                && pair.acceptHandoff(sourceEpoch, handoffDecoder.committedSequence(), tail, confirmation)) {
+                && pair.acceptHandoff(
+                        sourceEpoch, handoffDecoder.committedSequence(), tail, disconnectedTickCounts, confirmation)) {
             end();
         } else {
             LOG.warn("refused a stale handoff: pairId={}, epoch={}", pair.getPairId(), Epochs.formatEpoch(sourceEpoch));

@@ -37,6 +37,10 @@ final class ScriptedRun {
     }
 
     ScriptedRun(long seed, ClusterPlan plan) {
+        this(seed, plan, 0);
+    }
+
+    ScriptedRun(long seed, ClusterPlan plan, int cancelOnDisconnectPercent) {
         simulation = new Simulation(seed, choices -> plan);
         world = simulation.world;
         cluster = simulation.cluster;
@@ -45,7 +49,7 @@ final class ScriptedRun {
         journals = cluster.catalog.getJournalGroup(0);
         simulation.injector.superviseMembers();
         simulation.waitUntilReady();
-        simulation.workload.startTraders(2, 0);
+        simulation.workload.startTraders(2, cancelOnDisconnectPercent);
         trader = simulation.workload.getLiveTraders().get(0);
         world.runFor(50 * MILLISECOND);
         simulation.workload.sendBurst(List.of(PAIR_ID), 150);
