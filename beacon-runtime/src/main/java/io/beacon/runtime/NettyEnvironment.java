@@ -101,12 +101,12 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     }
 
     /**
-     * Makes later internal connections read 256 KiB per iteration instead of 4 MiB. It suits a thread that does much work
+     * Makes later internal and outgoing connections read 256 KiB per iteration instead of 4 MiB. It suits a thread that does much work
      * per byte, where one connection's backlog would delay the others. See journal/overload.md.
      */
-    public void shortenInternalReads() {
+    public void shortenBulkReads() {
         loop.requireOwnThread();
-        network.shortenInternalReads();
+        network.shortenBulkReads();
     }
 
     /** Call on this environment's thread. */
@@ -237,6 +237,7 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     }
 
     private boolean runRound() {
+        network.extraReads.finishIteration();
         WriteOffload offload = writeOffload;
         boolean hasOffloaded = offload != null && network.offloadDeferredWrites(offload);
         boolean hasMoreWork;

@@ -36,6 +36,7 @@ final class NettyNetwork {
 
     final WritePacer outgoingPacer;
 
+    final ExtraReadBudget extraReads = new ExtraReadBudget();
     final HandshakeLog handshakeLog = new HandshakeLog();
     /** Holds decrypted input while it is split into frames. */
     final BufferPool plaintextPool = new BufferPool(32 << 10, 0);
@@ -57,14 +58,14 @@ final class NettyNetwork {
     NettyNetwork(EventLoop loop, Supplier<Worker> resolverFactory) {
         this.loop = loop;
         this.resolverFactory = resolverFactory;
-        internalReadAllocator = new ReadAllocator(loop, 256 << 10, 16);
-        clientReadAllocator = new ReadAllocator(loop, 32 << 10, 1);
+        internalReadAllocator = new ReadAllocator(loop, extraReads, 256 << 10, 16);
+        clientReadAllocator = new ReadAllocator(loop, extraReads, 32 << 10, 1);
         acceptedPacer = new WritePacer(loop);
         outgoingPacer = new WritePacer(loop);
     }
 
-    void shortenInternalReads() {
-        internalReadAllocator = new ReadAllocator(loop, 32 << 10, 8);
+    void shortenBulkReads() {
+        internalReadAllocator = new ReadAllocator(loop, extraReads, 32 << 10, 8);
     }
 
     void treatLoopbackAsRemote(long roundTripNanos) {

@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds the reads per connection and iteration, and so the delay that one connection causes the others. An internal
@@ -19,23 +18,16 @@ final class ReadAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
      */
     private static final int MIN_BULK_READ_LENGTH = 16 << 10;
 
-    /**
-     * The connections share one read beyond their limit per this interval. Without it, the rate of a busy client would
-     * fall as other clients lengthen the iterations. See journal/venue.md.
-     */
-    private static final long EXTRA_READ_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
-    private static final long MAX_EXTRA_READ_COUNT = 16;
-
     private final EventLoop loop;
     private final int maxReadCount;
     private final int bufferLength;
     private final BufferPool pool;
-    private long nextExtraReadNanos = System.nanoTime();
+    private final ExtraReadBudget extraReads;
 
-    ReadAllocator(EventLoop loop, int bufferLength, int maxReadCount) {
+    ReadAllocator(EventLoop loop, ExtraReadBudget extraReads, int bufferLength, int maxReadCount) {
         super(Integer.MAX_VALUE);
         this.loop = loop;
+        this.extraReads = extraReads;
         this.maxReadCount = maxReadCount;
         this.bufferLength = bufferLength;
         pool = new BufferPool(bufferLength, 1);
@@ -47,18 +39,11 @@ final class ReadAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
     }
 
     boolean shouldReadAgain(int readCount, int lastReadLength) {
-        return lastReadLength >= MIN_BULK_READ_LENGTH
-                && (readCount < maxReadCount || tryAcquireExtraRead(System.nanoTime()));
-    }
-
-    boolean tryAcquireExtraRead(long nowNanos) {
-        long savedNanos =
-                Math.min(nowNanos - nextExtraReadNanos, (MAX_EXTRA_READ_COUNT - 1) * EXTRA_READ_INTERVAL_NANOS);
-        if (savedNanos < 0) {
+        if (lastReadLength < MIN_BULK_READ_LENGTH) {
+            extraReads.recordShortRead();
             return false;
         }
-        nextExtraReadNanos = nowNanos - savedNanos + EXTRA_READ_INTERVAL_NANOS;
-        return true;
+        return readCount < maxReadCount || extraReads.tryAcquireExtraRead();
     }
 
     @Override

@@ -1,7 +1,6 @@
 package io.beacon.runtime;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static io.beacon.runtime.ExtraReadBudget.SHORT_READS_PER_EXTRA_READ;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.RecvByteBufAllocator;
@@ -10,47 +9,55 @@ import org.junit.jupiter.api.Test;
 
 class ReadAllocatorTest {
     private static final int BUFFER_LENGTH = 32 << 10;
+    private static final int MAX_READ_COUNT = 3;
 
-    private final ReadAllocator allocator = new ReadAllocator(new EventLoop("unused"), BUFFER_LENGTH, 3);
-    /** So far ahead that extra reads taken at this time leave none at the real time. */
-    private final long futureNanos = System.nanoTime() + SECONDS.toNanos(3600);
-
-    @Test
-    void shouldGrantExtraReadsInProportionToTheElapsedTime() {
-        assertThat(acquireExtraReads(futureNanos)).isEqualTo(16);
-        assertThat(acquireExtraReads(futureNanos + MILLISECONDS.toNanos(1))).isZero();
-        assertThat(acquireExtraReads(futureNanos + MILLISECONDS.toNanos(2))).isEqualTo(1);
-        assertThat(acquireExtraReads(futureNanos + MILLISECONDS.toNanos(22))).isEqualTo(10);
-    }
+    private final ExtraReadBudget extraReads = new ExtraReadBudget();
+    private final RecvByteBufAllocator.ExtendedHandle handle =
+            new ReadAllocator(new EventLoop("unused"), extraReads, BUFFER_LENGTH, MAX_READ_COUNT).newHandle();
 
     @Test
-    void shouldExceedTheReadLimitOnlyAfterALongRead() {
-        assertThat(allocator.shouldReadAgain(3, 100)).isFalse();
-        assertThat(allocator.shouldReadAgain(3, BUFFER_LENGTH)).isTrue();
-    }
-
-    @Test
-    void shouldStopAtTheReadLimitOfEachIterationWithoutExtraReads() {
-        acquireExtraReads(futureNanos);
-        RecvByteBufAllocator.ExtendedHandle handle = allocator.newHandle();
-        for (int iteration = 0; iteration < 2; iteration++) {
-            handle.reset(new EmbeddedChannel().config());
-            int readCount = 0;
-            do {
-                handle.lastBytesRead(BUFFER_LENGTH);
-                handle.incMessagesRead(1);
-                readCount++;
-            } while (handle.continueReading() && readCount < 100);
-
-            assertThat(readCount).isEqualTo(3);
+    void shouldStopAtTheReadLimitInEveryIterationOfBusyConnections() {
+        for (int iteration = 0; iteration < 3; iteration++) {
+            for (int connectionIndex = 0; connectionIndex < 2 * SHORT_READS_PER_EXTRA_READ; connectionIndex++) {
+                assertThat(countReads(BUFFER_LENGTH)).isEqualTo(MAX_READ_COUNT);
+            }
+            extraReads.finishIteration();
         }
     }
 
-    private int acquireExtraReads(long nowNanos) {
-        int count = 0;
-        while (allocator.tryAcquireExtraRead(nowNanos)) {
-            count++;
+    @Test
+    void shouldShareExtraReadsInProportionToTheShortReadsOfThePreviousIteration() {
+        readLightConnections(5 * SHORT_READS_PER_EXTRA_READ);
+        extraReads.finishIteration();
+
+        assertThat(countReads(BUFFER_LENGTH)).isEqualTo(MAX_READ_COUNT + 5);
+        assertThat(countReads(BUFFER_LENGTH)).isEqualTo(MAX_READ_COUNT);
+    }
+
+    @Test
+    void shouldNotSaveExtraReadsForALaterIteration() {
+        readLightConnections(5 * SHORT_READS_PER_EXTRA_READ);
+        extraReads.finishIteration();
+        extraReads.finishIteration();
+
+        assertThat(countReads(BUFFER_LENGTH)).isEqualTo(MAX_READ_COUNT);
+    }
+
+    private void readLightConnections(int connectionCount) {
+        for (int index = 0; index < connectionCount; index++) {
+            assertThat(countReads(100)).isEqualTo(1);
         }
-        return count;
+    }
+
+    /** Returns how often one iteration reads a connection whose every read returns readLength bytes. */
+    private int countReads(int readLength) {
+        handle.reset(new EmbeddedChannel().config());
+        int readCount = 0;
+        do {
+            handle.lastBytesRead(readLength);
+            handle.incMessagesRead(1);
+            readCount++;
+        } while (handle.continueReading() && readCount < 100);
+        return readCount;
     }
 }

@@ -78,15 +78,19 @@ public final class LoadGenerator implements LoadSource {
                     "load-" + shardIndex,
                     target.choosePacingMicros(plan.getScenario().generator),
                     target,
-                    environment -> new LoadShard(
-                            environment,
-                            plan,
-                            target,
-                            sessions,
-                            shardIndex,
-                            shardCount,
-                            writer,
-                            samples::appendSample)));
+                    environment -> {
+                        // Sessions are independent traders, so one's backlog must not count as latency of the others.
+                        environment.shortenBulkReads();
+                        return new LoadShard(
+                                environment,
+                                plan,
+                                target,
+                                sessions,
+                                shardIndex,
+                                shardCount,
+                                writer,
+                                samples::appendSample);
+                    }));
         }
     }
 

@@ -43,7 +43,7 @@ final class GatewayRole implements NodeRole {
 
     private void startShard(NodeContext context, int shardIndex, long incarnation) {
         context.startEnvironment("gateway-shard-" + shardIndex, environment -> {
-            environment.shortenInternalReads();
+            environment.shortenBulkReads();
             GatewayNode node = new GatewayNode(
                     environment,
                     context.getCatalog(),
