@@ -2,6 +2,7 @@ package io.beacon.journal;
 
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
+import io.beacon.cluster.QueueReserve;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Metric;
 import io.beacon.runtime.MetricSink;
@@ -37,12 +38,13 @@ final class JournalStorage {
     private final Worker walWorker;
     private final Worker.Task writeTask = this::writeSealedBatch;
     private final Worker.Completion writeCompletion = this::onBatchWritten;
+    private final QueueReserve entryReserve;
     private final SegmentPreparer preparer;
     private final BackgroundJobs archiveJobs;
     private final ArrayDeque<ClosedSegment> closedSegments = new ArrayDeque<>();
-    private StateRecords openBatch = new StateRecords(SegmentFormat.BATCH_HEADER_LENGTH, true);
+    private StateRecords openBatch;
     // The worker reads the next four fields while writing is set.
-    private StateRecords sealedBatch = new StateRecords(SegmentFormat.BATCH_HEADER_LENGTH, true);
+    private StateRecords sealedBatch;
     private @Nullable Segment segment;
     private long position = SegmentFormat.HEADER_LENGTH;
     private @Nullable ArchiveContent closingContent;
@@ -71,6 +73,11 @@ final class JournalStorage {
         state = loaded.state();
         newestArchiveId = loaded.newestArchiveId();
         incomplete = loaded.incomplete();
+        openBatch = StateRecords.createBatch(settings.maxBatchBytes());
+        sealedBatch = StateRecords.createBatch(settings.maxBatchBytes());
+        int reserveCount = settings.segmentBytes() / 2 / ENTRY_LENGTH;
+        entryReserve = new QueueReserve(state.getPool(), environment.createWorker("memory-reserve"), 0, reserveCount);
+        entryReserve.refill();
         walWorker = environment.createWorker("journal-wal");
         archiveJobs = new BackgroundJobs(environment, "journal-archive", settings, this::isNearLimit);
         preparer = new SegmentPreparer(
@@ -199,6 +206,7 @@ final class JournalStorage {
         writing = true;
         syncStartNanos = environment.getMonotonicNanos();
         walWorker.submit(writeTask, writeCompletion);
+        entryReserve.refill();
     }
 
     /** Until its successor is prepared, a full segment grows instead of delaying appends. */

@@ -28,6 +28,10 @@ final class ReplicaState {
         return log;
     }
 
+    RecordQueue.ChunkPool getPool() {
+        return pool;
+    }
+
     List<PairLog> getLogs() {
         return logs;
     }

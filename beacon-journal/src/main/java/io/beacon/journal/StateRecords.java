@@ -23,14 +23,22 @@ final class StateRecords {
     private ByteBuffer buffer;
 
     /** The records start after reservedLength bytes, which are left for a header. */
-    StateRecords(int reservedLength, boolean direct) {
+    private StateRecords(int reservedLength, int capacity, boolean direct) {
         this.reservedLength = reservedLength;
-        buffer = allocateBuffer(1024, direct).position(reservedLength);
+        buffer = allocateBuffer(reservedLength + capacity, direct).position(reservedLength);
+    }
+
+    /**
+     * Returns an empty write-ahead log batch. Its memory is touched now, because batches are largest when the replica is
+     * already behind. The last append of a full batch exceeds maxBatchBytes.
+     */
+    static StateRecords createBatch(int maxBatchBytes) {
+        return new StateRecords(SegmentFormat.BATCH_HEADER_LENGTH, maxBatchBytes + maxBatchBytes / 8, true);
     }
 
     /** Returns records that restore state, given an archive of its committed entries. */
     static ByteBuffer encodeState(ReplicaState state) {
-        StateRecords records = new StateRecords(0, false);
+        StateRecords records = new StateRecords(0, 1024, false);
         records.putVector(state.getIncarnationVector());
         for (PairLog log : state.getLogs()) {
             records.putArchivedPrefix(log);

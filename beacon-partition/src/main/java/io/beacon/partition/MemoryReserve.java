@@ -1,5 +1,6 @@
 package io.beacon.partition;
 
+import io.beacon.cluster.QueueReserve;
 import io.beacon.matching.PageAllocator;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.runtime.Environment;

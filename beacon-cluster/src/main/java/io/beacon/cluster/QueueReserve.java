@@ -1,4 +1,4 @@
-package io.beacon.partition;
+package io.beacon.cluster;
 
 import io.beacon.protocol.RecordQueue;
 import io.beacon.runtime.Worker;
@@ -8,9 +8,9 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Keeps free chunks in a pool of entries or outcomes. A worker touches them, in blocks large enough for huge pages, so
- * that a growing queue takes no page fault on the matcher's thread.
+ * that a growing queue takes no page fault on the event loop.
  */
-final class QueueReserve {
+public final class QueueReserve {
     private static final int STEP_RECORD_COUNT = 1 << 16;
 
     private final RecordQueue.ChunkPool pool;
@@ -19,7 +19,7 @@ final class QueueReserve {
     private boolean reserving;
 
     /** Touches initialRecordCount records at once. A minFreeRecordCount of 0 turns later reservations off. */
-    QueueReserve(RecordQueue.ChunkPool pool, Worker worker, int initialRecordCount, int minFreeRecordCount) {
+    public QueueReserve(RecordQueue.ChunkPool pool, Worker worker, int initialRecordCount, int minFreeRecordCount) {
         this.pool = pool;
         this.worker = worker;
         this.minFreeRecordCount = minFreeRecordCount;
@@ -29,7 +29,7 @@ final class QueueReserve {
     }
 
     /** Starts to fill the reserve if it is short. Queues that are long also grow fast, so it grows with them. */
-    void refill() {
+    public void refill() {
         long requiredCount = Math.max(minFreeRecordCount, pool.getUsedRecordCount() / 2);
         if (reserving || minFreeRecordCount == 0 || pool.getFreeRecordCount() >= requiredCount) {
             return;
