@@ -29,6 +29,7 @@ final class Slot {
         REFUSED
     }
 
+    final int poolIndex;
     final UnsafeBuffer record = new UnsafeBuffer(new byte[OUTCOME_LENGTH]);
     State state = State.QUEUED;
 
@@ -53,6 +54,10 @@ final class Slot {
     /** The session's next command, in submission order. */
     @Nullable
     Slot nextSubmitted;
+
+    Slot(int poolIndex) {
+        this.poolIndex = poolIndex;
+    }
 
     SessionPair getSessionPair() {
         return Objects.requireNonNull(sessionPair);

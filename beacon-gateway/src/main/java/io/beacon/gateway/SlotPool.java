@@ -1,24 +1,20 @@
 package io.beacon.gateway;
 
-import java.util.ArrayDeque;
+import io.beacon.runtime.ObjectPool;
 
 /** The slots of a shard. It grows to the peak demand, which the session and credit limits bound. */
 final class SlotPool {
-    private final ArrayDeque<Slot> freeSlots = new ArrayDeque<>();
-    private int usedCount;
+    private final ObjectPool<Slot> slots = new ObjectPool<>(0, Slot::new);
 
     Slot acquireSlot() {
-        usedCount++;
-        Slot slot = freeSlots.pollLast();
-        return slot == null ? new Slot() : slot;
+        return slots.acquireObject();
     }
 
     void releaseSlot(Slot slot) {
-        usedCount--;
         slot.sessionPair = null;
         slot.next = null;
         slot.nextSubmitted = null;
-        freeSlots.addLast(slot);
+        slots.releaseObject(slot.poolIndex);
     }
 
     void releaseSlots(SlotQueue queue) {
@@ -28,6 +24,6 @@ final class SlotPool {
     }
 
     int getUsedCount() {
-        return usedCount;
+        return slots.getUsedCount();
     }
 }

@@ -14,9 +14,7 @@ final class Command {
     /** The index in the pool, which is also the tag given to the session. */
     final int index;
 
-    /** NO_INDEX while the command is free. */
-    int traderIndex = NO_INDEX;
-
+    int traderIndex;
     int nextIndex = NO_INDEX;
     CommandKind kind = CommandKind.LIMIT;
     Side side = Side.NONE;

@@ -1,6 +1,6 @@
 package io.beacon.bench.load;
 
-import java.util.ArrayList;
+import io.beacon.runtime.ObjectPool;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,16 +36,12 @@ final class CommandPool {
         }
     }
 
-    private final List<Command> commands = new ArrayList<>();
+    private final ObjectPool<Command> commands;
     private final int maxCount;
-    private int firstFreeIndex = Command.NO_INDEX;
-    private int usedCount;
 
     CommandPool(int initialCount, int maxCount) {
         this.maxCount = maxCount;
-        while (commands.size() < initialCount) {
-            addFreeCommand();
-        }
+        commands = new ObjectPool<>(initialCount, Command::new);
     }
 
     Queue createQueue() {
@@ -53,46 +49,29 @@ final class CommandPool {
     }
 
     int getUsedCount() {
-        return usedCount;
+        return commands.getUsedCount();
     }
 
     Command getCommand(int index) {
-        return commands.get(index);
+        return commands.getObject(index);
     }
 
     /** Returns null if maxCount commands are in use. */
     @Nullable
     Command acquireCommand(int traderIndex, long intendedNanos) {
-        if (usedCount == maxCount) {
+        if (commands.getUsedCount() == maxCount) {
             return null;
         }
-        if (firstFreeIndex == Command.NO_INDEX) {
-            addFreeCommand();
-        }
-        Command command = commands.get(firstFreeIndex);
-        firstFreeIndex = command.nextIndex;
+        Command command = commands.acquireObject();
         command.resetFields(traderIndex, intendedNanos);
-        usedCount++;
         return command;
     }
 
     void releaseCommand(Command command) {
-        command.traderIndex = Command.NO_INDEX;
-        command.nextIndex = firstFreeIndex;
-        firstFreeIndex = command.index;
-        usedCount--;
+        commands.releaseObject(command.index);
     }
 
     List<Command> listUsedCommands() {
-        return commands.stream()
-                .filter(command -> command.traderIndex != Command.NO_INDEX)
-                .toList();
-    }
-
-    private void addFreeCommand() {
-        Command command = new Command(commands.size());
-        command.nextIndex = firstFreeIndex;
-        firstFreeIndex = command.index;
-        commands.add(command);
+        return commands.listUsedObjects();
     }
 }
