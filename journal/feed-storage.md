@@ -31,7 +31,7 @@ The first version skipped all writes for 1 s when its queue of 1,024 blocks was 
 0, 1.2M and 0. The two changes were not measured separately.
 
 The first version also paused regeneration while the queue was half full. A simulated disk with 2 s syncs showed that a
-reader then waits for the disk, although its outcomes need none. Now only read-ahead waits.
+reader then waits for the disk, although its outcomes need none. Regeneration now never waits for the disk.
 
 ## Regeneration
 
@@ -43,3 +43,41 @@ reader then waits for the disk, although its outcomes need none. Now only read-a
 
 A gateway repeats an unanswered request after 200 ms. Restarting the read each time would never finish a long chain, so
 an identical request keeps the progress of the first.
+
+## Readers that restart a regeneration
+
+A simulated resume [timed out](simulation.md#a-resume-that-spans-more-than-the-feeds-retain). The store was the only path from
+a replay to its reader, so a reader that lost an outcome to retention restarted the replay. There were four causes:
+
+| Cause | Change |
+|---|---|
+| A chain is walked backward, and each step needs an outcome that the previous replay has evicted | After two misses, `SessionScan` selects the chain in one forward replay |
+| The feed sent the whole chain, and the gateway discarded what exceeded its buffer and asked again | The request has `maxOutcomeCount` (internal protocol version 3) |
+| A replay ran 1M outcomes ahead of its reader, and expired after 5 to 10 s | It advances on demand, pins its last two slices in memory, and waits 60 s for a slow reader |
+| Any idle replay could lose its slot, and an on-demand replay is idle after every slice | It keeps the slot until its reader has left it idle for as long as it took to start |
+
+Replays in `RegenerationWorkTest`, on a feed that retains about 200 outcomes. The changes were not measured separately.
+
+| Readers | Before | After |
+|---|---|---|
+| One resume over 6,000 entries | 204 | 3 |
+| 40 resumes with different cursors | 297 | 3 |
+| A subscriber that pauses three times for 12 s | 5 | 1 |
+| Two subscribers, one slot | 3 | 2 |
+
+The first version of the test passed on the old code, with 3 replays: a write queue of 1,024 blocks held the chain in memory.
+The first slot rule counted busy time too. Two fast subscribers then alternated, and `shouldKeepRegenerationThatWaitsForDisk`
+failed with 13 replays against its limit of 6. The second failed with 7: it counted the feed's own polling as idle time, and
+released the slot while a reader crossed a stored range between two gaps.
+
+With real processes (50,000 commands/s, no checkpoint, two segments of 256 KiB, 40 resumes over up to 150,000 outcomes), the
+two feeds ran 7 and 5 replays before, and 3 each after. That is one run each, with the first slot rule; both passed.
+
+Rejected, and not built:
+
+- **Always scan.** Each of thousands of resuming sessions would read every outcome of the range. The walk reads only its own.
+- **Scan from the cursor.** A session that was idle for a day would replay that day. The scan starts at the checkpoint before
+  a known outcome of the chain, and moves to an earlier one only if the chain's link points there.
+- **A private replay per reader.** Memory allows only a few books, so the resumes after a gateway's loss would run in series.
+
+The cost: with more slow subscribers than slots, a replay no longer stores 1M outcomes ahead before it loses its slot.

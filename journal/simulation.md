@@ -27,7 +27,7 @@ each fix. Each test in `RegressionTest` was also run with its fix removed, and f
 | Scripted: 2 of 105 phase faults | An idle owner that is cut off gets no command, so no commit stalls. It kept its pairs until the transport's 3 s timeout, or for as long as it reached the coordinators. Seeds miss this, because they require progress only after the faults stop. | `JournalProbe` reports the journal's silence as a commit stall. | `shouldReplaceIdleOwnerThatReachesOnlyCoordinators` |
 | 12663 | A new gateway subscribed at the newest outcome, and the owner trimmed before its first answer. The gateway then asked the feed for cursor -1 forever, and never had a route to that pair. | Such a subscription is repeated. | `shouldSubscribeAgainWhenNewestCursorIsNotRetained` |
 | 504, 1472 | One slice of a feed's regeneration overflowed its write queue. The dropped blocks were regenerated again: 184 replays for one subscriber. | A slice fits in half the queue. | `shouldRegenerateStreamOnceWithSmallWriteQueue` |
-| 7348, 2787 | A regeneration that waited for the disk counted as idle, so two subscribers took the slot from each other after each block: 201 replays. | Only a gateway's request displaces it. | `shouldKeepRegenerationThatWaitsForDisk` |
+| 7348, 2787 | A regeneration that waited for the disk counted as idle, so two subscribers took the slot from each other after each block: 201 replays. | A replay [keeps its slot](feed-storage.md#readers-that-restart-a-regeneration) while its reader keeps up. | `shouldKeepRegenerationThatWaitsForDisk` |
 | 24297 | Gaps further apart than the read-ahead were each replayed from the same checkpoint. | A replay continues as far as it has already come. | `shouldFillManySmallGapsWithFewRegenerations` |
 | 9998 | A takeover never finished: two replicas held an entry without knowing that it had committed, and the third knew it but had a damaged archive file. | A failed read reports the committed range, and a repair announces the commit; see [review.md](review.md). | `StorageTest.shouldTakeOverWhenOnlyReplicaThatKnowsCommitHasDamagedArchive` |
 | 9096 | A target counted a lagging replica toward its quorum, so the handoff timed out. | It asks each replica whether it would accept the append. | `shouldNotCutOverToTargetWhoseSecondReplicaLags` |
@@ -82,9 +82,11 @@ A second model, which wrote neither change, checked the simulator's TCP retransm
 The first only adds what a kernel does (a first retry after 200 ms, then doubling) and relaxes no check. The second
 accepts a subset of what its predecessor accepted.
 
-## Open: a resume that spans more than the feeds retain
+## A resume that spans more than the feeds retain
 
 Of 100,000 seeds from 7000000 at commit 8a7c3fe, seed 7019379 timed out while waiting for trading. Its feeds retain about 100
-outcomes, the pair has no checkpoint, and two sessions resume over about 1,000 outcomes. The chain is walked backward, and
-each step beyond the retained range replays the journal from its start. One resume finished after 7 s and the other had not.
-No result was wrong. The likely fix is to collect a session's outcomes in one forward replay; it is not built.
+outcomes, the pair has no checkpoint, and two sessions resume over about 1,000 outcomes. The chain was walked backward, and
+each step beyond the retained range replayed the journal from its start. No result was wrong.
+
+With [the fix](feed-storage.md#readers-that-restart-a-regeneration) and no other change, the seed passes: 11 replays in 7 s,
+instead of 34 in 14 s without an end. Seeds 8,100,000 to 8,101,999 passed too.

@@ -140,14 +140,15 @@
   </sbe:message>
 
   <!-- Gateway to feed: the outcomes of the session chain in (cursor, lastSequence], where lastSequence is in that
-       chain. The answer is OutcomeBatch messages with subscriptionId = requestId, in ascending order; the last has
-       cursor = lastSequence. -->
+       chain. The answer is OutcomeBatch messages with subscriptionId = requestId, in ascending order; it ends after
+       maxOutcomeCount outcomes, or with cursor = lastSequence. -->
   <sbe:message name="ReadSessionOutcomes" id="111">
     <field name="pairId" id="1" type="int32"/>
     <field name="requestId" id="2" type="int32"/>
     <field name="sessionId" id="3" type="int32"/>
     <field name="cursor" id="4" type="int64"/>
     <field name="lastSequence" id="5" type="int64"/>
+    <field name="maxOutcomeCount" id="6" type="int32"/>
   </sbe:message>
 
   <!-- Any node to each coordinator. detail gives the reason while the node is not ready. -->

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,7 @@ public final class FeedNode {
     private final class Services {
         private final OutcomeStore store;
         private final Regenerator regenerator;
+        private final Predicate<Block> isPinned;
         private final PairStreams streams;
         private final SubscriberServer subscribers;
         private final List<RecoveryConnection> gateways = new ArrayList<>();
@@ -71,6 +73,7 @@ public final class FeedNode {
         private Services(OutcomeStore store, Catalog catalog) {
             this.store = store;
             regenerator = new Regenerator(environment, catalog, settings, store);
+            isPinned = regenerator::isPinned;
             streams = new PairStreams(environment, catalog, member, store, regenerator);
             subscribers = new SubscriberServer(environment, streams, apiKeys, settings.maxSubscriberCount());
             environment.addPoller(this::poll);
@@ -91,7 +94,7 @@ public final class FeedNode {
             }
             hasMore |= subscribers.poll();
             store.getLog().submitBatches();
-            store.trimCache();
+            store.trimCache(isPinned);
             return hasMore || regenerator.hasNewRequest();
         }
     }

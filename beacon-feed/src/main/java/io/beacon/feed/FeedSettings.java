@@ -16,7 +16,8 @@ import static io.beacon.cluster.SettingChecks.requireRange;
  * @param minFreeBytes disk space that the feed leaves free, by deleting its oldest segments
  * @param syncIntervalBytes bytes written between two syncs, which bounds the feed's dirty pages
  * @param maxRegenerationCount pair states held at once to regenerate for subscribers; gateways may use as many again
- * @param regenerationReadAheadCount outcomes regenerated past the one that a reader needs
+ * @param regenerationReadAheadCount outcomes that a running replay skips to reach a reader, instead of loading a
+ *     checkpoint
  * @param maxSubscriberCount open subscriber connections
  */
 public record FeedSettings(

@@ -56,7 +56,7 @@ final class GatewayScan extends RecoveryRead {
     }
 
     @Override
-    boolean isRepeatedBy(RecoveryRead other) {
+    boolean mergeRepeat(RecoveryRead other) {
         return other instanceof GatewayScan scan
                 && scan.pairId == pairId
                 && scan.cursor == cursor

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -84,13 +85,20 @@ final class OutcomeStore {
         return first != null;
     }
 
-    void trimCache() {
-        while (cachedBlocks.size() > settings.cacheBlockCount()) {
-            Iterator<Block> oldest = cachedBlocks.iterator();
+    /** Evicts the least recently used blocks that are not pinned. Pinned blocks may exceed cacheBlockCount. */
+    void trimCache(Predicate<Block> isPinned) {
+        if (cachedBlocks.size() <= settings.cacheBlockCount()) {
+            return;
+        }
+        int excessCount = cachedBlocks.size() - settings.cacheBlockCount();
+        // Only the oldest blocks are candidates, so pinned ones never displace a block that has just been loaded.
+        for (Iterator<Block> oldest = cachedBlocks.iterator(); excessCount > 0; excessCount--) {
             Block block = oldest.next();
-            oldest.remove();
-            getIndex(block.pairId).removeBlock(block);
-            freeBlocks.push(block);
+            if (!isPinned.test(block)) {
+                oldest.remove();
+                getIndex(block.pairId).removeBlock(block);
+                freeBlocks.push(block);
+            }
         }
     }
 

@@ -52,8 +52,19 @@ final class PairStream implements PairSubscription.Listener {
         Block block = store.findBlock(index, sequence);
         if (block == null && !store.loadBlocks(index, sequence, pattern.isForward() ? READ_AHEAD_BLOCK_COUNT : 1)) {
             regenerator.requestOutcome(pair, sequence, pattern);
+        } else if (block != null && pattern.isForward()) {
+            regenerator.recordForwardRead(block);
         }
         return block;
+    }
+
+    boolean isMissing(long sequence) {
+        return index.isMissing(sequence);
+    }
+
+    /** See {@link Regenerator#requestScanStart}. */
+    long requestScanStart(long firstSequence, long lastSequence) {
+        return regenerator.requestScanStart(pair, firstSequence, lastSequence);
     }
 
     void onSecond() {

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +31,7 @@ final class RecoveryConnection implements ConnectionHandler {
 
     private record ActiveRead(RecoveryRead read, PairStream stream) {}
 
-    private record Chain(int pairId, int sessionId, long lastSequence) {}
+    private record ChainKey(int pairId, int sessionId, long lastSequence) {}
 
     private final PairStreams streams;
     private final List<RecoveryConnection> openConnections;
@@ -43,11 +42,8 @@ final class RecoveryConnection implements ConnectionHandler {
     private final ArrayDeque<RecoveryRead> waitingReads = new ArrayDeque<>();
     private final ArrayDeque<ActiveRead> activeReads = new ArrayDeque<>();
 
-    /**
-     * In order of last use. A gateway reads a long chain in many requests, one per buffer, and each would otherwise walk
-     * the whole remainder.
-     */
-    private final Map<Chain, LongArrayList> intervalEndsByChain = new LinkedHashMap<>(16, 0.75f, true);
+    /** In order of last use. */
+    private final Map<ChainKey, SessionChain> chains = new LinkedHashMap<>(16, 0.75f, true);
 
     private @Nullable Connection connection;
 
@@ -112,18 +108,19 @@ final class RecoveryConnection implements ConnectionHandler {
     }
 
     private void addChainRead(Connection source, ReadSessionOutcomesDecoder request) {
-        Chain chain = new Chain(request.pairId(), request.sessionId(), request.lastSequence());
-        LongArrayList intervalEnds = intervalEndsByChain.computeIfAbsent(chain, key -> new LongArrayList());
-        if (intervalEndsByChain.size() > MAX_INDEXED_CHAIN_COUNT) {
-            intervalEndsByChain.remove(intervalEndsByChain.keySet().iterator().next());
+        SessionChain chain = chains.computeIfAbsent(
+                new ChainKey(request.pairId(), request.sessionId(), request.lastSequence()),
+                key -> new SessionChain(key.sessionId(), key.lastSequence()));
+        if (chains.size() > MAX_INDEXED_CHAIN_COUNT) {
+            chains.remove(chains.keySet().iterator().next());
         }
-        addRead(new SessionChainRead(source, message, request, intervalEnds));
+        addRead(new SessionChainRead(source, message, request, chain));
     }
 
     /** A gateway repeats a request after a short timeout. That must not restart a read that takes longer. */
     private void addRead(RecoveryRead read) {
         RecoveryRead previous = readsByRequestId.get(read.requestId);
-        if (previous == null || !previous.isRepeatedBy(read)) {
+        if (previous == null || !previous.mergeRepeat(read)) {
             readsByRequestId.put(read.requestId, read);
             waitingReads.add(read);
         }

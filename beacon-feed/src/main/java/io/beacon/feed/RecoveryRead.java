@@ -36,8 +36,8 @@ abstract class RecoveryRead {
 
     abstract Progress runStep(PairStream stream);
 
-    /** Returns whether other asks for exactly what this read has still to send. */
-    abstract boolean isRepeatedBy(RecoveryRead other);
+    /** Returns whether other asks for what this read has still to send. If so, this read answers it. */
+    abstract boolean mergeRepeat(RecoveryRead other);
 
     /** Sends the selected outcomes in (cursor, newCursor], and advances the cursor. */
     final void sendBatch(int partitionId, long epoch, long newCursor, DirectBuffer outcomes, int offset, int length) {

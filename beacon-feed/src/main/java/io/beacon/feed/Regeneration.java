@@ -7,39 +7,57 @@ import io.beacon.journal.JournalClient;
 import io.beacon.matching.PairState;
 import io.beacon.runtime.Environment;
 import io.beacon.snapshot.CheckpointClient;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Recomputes missing outcomes of one pair from a checkpoint and the journal, as far as readers ask for them. */
+/**
+ * Recomputes missing outcomes of one pair from a checkpoint and the journal. It advances only as far as readers ask, and
+ * its last two slices are pinned in memory. A forward reader therefore needs one replay, however little the store retains.
+ */
 final class Regeneration {
     private static final Logger LOG = LoggerFactory.getLogger(Regeneration.class);
+    /** A shorter pause between two slices is the feed's own polling, and not a slow reader. */
+    private static final long MIN_IDLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    private final Environment environment;
     private final int pairId;
     private final StreamIndex index;
-    private final SegmentLog log;
     private final BlockAppender appender;
     private final int readAheadCount;
+    private final long startNanos;
     private Environment.@Nullable Cancellable download;
     private @Nullable JournalReplayer replayer;
+    private long checkpointSequence;
+    /** The last outcome that the state includes. */
+    private long replayedSequence;
     /** Outcomes before this one are replayed but not stored. */
     private long firstStoredSequence = Long.MAX_VALUE;
-
-    /** The highest outcome that a reader waits for. The replay reads ahead from there to targetSequence. */
+    /** The highest outcome that a reader waits for. */
     private long neededSequence;
+    /** The highest outcome that a reader has waited for or announced. */
+    private long horizonSequence;
 
-    private long targetSequence;
-    private long checkpointSequence;
+    private long firstPinnedSequence;
+    private long lastSliceSequence;
+    private boolean hasForwardReader;
+    private boolean pinnedBlockRead;
+    /** The time that it took to produce the first needed outcome, which a restart would take again; or -1. */
+    private long startupNanos = -1;
+    /** The sum of the completed idle periods. */
+    private long idleNanos;
 
-    private boolean progressed = true;
+    private long progressNanos;
 
-    Regeneration(OutcomeStore store, int pairId, int readAheadCount) {
+    Regeneration(Environment environment, OutcomeStore store, int pairId, int readAheadCount) {
+        this.environment = environment;
         this.pairId = pairId;
         this.readAheadCount = readAheadCount;
         index = store.getIndex(pairId);
-        log = store.getLog();
         appender = new BlockAppender(store, pairId);
+        startNanos = environment.getMonotonicNanos();
     }
 
     /** Loads the newest checkpoint before outcome sequence. */
@@ -49,6 +67,7 @@ final class Regeneration {
             CheckpointClient checkpoints,
             JournalClient journal,
             JournalReplayer.Pools pools) {
+        horizonSequence = sequence;
         download = checkpoints.loadCheckpoint(pair, sequence - 1, (PairState state) -> {
             LOG.info(
                     "regenerating outcomes: pairId={}, neededSequence={}, checkpointOutcomeSequence={}",
@@ -56,8 +75,12 @@ final class Regeneration {
                     sequence,
                     state.getOutcomeSequence());
             checkpointSequence = state.getOutcomeSequence();
+            replayedSequence = checkpointSequence;
+            firstPinnedSequence = checkpointSequence + 1;
+            lastSliceSequence = firstPinnedSequence;
+            neededSequence = Math.max(neededSequence, checkpointSequence + 1);
             replayer = new JournalReplayer(journal, pairId, state, pools, this::storeOutcomes);
-            progressed = true;
+            progressNanos = environment.getMonotonicNanos();
         });
     }
 
@@ -65,17 +88,41 @@ final class Regeneration {
         return pairId;
     }
 
+    long getReplayedSequence() {
+        return replayedSequence;
+    }
+
+    /** Returns the lowest sequence from which every outcome is pinned or still to be replayed. */
+    long getFirstReadableSequence() {
+        return Math.min(Math.max(firstPinnedSequence, firstStoredSequence), replayedSequence + 1);
+    }
+
     boolean isLoading() {
         return replayer == null;
     }
 
+    /** Returns whether it has produced every outcome that a reader has asked for. */
     boolean isIdle() {
-        return replayer != null && replayer.getState().getOutcomeSequence() >= targetSequence;
+        return replayer != null && replayedSequence >= neededSequence;
     }
 
-    /** Returns whether a reader waits for an outcome that this replay has not produced yet. */
-    boolean isAwaited() {
-        return replayer == null || replayer.getState().getOutcomeSequence() < neededSequence;
+    /** Returns whether a forward reader will ask for the next outcome, unless that reader has ended. */
+    boolean expectsRequest() {
+        long sequence = replayedSequence + 1;
+        return hasForwardReader && sequence <= index.getLastSequence() && index.isMissing(sequence);
+    }
+
+    /**
+     * Returns whether it must keep its slot. It does until a forward reader has left it idle for as long as a restart
+     * would take. A fast reader therefore finishes, and a slow one spends at most half of its time on restarts.
+     */
+    boolean isReserved() {
+        return !isIdle() || (hasForwardReader && idleNanos + computeIdlePeriodNanos() < startupNanos);
+    }
+
+    /** Returns the time since it loaded its checkpoint or applied an entry, or 0 while it is loading. */
+    long computeUnusedNanos() {
+        return isLoading() ? 0 : environment.getMonotonicNanos() - progressNanos;
     }
 
     /**
@@ -84,38 +131,56 @@ final class Regeneration {
      */
     boolean canReach(long sequence) {
         return replayer != null
-                && replayer.getState().getOutcomeSequence() < sequence
-                && sequence <= targetSequence + Math.max(readAheadCount, targetSequence - checkpointSequence);
+                && replayedSequence < sequence
+                && sequence <= horizonSequence + Math.max(readAheadCount, horizonSequence - checkpointSequence);
     }
 
-    /** Makes the replay produce the missing outcome sequence, and those that its reader will need next. */
+    /** Makes the replay produce the missing outcome sequence. */
     void extendTarget(long sequence, ReadPattern pattern) {
-
-        long lastMissingSequence = Math.min(index.getMissingEnd(sequence) - 1, index.getLastSequence());
+        idleNanos += computeIdlePeriodNanos();
         neededSequence = Math.max(neededSequence, sequence);
-        targetSequence = Math.max(targetSequence, Math.min(lastMissingSequence, sequence + readAheadCount));
+        horizonSequence = Math.max(horizonSequence, sequence);
         firstStoredSequence = Math.min(firstStoredSequence, pattern.isForward() ? sequence : 1);
+        hasForwardReader |= pattern.isForward();
+    }
+
+    boolean isPinned(Block block) {
+        return block.pairId == pairId
+                && block.getEndSequence() > firstPinnedSequence
+                && block.firstSequence <= replayedSequence;
+    }
+
+    /** Postpones the next slice by one poll, so that the first of many readers does not leave the others behind. */
+    void recordPinnedBlockRead() {
+        pinnedBlockRead = true;
     }
 
     /** Returns false if there was nothing to do. */
     boolean replaySlice(long maxWorkBudget) {
-        // Read-ahead pauses while the disk is behind, because its blocks would only pass through the cache.
-        boolean paused = !isAwaited() && log.isBacklogged();
-        if (replayer == null || isIdle() || paused || !replayer.replaySlice(Long.MAX_VALUE, maxWorkBudget)) {
+        boolean postponed = pinnedBlockRead;
+        pinnedBlockRead = false;
+        if (replayer == null || isIdle()) {
             return false;
         }
-        progressed = true;
-        if (isIdle()) {
+        if (postponed) {
+            return true;
+        }
+        if (!replayer.replaySlice(Long.MAX_VALUE, maxWorkBudget)) {
+            return false;
+        }
+        progressNanos = environment.getMonotonicNanos();
+        if (replayer.getState().getOutcomeSequence() > replayedSequence) {
+            firstPinnedSequence = lastSliceSequence;
+            lastSliceSequence = replayedSequence + 1;
+            replayedSequence = replayer.getState().getOutcomeSequence();
+        }
+        if (isIdle() && !expectsRequest()) {
             appender.flushBlock();
         }
+        if (isIdle() && startupNanos < 0) {
+            startupNanos = progressNanos - startNanos;
+        }
         return true;
-    }
-
-    /** Returns whether the replay has loaded its checkpoint and applied nothing since the previous call. */
-    boolean checkUnused() {
-        boolean unused = !progressed && !isLoading();
-        progressed = false;
-        return unused;
     }
 
     void close() {
@@ -125,6 +190,11 @@ final class Regeneration {
         } else if (download != null) {
             download.cancel();
         }
+    }
+
+    private long computeIdlePeriodNanos() {
+        long periodNanos = isIdle() ? computeUnusedNanos() : 0;
+        return periodNanos < MIN_IDLE_PERIOD_NANOS ? 0 : periodNanos;
     }
 
     private void storeOutcomes(

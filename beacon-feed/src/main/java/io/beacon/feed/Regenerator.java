@@ -8,17 +8,23 @@ import io.beacon.runtime.Environment;
 import io.beacon.snapshot.CheckpointClient;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a bounded number of {@link Regeneration}s, one slice per poll, so that live outcomes never wait long. A reader
  * repeats its request in every poll until its outcome is present, so no request needs to be remembered.
  */
 final class Regenerator {
-    private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+    static final long NO_SEQUENCE = 0;
+
+    private static final long UNUSED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** Longer than the time for which a subscriber may read nothing. */
+    private static final long SLOW_READER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    private static final long SLOT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int MAX_BACKFILL_COUNT = 16 << 10;
 
     private record Backfill(PairDefinition pair, long sequence) {}
@@ -34,6 +40,7 @@ final class Regenerator {
     private final ArrayDeque<Backfill> backfills = new ArrayDeque<>();
     private int nextIndex;
     private boolean hasNewRequest;
+    private boolean slotRetryScheduled;
 
     Regenerator(Environment environment, Catalog catalog, FeedSettings settings, OutcomeStore store) {
         this.environment = environment;
@@ -42,31 +49,48 @@ final class Regenerator {
         this.store = store;
         checkpoints = new CheckpointClient(
                 environment, catalog, new PageAllocator(environment.getRandom().nextLong()));
-        environment.scheduleRepeating(EXPIRY_INTERVAL_NANOS, this::closeUnusedRegenerations);
+        environment.scheduleRepeating(UNUSED_TIMEOUT_NANOS, this::closeUnusedRegenerations);
     }
 
     /** Asks for a missing outcome that is known to be published. */
     void requestOutcome(PairDefinition pair, long sequence, ReadPattern pattern) {
-        boolean loading = false;
+        Regeneration regeneration = findNearestRegeneration(pair, sequence);
+        if (regeneration == null) {
+            startRegeneration(pair, sequence, sequence, pattern);
+        } else {
+            hasNewRequest |= regeneration.isIdle();
+            regeneration.extendTarget(sequence, pattern);
+        }
+    }
+
+    /**
+     * Returns the lowest sequence from firstSequence on that a replay up to the missing outcome lastSequence makes
+     * readable. Returns NO_SEQUENCE until the checkpoint of such a replay is loaded.
+     */
+    long requestScanStart(PairDefinition pair, long firstSequence, long lastSequence) {
+        Regeneration regeneration = findNearestRegeneration(pair, lastSequence);
+        if (regeneration == null) {
+            startRegeneration(pair, firstSequence, lastSequence, ReadPattern.GATEWAY_SCAN);
+            return NO_SEQUENCE;
+        }
+        return Math.max(firstSequence, regeneration.getFirstReadableSequence());
+    }
+
+    /** Returns whether block must stay in memory, because a reader that lost it would restart a replay. */
+    boolean isPinned(Block block) {
         for (int i = 0; i < regenerations.size(); i++) {
-            Regeneration regeneration = regenerations.get(i);
-            if (regeneration.getPairId() == pair.pairId()) {
-                if (regeneration.canReach(sequence)) {
-                    hasNewRequest |= !regeneration.isAwaited();
-                    regeneration.extendTarget(sequence, pattern);
-                    return;
-                }
-                loading |= regeneration.isLoading();
+            if (regenerations.get(i).isPinned(block)) {
+                return true;
             }
         }
-        // A checkpoint that is being loaded may be early enough for this request too.
-        if (!loading && reserveSlot(pattern.isUrgent())) {
-            JournalClient journal = journalsByGroup.computeIfAbsent(
-                    pair.journalGroup(), group -> new JournalClient(environment, catalog, group));
-            Regeneration regeneration = new Regeneration(store, pair.pairId(), settings.regenerationReadAheadCount());
-            regeneration.extendTarget(sequence, pattern);
-            regeneration.start(pair, sequence, checkpoints, journal, pools);
-            regenerations.add(regeneration);
+        return false;
+    }
+
+    void recordForwardRead(Block block) {
+        for (int i = 0; i < regenerations.size(); i++) {
+            if (regenerations.get(i).isPinned(block)) {
+                regenerations.get(i).recordPinnedBlockRead();
+            }
         }
     }
 
@@ -87,37 +111,72 @@ final class Regenerator {
         hasNewRequest = false;
         // A slice must fit in the free half of the write queue, or its blocks would not be stored.
         long maxWorkBudget = Math.max(1, (long) settings.blockOutcomeCount() * settings.maxPendingBlockCount() / 8);
-        boolean idle = true;
+        boolean reserved = false;
         for (int i = 0; i < regenerations.size(); i++) {
             nextIndex = (nextIndex + 1) % regenerations.size();
             Regeneration regeneration = regenerations.get(nextIndex);
             if (regeneration.replaySlice(maxWorkBudget)) {
                 return true;
             }
-            idle &= regeneration.isIdle();
+            reserved |= regeneration.isReserved();
         }
-        if (!idle || backfills.isEmpty() || store.getLog().isBacklogged()) {
+        if (reserved || backfills.isEmpty() || store.getLog().isBacklogged()) {
             return false;
         }
         Backfill backfill = backfills.removeFirst();
-        if (store.getIndex(backfill.pair().pairId()).getPresentEnd(backfill.sequence()) == backfill.sequence()) {
+        if (store.getIndex(backfill.pair().pairId()).isMissing(backfill.sequence())) {
             requestOutcome(backfill.pair(), backfill.sequence(), ReadPattern.BACKFILL);
         }
         return true;
     }
 
-    /**
-     * Closes idle regenerations, oldest first, until a slot is free. Returns whether it succeeded. Only an urgent request
-     * displaces one that reads ahead, because its subscriber would start again from the checkpoint for each block.
-     */
-    private boolean reserveSlot(boolean urgent) {
-        int maxCount = settings.maxRegenerationCount() * (urgent ? 2 : 1);
-        Iterator<Regeneration> candidates = regenerations.iterator();
-        while (regenerations.size() >= maxCount && candidates.hasNext()) {
-            Regeneration candidate = candidates.next();
-            if (candidate.isIdle() || (urgent && !candidate.isAwaited())) {
-                candidate.close();
-                candidates.remove();
+    private @Nullable Regeneration findNearestRegeneration(PairDefinition pair, long sequence) {
+        Regeneration nearest = null;
+        for (int i = 0; i < regenerations.size(); i++) {
+            Regeneration candidate = regenerations.get(i);
+            if (candidate.getPairId() == pair.pairId()
+                    && candidate.canReach(sequence)
+                    && (nearest == null || candidate.getReplayedSequence() > nearest.getReplayedSequence())) {
+                nearest = candidate;
+            }
+        }
+        return nearest;
+    }
+
+    /** Starts a replay from the newest checkpoint before lastSequence, which first pauses at neededSequence. */
+    private void startRegeneration(PairDefinition pair, long neededSequence, long lastSequence, ReadPattern pattern) {
+        for (int i = 0; i < regenerations.size(); i++) {
+            // A checkpoint that is being loaded may be early enough for this request too.
+            if (regenerations.get(i).getPairId() == pair.pairId()
+                    && regenerations.get(i).isLoading()) {
+                return;
+            }
+        }
+        int maxCount = settings.maxRegenerationCount() * (pattern.isUrgent() ? 2 : 1);
+        if (freeSlot(maxCount, false) || freeSlot(maxCount, true)) {
+            JournalClient journal = journalsByGroup.computeIfAbsent(
+                    pair.journalGroup(), group -> new JournalClient(environment, catalog, group));
+            Regeneration regeneration =
+                    new Regeneration(environment, store, pair.pairId(), settings.regenerationReadAheadCount());
+            regeneration.extendTarget(neededSequence, pattern);
+            regeneration.start(pair, lastSequence, checkpoints, journal, pools);
+            regenerations.add(regeneration);
+        } else if (!slotRetryScheduled) {
+            // No event marks the end of a reservation. The timer causes a poll, in which the reader asks again.
+            slotRetryScheduled = true;
+            environment.schedule(SLOT_RETRY_NANOS, () -> slotRetryScheduled = false);
+        }
+    }
+
+    /** Closes unreserved regenerations, oldest first, until fewer than maxCount remain. Returns whether it succeeded. */
+    private boolean freeSlot(int maxCount, boolean displacesReaders) {
+        int index = 0;
+        while (regenerations.size() >= maxCount && index < regenerations.size()) {
+            Regeneration candidate = regenerations.get(index);
+            if (!candidate.isReserved() && (displacesReaders || !candidate.expectsRequest())) {
+                regenerations.remove(index).close();
+            } else {
+                index++;
             }
         }
         return regenerations.size() < maxCount;
@@ -126,7 +185,10 @@ final class Regenerator {
     /** Frees the states that nobody reads from, and those whose journal group is unavailable. */
     private void closeUnusedRegenerations() {
         for (int i = regenerations.size() - 1; i >= 0; i--) {
-            if (regenerations.get(i).checkUnused()) {
+            Regeneration regeneration = regenerations.get(i);
+            boolean waitsForReader = regeneration.isIdle() && regeneration.expectsRequest();
+            if (regeneration.computeUnusedNanos()
+                    >= (waitsForReader ? SLOW_READER_TIMEOUT_NANOS : UNUSED_TIMEOUT_NANOS)) {
                 regenerations.remove(i).close();
             }
         }

@@ -34,6 +34,11 @@ final class StreamIndex {
         return run == null ? null : run.getLocation(sequence);
     }
 
+    /** Returns whether sequence is neither in memory nor on disk. */
+    boolean isMissing(long sequence) {
+        return getPresentEnd(sequence) == sequence;
+    }
+
     /** Returns the end of the block or run that holds sequence, or sequence itself if it is missing. */
     long getPresentEnd(long sequence) {
         BlockRun run = findRun(sequence);

@@ -1,7 +1,11 @@
 package io.beacon.feed;
 
+import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -11,6 +15,18 @@ record Emitted(int partitionId, long epoch, UnsafeBuffer bytes) {
         UnsafeBuffer bytes = new UnsafeBuffer(new byte[Records.OUTCOME_LENGTH]);
         bytes.putBytes(0, buffer, offset, Records.OUTCOME_LENGTH);
         return new Emitted(partitionId, epoch, bytes);
+    }
+
+    /** Returns the outcomes of an OutcomeBatch frame. */
+    static List<Emitted> copyBatch(DirectBuffer frame) {
+        OutcomeBatchDecoder batch = Messages.wrapMessage(new OutcomeBatchDecoder(), frame, 0);
+        List<Emitted> outcomes = new ArrayList<>();
+        for (int offset = Messages.getPayloadOffset(frame, 0);
+                offset < frame.capacity();
+                offset += Records.OUTCOME_LENGTH) {
+            outcomes.add(copyOutcome(batch.partitionId(), batch.epoch(), frame, offset));
+        }
+        return outcomes;
     }
 
     OutcomeDecoder decodeOutcome() {

@@ -137,6 +137,11 @@ final class FeedFixture {
         }
     }
 
+    /** Sequences and applies a fence, whose outcome names the session but is not in its chain. */
+    void addFence(int sessionId) {
+        applyEntries(flow.createFence(sessionId), 0, 1);
+    }
+
     private void applyEntries(DirectBuffer entries, int firstIndex, int count) {
         int previousCount = partition.outcomes.size();
         DirectBuffer slice = new UnsafeBuffer(entries, firstIndex * Records.ENTRY_LENGTH, count * Records.ENTRY_LENGTH);

@@ -56,6 +56,17 @@ final class OrderFlow {
         return entries;
     }
 
+    UnsafeBuffer createFence(int sessionId) {
+        UnsafeBuffer entry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
+        new EntryEncoder()
+                .wrap(entry, 0)
+                .entryType(EntryType.SESSION_FENCE)
+                .sessionId(sessionId)
+                .accountId(sessionId)
+                .requestSequence(RequestSequences.createRequestSequence(1, ++requestCounts[sessionId]));
+        return entry;
+    }
+
     private static void encodeConfiguration(ConfigurationEntryEncoder entry) {
         entry.entryType(EntryType.PAIR_CONFIGURATION)
                 .rulesVersion(Records.RULES_VERSION)

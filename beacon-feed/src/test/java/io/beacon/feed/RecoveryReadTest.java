@@ -4,7 +4,6 @@ import static io.beacon.feed.FeedFixture.PAIR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.protocol.Messages;
-import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesEncoder;
 import io.beacon.protocol.codec.ReadSessionOutcomesEncoder;
@@ -158,7 +157,8 @@ class RecoveryReadTest {
                 .requestId(9)
                 .sessionId(sessionId)
                 .cursor(cursor)
-                .lastSequence(lastSequence));
+                .lastSequence(lastSequence)
+                .maxOutcomeCount(Integer.MAX_VALUE));
     }
 
     /** Adds the outcomes of the next batch to received, and returns its cursor. */
@@ -168,11 +168,7 @@ class RecoveryReadTest {
         OutcomeBatchDecoder batch = Messages.wrapMessage(new OutcomeBatchDecoder(), frame, 0);
         assertThat(batch.subscriptionId()).isEqualTo(requestId);
         assertThat(batch.previousCursor()).isEqualTo(previousCursor).isLessThan(batch.cursor());
-        for (int offset = Messages.getPayloadOffset(frame, 0);
-                offset < frame.capacity();
-                offset += Records.OUTCOME_LENGTH) {
-            received.add(Emitted.copyOutcome(batch.partitionId(), batch.epoch(), frame, offset));
-        }
+        received.addAll(Emitted.copyBatch(frame));
         return batch.cursor();
     }
 }

@@ -11,8 +11,9 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a session's chain on one pair that the client missed, read from a feed through a bounded buffer. What
- * does not fit is discarded, and requested again when the buffer is empty.
+ * The part of a session's chain on one pair that the client missed, read from a feed through a bounded buffer. Each
+ * request asks for as many outcomes as fit, and the next follows when the buffer is empty. A feed that sent more would
+ * have to regenerate them again.
  */
 final class MissedOutcomes implements FeedLinks.Reader {
     /** The outcomes in (cursor, lastSequence] of a pair. */
@@ -27,6 +28,9 @@ final class MissedOutcomes implements FeedLinks.Reader {
     private final SlotQueue outcomes = new SlotQueue();
     private final OutcomeDecoder outcome = new OutcomeDecoder();
     private long cursor;
+    /** The outcomes that the last request has still to deliver. */
+    private int requestedCount;
+
     private boolean suspended;
 
     MissedOutcomes(ShardResources resources, int sessionId, Range range, int maxSlotCount, Runnable progressListener) {
@@ -69,12 +73,14 @@ final class MissedOutcomes implements FeedLinks.Reader {
 
     @Override
     public void encodeRequest(MessageBuffer message, int requestId) {
+        requestedCount = maxSlotCount - outcomes.getSlotCount();
         message.beginMessage(new ReadSessionOutcomesEncoder())
                 .pairId(range.pairId())
                 .requestId(requestId)
                 .sessionId(sessionId)
                 .cursor(cursor)
-                .lastSequence(range.lastSequence());
+                .lastSequence(range.lastSequence())
+                .maxOutcomeCount(requestedCount);
     }
 
     @Override
@@ -92,7 +98,7 @@ final class MissedOutcomes implements FeedLinks.Reader {
         if (cursor == previousCursor) {
             return;
         }
-        suspended = cursor < range.lastSequence() && outcomes.getSlotCount() == maxSlotCount;
+        suspended = cursor < range.lastSequence() && requestedCount <= 0;
         if (cursor == range.lastSequence()) {
             read.close();
         } else if (suspended) {
@@ -112,5 +118,6 @@ final class MissedOutcomes implements FeedLinks.Reader {
         };
         outcomes.addLast(slot);
         cursor = outcome.sequence();
+        requestedCount--;
     }
 }

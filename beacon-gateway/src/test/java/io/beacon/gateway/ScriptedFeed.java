@@ -11,6 +11,7 @@ import io.beacon.runtime.ConnectionKind;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.agrona.DirectBuffer;
@@ -53,10 +54,16 @@ final class ScriptedFeed implements ConnectionHandler {
 
     private void sendChain(Connection connection, ReadSessionOutcomesDecoder request) {
         ScriptedPair pair = pairs.get(request.pairId());
-        Set<OutcomeDecoder> chain = new HashSet<>(pair.getChain(request.sessionId()));
-        for (long cursor = request.cursor(); cursor < request.lastSequence(); cursor += BATCH_SEQUENCE_COUNT) {
-            long nextCursor = Math.min(cursor + BATCH_SEQUENCE_COUNT, request.lastSequence());
-            batches.sendBatch(connection, pair, request.requestId(), cursor, nextCursor, chain::contains);
+        List<OutcomeDecoder> chain = pair.getChain(request.sessionId()).stream()
+                .filter(outcome ->
+                        outcome.sequence() > request.cursor() && outcome.sequence() <= request.lastSequence())
+                .limit(request.maxOutcomeCount())
+                .toList();
+        Set<OutcomeDecoder> selected = new HashSet<>(chain);
+        long lastSequence = chain.get(chain.size() - 1).sequence();
+        for (long cursor = request.cursor(); cursor < lastSequence; cursor += BATCH_SEQUENCE_COUNT) {
+            long nextCursor = Math.min(cursor + BATCH_SEQUENCE_COUNT, lastSequence);
+            batches.sendBatch(connection, pair, request.requestId(), cursor, nextCursor, selected::contains);
         }
     }
 }
