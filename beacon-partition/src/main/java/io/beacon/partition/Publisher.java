@@ -136,8 +136,11 @@ final class Publisher {
         return senderCount;
     }
 
-    /** Each gateway shard learns the limit with its next batch. */
+    /** A shard learns the limit with its next batch. A first reduction is sent at once: a scan yields no outcomes. */
     void setCreditLimit(int limit) {
+        if (limit < Records.DEFAULT_CREDIT_LIMIT && creditLimit >= Records.DEFAULT_CREDIT_LIMIT) {
+            requestBatches();
+        }
         creditLimit = limit;
     }
 
@@ -145,10 +148,14 @@ final class Publisher {
     void setRefusalPermille(int permille) {
         if (permille != refusalPermille) {
             refusalPermille = permille;
-            publishedSequence = -1;
-            for (int index = 0; index < subscriptions.size(); index++) {
-                subscriptions.get(index).answered = false;
-            }
+            requestBatches();
+        }
+    }
+
+    private void requestBatches() {
+        publishedSequence = -1;
+        for (int index = 0; index < subscriptions.size(); index++) {
+            subscriptions.get(index).answered = false;
         }
     }
 
