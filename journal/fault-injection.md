@@ -60,3 +60,14 @@ collector's pauses rule it out. A gateway, with a 1 GiB heap, takes about 350 ms
 - A leader's failure adds about 1.5 s to a takeover that is needed at the same time.
 - No run of `slow-catch-up` has yet completed a throttled migration. The cause is not isolated. One candidate: a single
   100 ms window with a high replay rate lifts the throttle for at least two windows, and the queued commands restore the lag.
+
+## Recovery after a gateway fault
+
+A `crash` run reported an infinite `recovery_ms` for a paused gateway, although no command stayed unresolved. The other
+gateway keeps delivering each pair's results, so the report took the longest latency instead of the longest gap. The
+sessions of the paused gateway resume after 1 s and send their backlog at once. If the remaining gateway refuses one such
+order in all 8 attempts, its latency is infinite. That is admission control, not an interval without a result.
+
+`recovery_ms` now counts such a command until its first refusal; `max_latency_ms` and `never_accepted_command_count` still show
+it. Ending every command at its first refusal was rejected, because it would hide the retries of the accepted ones. In two
+extracts of `crash`, at 217,000 and 239,000 commands/s, every order was accepted, and the recovery took 1,303 and 1,212 ms.

@@ -31,7 +31,7 @@ those times; the gateway's shorter reads from a partition; and a stall of the ho
 | `slow-catch-up` | 166775726 (110), 350426468 (57) | Cutover p99 50, 52; 63, 55. On the second VM (406830465): 174, 96 |
 | `capacity` | 686310000 (71) and 633776121 (1), both at d243c35; 228733134 (3) | 1.0M, 1.4M, 1.4M |
 | `overload`, `headroom`, `failover` | 27154864 (61), 552849479 (11), 772343652 (18) | |
-| `crash`, on the second VM | 644244551 | 8% steal in one sample. Detection median 6,510, worst 12,810, and the paused gateway's infinite recovery: neither investigated |
+| `crash`, on the second VM | 644244551 | 8% steal in one sample. Detection median 6,510, worst 12,810, and the paused gateway's infinite recovery: both are defects of the report, see `migration-policy.md` and `fault-injection.md` |
 
 ## `slice`, alternating with the `baseline` tag (ede98f0)
 

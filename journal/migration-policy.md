@@ -145,6 +145,19 @@ by an equal threshold time in an earlier record, but each coordinator measures t
 leader, the next move was therefore reported as the first, with the age of the surge. The leader now stores that time
 and compares by order. `shouldNotReportTheAgeOfASurgeAsADetectionTimeUnderANewLeader` fails without the change.
 
+A later `crash` run had a median of 6,510 ms and a worst value of 12,810 ms, which is what two values, 210 and 12,810, give.
+The second is the same kind of defect. A pair is cool after 1 s without commands. When they return it passes the threshold
+again, on its spare, and needs no move. The move after a later takeover was then reported with the age of that second
+surge. This is inferred from the times: that run's report was not kept, but its cut-off gateway had all sessions, and
+recovered at about 230 s, and the pair moves after the double fault at 238 s. Two extracts of `crash` with a smaller book had
+one detection time each, 199 and 196 ms. `shouldNotReportADetectionTimeForASurgeThatNeededNoMigration` reproduces the defect.
+
+| Option | Result |
+|---|---|
+| Keep a pair hot through an outage | Not built. The reports do not tell an outage of the gateways from the end of a surge. |
+| No detection time after any change of owner | Not built. It would hide a slow reaction to a surge that a takeover interrupts. |
+| No detection time once the pair was alone on a spare, or was moved, in this surge | Chosen. Every coordinator records it, so it survives a change of leader. |
+
 ## A step to saturation
 
 | `choke` | Seed | Detection, ms |

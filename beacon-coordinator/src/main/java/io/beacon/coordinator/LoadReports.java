@@ -147,11 +147,23 @@ final class LoadReports {
                     overloaded && commandCount > ownCommandCount,
                     partition.overload.isSampleSaturated() && commandCount > ownCommandCount,
                     marketActive));
+            if (partition.member.spare() && isOnlyHotPair(copy)) {
+                copy.pair.aloneOnSpareEpochNanos = clock.getEpochNanos();
+            }
             if (copy.pair.surge.isTrading() && copy.pair.definition.isTradingPair()) {
                 tradingNanos = clock.getNanos();
             }
         }
         return surgeConfirmed;
+    }
+
+    private static boolean isOnlyHotPair(PairCopy owner) {
+        for (PairCopy copy : owner.partition.copies) {
+            if (copy.role == PairRole.OWNER && copy.pair.surge.getState().isHot() != (copy == owner)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static void startSample(PartitionView partition, long monotonicNanos, long busyNanos) {

@@ -132,16 +132,17 @@ final class MigrationDriver {
     }
 
     /**
-     * Returns when the pair's surge began, or 0 if an earlier migration was the reaction to it. Coordinators differ
-     * slightly in that time, so the records of other leaders are compared by order, not for equality.
+     * Returns when the pair's surge began, or 0 if an earlier migration was the reaction to it or it needed none.
+     * Coordinators differ slightly in that time, so the records of other leaders are compared by order, not for
+     * equality.
      */
     private long findUnansweredSurgeNanos(PairView pair) {
         long surgeNanos = pair.surge.getThresholdEpochNanos();
         boolean answered = log.getRecords().stream()
                 .anyMatch(earlier -> earlier.pairId() == pair.getId()
-                        && earlier.trigger() == Trigger.SURGE
+                        && (earlier.trigger() == Trigger.SURGE || earlier.isCompleted())
                         && earlier.requestEpochNanos() >= surgeNanos);
-        return answered ? 0 : surgeNanos;
+        return answered || pair.aloneOnSpareEpochNanos >= surgeNanos ? 0 : surgeNanos;
     }
 
     private void superviseMigration(MigrationRecord migration) {

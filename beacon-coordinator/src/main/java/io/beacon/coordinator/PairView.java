@@ -25,6 +25,8 @@ final class PairView {
     PairCopy lastOwner;
 
     Overview.@Nullable Takeover lastTakeover;
+    /** When the pair was last the only hot pair of a spare, where a surge needs no migration. */
+    long aloneOnSpareEpochNanos;
 
     private int ownerTerm;
     private int ownerPartitionId = -1;

@@ -66,15 +66,21 @@ class AutomaticMigrationTest {
             cluster.getProcess(cluster.findLeaderName()).kill();
         }
         cluster.runMillis(10_000);
-        cluster.completeRequest(admin -> admin.setDraining(4, true));
-        cluster.getProcess("partition-3").kill();
-        cluster.waitUntil("the takeover", () -> cluster.getOwnerId(1) == 0);
-        cluster.completeRequest(admin -> admin.setDraining(4, false));
-        cluster.waitUntil("the second move", () -> cluster.getOwnerId(1) == 4);
 
-        assertThat(cluster.getMigrations())
-                .extracting(migration -> migration.getDetectionNanos() != 0)
-                .containsExactly(true, false);
+        assertNoDetectionTimeAfterTakeover();
+    }
+
+    /** The pair is cool after an outage of its commands, and then passes the threshold again on its spare. */
+    @Test
+    void shouldNotReportADetectionTimeForASurgeThatNeededNoMigration() {
+        cluster.getLog(1).commandsPerSecond = 200_000;
+        cluster.runMillis(2_000);
+        cluster.getLog(1).commandsPerSecond = 0;
+        cluster.runMillis(2_000);
+        cluster.getLog(1).commandsPerSecond = 200_000;
+        cluster.runMillis(10_000);
+
+        assertNoDetectionTimeAfterTakeover();
     }
 
     @Test
@@ -214,5 +220,18 @@ class AutomaticMigrationTest {
         cluster.runMillis(3_000);
         assertThat(cluster.getOwnerIds(0, 7, 8, 9)).containsOnly(2);
         assertThat(cluster.takeoverOrders).isEmpty();
+    }
+
+    /** Kills the hot pair's spare, so that the pair is taken over by a shared partition and moves a second time. */
+    private void assertNoDetectionTimeAfterTakeover() {
+        cluster.completeRequest(admin -> admin.setDraining(4, true));
+        cluster.getProcess("partition-3").kill();
+        cluster.waitUntil("the takeover", () -> cluster.getOwnerId(1) == 0);
+        cluster.completeRequest(admin -> admin.setDraining(4, false));
+        cluster.waitUntil("the second move", () -> cluster.getOwnerId(1) == 4);
+
+        assertThat(cluster.getMigrations())
+                .extracting(migration -> migration.getDetectionNanos() != 0)
+                .containsExactly(true, false);
     }
 }

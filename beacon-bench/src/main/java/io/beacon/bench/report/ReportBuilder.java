@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoublePredicate;
 import java.util.function.Function;
 
 /** Computes a run's report. Pass it every sample, then call {@link #buildReport}. */
@@ -144,14 +145,14 @@ public final class ReportBuilder {
                 .mapToDouble(gaps -> gaps.findLongestGapMillis(startMillis, endMillis))
                 .max()
                 .orElse(0);
-        Double maxLatencyMillis = statistics
-                .all
-                .latencies
-                .mergeBuckets(seconds -> seconds > fault.atSeconds() - 0.1 && seconds < endMillis / 1000.0)
-                .getPercentileMillis(100);
-        if (fault.fault().role == Fault.Victim.GATEWAY && maxLatencyMillis != null) {
-            // The other gateways keep delivering each pair's results, so only the latencies show the outage.
-            recoveryMillis = Math.max(recoveryMillis, maxLatencyMillis);
+        DoublePredicate isInInterval = seconds -> seconds > fault.atSeconds() - 0.1 && seconds < endMillis / 1000.0;
+        Double maxLatencyMillis =
+                statistics.all.latencies.mergeBuckets(isInInterval).getPercentileMillis(100);
+        Double maxDelayMillis =
+                statistics.resultDelays.mergeBuckets(isInInterval).getPercentileMillis(100);
+        if (fault.fault().role == Fault.Victim.GATEWAY && maxDelayMillis != null) {
+            // The other gateways keep delivering each pair's results, so only the commands' delays show the outage.
+            recoveryMillis = Math.max(recoveryMillis, maxDelayMillis);
         }
         return new Report.FaultResult(
                 fault.fault().role.getLabel(),

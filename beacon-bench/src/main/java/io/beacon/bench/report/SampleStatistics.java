@@ -42,6 +42,9 @@ final class SampleStatistics {
     /** The time to the first refusal of each refused command. */
     final LatencySeries refusalDelays;
 
+    /** The latency of each command, or the time to its first refusal if every attempt was refused. */
+    final LatencySeries resultDelays;
+
     /** By the time of the result, unlike the latencies. */
     final long[] resultCountBySecond;
 
@@ -60,6 +63,7 @@ final class SampleStatistics {
         }
         cancelLatencies = new LatencySeries(durationSeconds);
         refusalDelays = new LatencySeries(durationSeconds);
+        resultDelays = new LatencySeries(durationSeconds);
         sendLags = new LatencySeries(durationSeconds);
         resultCountBySecond = new long[(int) Math.ceil(durationSeconds)];
         windowsByPair = IntStream.range(0, pairCount)
@@ -90,6 +94,9 @@ final class SampleStatistics {
         all.recordSample(sample);
         getGroup(sample.population).recordSample(sample);
         sendLags.recordMicros(sample.intendedMicros, sample.sendLagMicros);
+        resultDelays.recordMicros(
+                sample.intendedMicros,
+                sample.refused && !sample.isAccepted() ? sample.refusalMicros : sample.latencyMicros);
         if (sample.cancel) {
             cancelLatencies.recordMicros(sample.intendedMicros, sample.latencyMicros);
         }

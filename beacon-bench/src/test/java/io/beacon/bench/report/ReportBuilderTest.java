@@ -114,6 +114,23 @@ class ReportBuilderTest {
                 .containsExactly(251.0, 700.0, 0.0, Double.POSITIVE_INFINITY);
     }
 
+    /** The gateway's sessions wait for 1.2 s, and some of their commands are then refused in every attempt. */
+    @Test
+    void shouldEndTheRecoveryFromAGatewayFaultAtARefusal() throws IOException {
+        Fault fault = new Fault();
+        fault.role = Fault.Victim.GATEWAY;
+        faults.add(new RunRecord.InjectedFault(fault, "gateway-0", "none", false, 3.0, List.of(1)));
+
+        Report report = buildReport(millis -> switch (millis) {
+            case 3010 -> 1_200_000;
+            case 4200 -> Sample.INFINITE_MICROS;
+            default -> 100;
+        });
+
+        assertThat(report.faults().get(0).recoveryMs()).isCloseTo(1200, withinPercentage(1));
+        assertThat(report.faults().get(0).maxLatencyMs()).isInfinite();
+    }
+
     private void addFault(double atSeconds, int pairId) {
         faults.add(new RunRecord.InjectedFault(new Fault(), "partition-0", "none", false, atSeconds, List.of(pairId)));
     }
