@@ -33,7 +33,7 @@ cluster file, scenarios and key files about 90 variants of valid input.
 
 | Finding | Reason |
 |---|---|
-| With `--attach`, another client's trade during the end of the recording can cause a false violation. | Sessions and streams need one common last sequence across processes. Recording a logout instead would disable the check for undelivered reports. It is documented. |
+| With `--attach`, another client's trade during the end of the recording can cause a false violation. | Sessions and streams need one common last sequence across processes. Recording a logout instead would disable the check for undelivered reports. Fixed later; see `load-generator.md`. |
 | The FIX and WebSocket tests each have a `SimulatedVenue`. | They differ in clock and topology, and sharing needs a test artifact. |
 | Three classes check ranges: `Checks`, `SettingChecks` and `CatalogParser`. | Their value types and message forms differ. |
 | Several class names occur in two modules, such as `CatchUp` and `RateLimiter`. | The classes do different jobs, and the architecture guide names the module. |

@@ -37,3 +37,20 @@ count follows the unbatched cost: one thread per 30,000 commands/s.
 - The preload was expected never to be refused. On 2 cores, 8,192 outstanding orders caused 4,022 refusals, and an order
   that used up its attempts would have failed the run. The window is now one gateway's credit limit, and preload orders
   are retried without limit.
+
+## Ending the recording while other clients trade
+
+The drain waited until the reports ceased, then stopped the streams, then the sessions. On an attached cluster another
+client can fill the run's orders at any time. With a client that sent 4,000 market orders/s to each pair, 2 of 2 runs waited for the
+whole drain timeout and then reported `REPORT_NOT_IN_STREAM`. Another client's repeated migrations also kept the drain waiting.
+
+| Option | Result |
+|---|---|
+| Record a logout, or ignore reports beyond the stream's end | Not built. Each disables a check. |
+| Cancel the run's orders first | Not built. It adds millions of reports, and the stream can still end inside another client's entry. |
+| End the sessions and the stream at one sequence per pair | Chosen. 2 of 2 runs passed, alternating with the old code. The verifier and the format are unchanged. |
+
+Once every command has its result, the sessions hold new reports back. Each stream stops before its next entry when it has
+every recorded report, and the start of every epoch that a recorded frame names. The sessions then record the held reports
+up to that sequence. One of them can name a later epoch, so the two steps repeat until nothing changes. No outcome marks the
+end of an entry, so a stream that is silent for 0.3 s counts as complete.

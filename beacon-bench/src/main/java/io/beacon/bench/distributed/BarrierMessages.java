@@ -2,9 +2,9 @@ package io.beacon.bench.distributed;
 
 import io.beacon.bench.load.LoadCounters;
 import io.beacon.bench.load.LoadSource;
+import io.beacon.bench.load.RecordingState;
 import io.beacon.bench.report.EpochChange;
 import java.util.List;
-import java.util.Map;
 
 /**
  * What a bench process and a generator process exchange. After Hello and Welcome, the generator answers each Barrier with
@@ -20,6 +20,7 @@ final class BarrierMessages {
         PREPARATION,
         LOAD,
         DRAIN,
+        RECORDING_END,
         STREAMS_STOPPED,
         FINISHED
     }
@@ -29,15 +30,15 @@ final class BarrierMessages {
     /** error is empty unless the generator is rejected. */
     record Welcome(String error, RunParameters parameters) {}
 
-    /** requiredSequences has the highest outcome sequence that any session has received, by pairId. */
-    record Barrier(Phase phase, long originEpochNanos, Map<Integer, Long> requiredSequences) {}
+    /** recordings is the merged state of all processes. */
+    record Barrier(Phase phase, long originEpochNanos, RecordingState recordings) {}
 
-    /** highestSequences is empty before DRAIN, and epochChanges before STREAMS_STOPPED. */
+    /** recordings is empty outside DRAIN and RECORDING_END, and epochChanges before STREAMS_STOPPED. */
     record Progress(
             LoadCounters counters,
             boolean loadFinished,
             long streamReportCount,
             LoadSource.Usage usage,
-            Map<Integer, Long> highestSequences,
+            RecordingState recordings,
             List<EpochChange> epochChanges) {}
 }

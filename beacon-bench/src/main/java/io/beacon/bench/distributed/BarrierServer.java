@@ -7,6 +7,7 @@ import io.beacon.bench.distributed.BarrierMessages.Progress;
 import io.beacon.bench.distributed.BarrierMessages.Welcome;
 import io.beacon.bench.load.LoadCounters;
 import io.beacon.bench.load.LoadSource;
+import io.beacon.bench.load.RecordingState;
 import io.beacon.bench.report.EpochChange;
 import io.beacon.runtime.Address;
 import java.io.IOException;
@@ -17,7 +18,6 @@ import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,10 +39,10 @@ public final class BarrierServer implements LoadSource {
 
     private final ServerSocket listener = new ServerSocket();
     private final Map<Integer, BarrierConnection> connectionByIndex = new TreeMap<>();
-    private final Map<Integer, Long> requiredSequences = new HashMap<>();
     private final RunParameters parameters;
     private Phase phase = Phase.LOGIN;
     private long originEpochNanos;
+    private RecordingState recordings = RecordingState.EMPTY;
     private List<EpochChange> epochChanges = List.of();
 
     /** Listens on address; port 0 chooses a free one. */
@@ -139,13 +139,12 @@ public final class BarrierServer implements LoadSource {
         return pollProgress().stream().mapToLong(Progress::streamReportCount).sum();
     }
 
-    /** The processes receive the merged sequences with the next poll. */
     @Override
-    public void requireReportedSequences() {
-        for (Progress progress : advancePhase(Phase.DRAIN)) {
-            progress.highestSequences()
-                    .forEach((pairId, sequence) -> requiredSequences.merge(pairId, sequence, Math::max));
-        }
+    public RecordingState alignRecordings(RecordingState state, boolean endRecording) {
+        recordings = state;
+        return advancePhase(endRecording ? Phase.RECORDING_END : Phase.DRAIN).stream()
+                .map(Progress::recordings)
+                .reduce(RecordingState.EMPTY, RecordingState::mergeWith);
     }
 
     /** Returns once each process has completed its files. */
@@ -167,7 +166,7 @@ public final class BarrierServer implements LoadSource {
         Exchange receiveFiles = connection -> {
             connection.readFiles(historyDirectory);
             connection.readFiles(sampleDirectory);
-            connection.writeMessage(new Barrier(phase, originEpochNanos, Map.of()));
+            connection.writeMessage(new Barrier(phase, originEpochNanos, RecordingState.EMPTY));
         };
         try {
             CompletableFuture.allOf(connectionByIndex.keySet().stream()
@@ -217,7 +216,7 @@ public final class BarrierServer implements LoadSource {
     }
 
     private List<Progress> pollProgress() {
-        Barrier barrier = new Barrier(phase, originEpochNanos, requiredSequences);
+        Barrier barrier = new Barrier(phase, originEpochNanos, recordings);
         List<Progress> progress = new ArrayList<>();
         for (int index : connectionByIndex.keySet()) {
             exchangeWith(index, connection -> connection.writeMessage(barrier));

@@ -8,6 +8,7 @@ import io.beacon.bench.distributed.BarrierMessages.Welcome;
 import io.beacon.bench.load.LoadGenerator;
 import io.beacon.bench.load.LoadTarget;
 import io.beacon.bench.load.Placement;
+import io.beacon.bench.load.RecordingState;
 import io.beacon.bench.scenario.LoadPlan;
 import io.beacon.bench.scenario.Scenario;
 import io.beacon.cluster.ApiKeys;
@@ -20,7 +21,6 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** One of several processes that generate a scenario's load. It listens on no port, and ends with its run. */
@@ -102,15 +102,15 @@ public final class GeneratorProcess implements AutoCloseable {
                 phase = barrier.phase();
                 enterPhase(barrier, generator);
             }
-            if (phase == Phase.DRAIN) {
-                generator.requireSequences(barrier.requiredSequences());
-            }
+            RecordingState recordings = phase == Phase.DRAIN || phase == Phase.RECORDING_END
+                    ? generator.alignRecordings(barrier.recordings(), phase == Phase.RECORDING_END)
+                    : RecordingState.EMPTY;
             Progress progress = new Progress(
                     generator.sumCounters(),
                     generator.isLoadFinished(),
                     generator.countStreamReports(),
                     generator.getUsage(),
-                    phase == Phase.DRAIN ? generator.findHighestSequences() : Map.of(),
+                    recordings,
                     phase == Phase.STREAMS_STOPPED ? generator.listEpochChanges() : List.of());
             if (phase == Phase.FINISHED) {
                 return progress;
@@ -126,7 +126,7 @@ public final class GeneratorProcess implements AutoCloseable {
             case LOAD -> generator.startLoad(barrier.originEpochNanos());
             case STREAMS_STOPPED -> generator.stopStreams();
             case FINISHED -> generator.stopClients();
-            case LOGIN, DRAIN -> {}
+            case LOGIN, DRAIN, RECORDING_END -> {}
         }
     }
 

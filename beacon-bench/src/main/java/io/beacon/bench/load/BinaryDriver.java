@@ -73,11 +73,6 @@ final class BinaryDriver implements SessionDriver, SessionListener {
     }
 
     @Override
-    public long getCursor(int pairId) {
-        return client.getCursor(pairId);
-    }
-
-    @Override
     public void reconnect() {
         client.reconnect();
     }
@@ -94,7 +89,10 @@ final class BinaryDriver implements SessionDriver, SessionListener {
 
     @Override
     public void onLogin(LoginAcceptedDecoder login) {
-        context.history.recordLoginMessage(session.plan.index(), context.getEpochNanos(), login);
+        // While the recording ends, the login's cursors can be beyond the recorded reports, and no command follows it.
+        if (!context.reports.isEnding()) {
+            context.history.recordLoginMessage(session.plan.index(), context.getEpochNanos(), login);
+        }
         session.onLogin();
     }
 

@@ -19,7 +19,6 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.Long2LongHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
@@ -66,7 +65,6 @@ final class FixDriver implements SessionDriver, FixInitiator.Listener {
     private final ArrayDeque<SentRequest> unanswered = new ArrayDeque<>();
     private final Map<OrderKey, OrderIds> orders = new HashMap<>();
     private final Int2ObjectHashMap<FixMessages> messagesByPairId = new Int2ObjectHashMap<>();
-    private final Long2LongHashMap cursorsByPairId = new Long2LongHashMap(-1);
     private final ExecutionReportDecoder report = new ExecutionReportDecoder();
     private long requestCount;
     private int generation;
@@ -119,11 +117,6 @@ final class FixDriver implements SessionDriver, FixInitiator.Listener {
         int sequenceNumber = initiator.sendMessage(
                 getMessages(pairId).createRequest(command, requestId, order == null ? "0-0" : order.clOrdId));
         unanswered.addLast(new SentRequest(pairId, command, requestId, sequenceNumber, context.getEpochNanos(), order));
-    }
-
-    @Override
-    public long getCursor(int pairId) {
-        return Math.max(0, cursorsByPairId.get(pairId));
     }
 
     @Override
@@ -249,7 +242,6 @@ final class FixDriver implements SessionDriver, FixInitiator.Listener {
     private void recordReport(Message message, OutcomeDecoder outcome, boolean describesOrder, long nowNanos)
             throws FieldNotFound {
         int pairId = report.pairId();
-        cursorsByPairId.put(pairId, outcome.sequence());
         session.recordReport(pairId, report.partitionId(), report.epoch(), outcome, nowNanos);
         if (describesOrder && !getMessages(pairId).matchesOutcome(message, pairId, outcome)) {
             session.onProtocolViolation(

@@ -12,13 +12,12 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The load threads and stream recorders of one process. A run may consist of several processes: each takes some of the
@@ -146,22 +145,15 @@ public final class LoadGenerator implements LoadSource {
     }
 
     @Override
-    public void requireReportedSequences() {
-        requireSequences(findHighestSequences());
-    }
-
-    /** Returns the highest outcome sequence that a session of this process has received, by pairId. */
-    public Map<Integer, Long> findHighestSequences() {
-        Map<Integer, Long> sequences = new HashMap<>();
-        for (Map<Integer, Long> shardSequences : callOnEach(shards, LoadShard::findHighestSequences)) {
-            shardSequences.forEach((pairId, sequence) -> sequences.merge(pairId, sequence, Math::max));
+    public RecordingState alignRecordings(RecordingState state, boolean endRecording) {
+        if (endRecording) {
+            runOnEach(shards, shard -> shard.getReports().limitRecording(state.recorded()));
         }
-        return sequences;
-    }
-
-    /** Makes each subscriber leave a feed that stalls before the sequence that the map has for its pairId. */
-    public void requireSequences(Map<Integer, Long> sequences) {
-        runOnEach(recorders, recorder -> recorder.requireSequences(pairId -> sequences.getOrDefault(pairId, 0L)));
+        runOnEach(recorders, recorder -> recorder.requirePositions(state.required(), endRecording));
+        return Stream.concat(
+                        callOnEach(shards, shard -> shard.getReports().getState()).stream(),
+                        callOnEach(recorders, StreamRecorder::getState).stream())
+                .reduce(RecordingState.EMPTY, RecordingState::mergeWith);
     }
 
     @Override

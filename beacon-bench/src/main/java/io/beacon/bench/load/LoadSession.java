@@ -82,15 +82,8 @@ final class LoadSession {
 
     /** Records an ack or an order report, before {@link #onAck} or {@link #onOrderClosed}. */
     void recordReport(int pairId, int partitionId, long epoch, OutcomeDecoder outcome, long nowNanos) {
-        context.counters.reportCount++;
-        history.recordReport(
-                plan.index(),
-                nowNanos + context.epochOffsetNanos,
-                pairId,
-                partitionId,
-                epoch,
-                outcome.buffer(),
-                outcome.offset());
+        context.reports.recordReport(
+                plan.index(), nowNanos + context.epochOffsetNanos, pairId, partitionId, epoch, outcome);
     }
 
     void onAck(Command command, boolean rejected, long nowNanos) {

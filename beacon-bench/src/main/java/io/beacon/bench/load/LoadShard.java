@@ -7,9 +7,7 @@ import io.beacon.history.HistoryWriter;
 import io.beacon.protocol.Records;
 import io.beacon.runtime.Environment;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -87,15 +85,8 @@ final class LoadShard {
         return copy;
     }
 
-    /** Returns the highest outcome sequence that a session has received, by pairId. */
-    Map<Integer, Long> findHighestSequences() {
-        Map<Integer, Long> sequences = new HashMap<>();
-        for (Trader trader : context.traders) {
-            int pairId = trader.pair.getPairId();
-            sequences.merge(
-                    pairId, context.sessions.get(trader.sessionSlot).driver.getCursor(pairId), Math::max);
-        }
-        return sequences;
+    ReportRecorder getReports() {
+        return context.reports;
     }
 
     /** Closes the sessions and records the commands without a result as never accepted. */

@@ -26,8 +26,14 @@ public interface LoadSource extends AutoCloseable {
     /** Returns how many reports for the run's sessions the streams hold. At rest, the sessions have received as many. */
     long countStreamReports();
 
-    /** Tells the subscribers how far their streams reach, so that they leave a feed that is stalled. */
-    void requireReportedSequences();
+    /**
+     * Tells the subscribers how far their streams must reach, so that they leave a feed that is stalled.
+     *
+     * @param state the result of the previous call
+     * @param endRecording whether each stream stops once it reaches that far, and the sessions record no report beyond
+     *     it. It requires that every command has its result, and must be true in all later calls.
+     */
+    RecordingState alignRecordings(RecordingState state, boolean endRecording);
 
     /** Ends the recording. The streams end first, so they lack the cancellations that closing the sessions causes. */
     void stopClients();

@@ -14,9 +14,6 @@ interface SessionDriver {
     /** Requires {@link #canSend}. */
     void sendCommand(int pairId, Command command);
 
-    /** Returns the sequence of the session's last outcome on a pair, or 0. */
-    long getCursor(int pairId);
-
     /** Closes the current connection and continues on the next gateway. */
     void reconnect();
 

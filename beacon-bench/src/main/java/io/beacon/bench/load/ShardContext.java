@@ -21,6 +21,7 @@ final class ShardContext {
     final HistoryWriter history;
     final Consumer<Sample> sampleSink;
     final LoadCounters counters = new LoadCounters();
+    final ReportRecorder reports;
     final List<LoadSession> sessions = new ArrayList<>();
     final List<Trader> traders = new ArrayList<>();
 
@@ -38,6 +39,7 @@ final class ShardContext {
         this.plan = plan;
         this.history = history;
         this.sampleSink = sampleSink;
+        reports = new ReportRecorder(history, counters);
         epochOffsetNanos = environment.getEpochNanos() - environment.getMonotonicNanos();
         originNanos = environment.getMonotonicNanos() + Long.MAX_VALUE / 4;
     }

@@ -1,5 +1,6 @@
 package io.beacon.bench.load;
 
+import io.beacon.bench.load.RecordingState.Position;
 import io.beacon.bench.report.EpochChange;
 import io.beacon.client.ClientContext;
 import io.beacon.client.ClientSettings;
@@ -12,24 +13,25 @@ import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.runtime.Environment;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Records the complete outcome streams of some pairs. Used only on the environment's thread. */
-final class StreamRecorder implements OutcomeSubscriber.Listener {
+final class StreamRecorder {
     private static final int SUBSCRIBER_ID = 0;
 
     private final Environment environment;
+    private final ClientContext context;
+    private final LoadTarget target;
     private final HistoryWriter history;
-    private final int firstSessionId;
     private final int sessionCount;
     private final long epochOffsetNanos;
-    private final Map<Integer, OutcomeSubscriber> subscriberByPairId = new TreeMap<>();
+    private final List<PairStream> streams = new ArrayList<>();
     private final List<EpochChange> epochChanges = new ArrayList<>();
     private long reportCount;
+    private boolean ending;
     private @Nullable String termination;
 
     StreamRecorder(
@@ -39,17 +41,13 @@ final class StreamRecorder implements OutcomeSubscriber.Listener {
             List<Integer> pairIds,
             HistoryWriter history) {
         this.environment = environment;
+        this.target = target;
         this.history = history;
-        this.firstSessionId = target.firstSessionId();
         this.sessionCount = sessionCount;
         epochOffsetNanos = environment.getEpochNanos() - environment.getMonotonicNanos();
-        ClientContext context = new ClientContext(environment, ClientSettings.createDefault());
-        for (int pairId : pairIds) {
-            OutcomeSubscriber subscriber = new OutcomeSubscriber(
-                    context, target.listFeeds(pairId), target.createSubscriberKey(), pairId, 1, this);
-            subscriberByPairId.put(pairId, subscriber);
-            subscriber.start();
-        }
+        context = new ClientContext(environment, ClientSettings.createDefault());
+        pairIds.forEach(pairId -> streams.add(new PairStream(pairId)));
+        streams.forEach(PairStream::openSubscription);
     }
 
     /** Returns how many acks and order reports for the run's sessions the streams have held so far. */
@@ -64,48 +62,120 @@ final class StreamRecorder implements OutcomeSubscriber.Listener {
         return List.copyOf(epochChanges);
     }
 
-    /** Makes each subscriber leave a feed that stalls before the given sequence of its pair. */
-    void requireSequences(IntToLongFunction sequenceByPairId) {
-        subscriberByPairId.forEach(
-                (pairId, subscriber) -> subscriber.requireSequence(sequenceByPairId.applyAsLong(pairId)));
+    /**
+     * Makes each subscriber leave a feed that stalls before its pair's required sequence.
+     *
+     * @param endRecording whether a stream stops between two entries once it has reached its required position
+     */
+    void requirePositions(Map<Integer, Position> requiredByPairId, boolean endRecording) {
+        ending = endRecording;
+        streams.forEach(stream -> stream.requirePosition(requiredByPairId.getOrDefault(stream.pairId, Position.START)));
+    }
+
+    RecordingState getState() {
+        Map<Integer, Position> required = new HashMap<>();
+        Map<Integer, Position> recorded = new HashMap<>();
+        for (PairStream stream : streams) {
+            required.put(stream.pairId, new Position(stream.requiredSequence, stream.requiredEpoch));
+            recorded.put(stream.pairId, new Position(stream.lastSequence, stream.recordedEpoch));
+        }
+        return new RecordingState(required, recorded);
     }
 
     void stop() {
-        subscriberByPairId.values().forEach(OutcomeSubscriber::close);
-    }
-
-    @Override
-    public void onOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome) {
-        history.recordStreamOutcome(
-                SUBSCRIBER_ID, getEpochNanos(), pairId, partitionId, epoch, outcome.buffer(), outcome.offset());
-        OutcomeType type = outcome.outcomeType();
-        if (type == OutcomeType.CONTROL) {
-            recordEpochChange(pairId, outcome);
-        } else if (type != OutcomeType.SESSION_SUPERSEDED) {
-            int sessionIndex = outcome.sessionId() - firstSessionId;
-            reportCount += sessionIndex >= 0 && sessionIndex < sessionCount ? 1 : 0;
-        }
-    }
-
-    @Override
-    public void onProtocolViolation(String description) {
-        history.recordProtocolViolation(SUBSCRIBER_ID, getEpochNanos(), description);
-    }
-
-    @Override
-    public void onTerminated(DisconnectReason reason, String text) {
-        termination = "reason=" + reason + ", text=" + text;
-    }
-
-    private void recordEpochChange(int pairId, OutcomeDecoder outcome) {
-        boolean seal = outcome.entryType() == EntryType.SEAL;
-        if (seal || outcome.entryType() == EntryType.EPOCH_START) {
-            EpochEntryDecoder entry = new EpochEntryDecoder().wrap(outcome.buffer(), outcome.offset());
-            epochChanges.add(new EpochChange(pairId, seal, entry.epoch(), entry.partitionId(), entry.timestampNanos()));
-        }
+        streams.forEach(PairStream::closeSubscription);
     }
 
     private long getEpochNanos() {
         return environment.getMonotonicNanos() + epochOffsetNanos;
+    }
+
+    private final class PairStream implements OutcomeSubscriber.Listener {
+        private final int pairId;
+        private @Nullable OutcomeSubscriber subscriber;
+        private long lastSequence;
+        private long lastEntrySequence;
+        private long recordedEpoch;
+        private long requiredSequence;
+        /** A later owner may deliver earlier outcomes, and the verifier needs the start of its epoch. */
+        private long requiredEpoch;
+
+        PairStream(int pairId) {
+            this.pairId = pairId;
+        }
+
+        @Override
+        public void onOutcome(int outcomePairId, int partitionId, long epoch, OutcomeDecoder outcome) {
+            if (ending && isComplete() && outcome.entrySequence() != lastEntrySequence) {
+                closeSubscription();
+                return;
+            }
+            history.recordStreamOutcome(
+                    SUBSCRIBER_ID, getEpochNanos(), pairId, partitionId, epoch, outcome.buffer(), outcome.offset());
+            lastSequence = outcome.sequence();
+            lastEntrySequence = outcome.entrySequence();
+            requiredEpoch = Math.max(requiredEpoch, epoch);
+            OutcomeType type = outcome.outcomeType();
+            if (type == OutcomeType.CONTROL) {
+                recordEpochChange(outcome);
+            } else if (type != OutcomeType.SESSION_SUPERSEDED) {
+                int sessionIndex = outcome.sessionId() - target.firstSessionId();
+                reportCount += sessionIndex >= 0 && sessionIndex < sessionCount ? 1 : 0;
+            }
+        }
+
+        @Override
+        public void onProtocolViolation(String description) {
+            history.recordProtocolViolation(SUBSCRIBER_ID, getEpochNanos(), description);
+        }
+
+        @Override
+        public void onTerminated(DisconnectReason reason, String text) {
+            termination = "reason=" + reason + ", text=" + text;
+        }
+
+        private void requirePosition(Position required) {
+            requiredSequence = Math.max(requiredSequence, required.sequence());
+            requiredEpoch = Math.max(requiredEpoch, required.epoch());
+            if (!isComplete()) {
+                openSubscription().requireSequence(Math.max(requiredSequence, lastSequence + 1));
+            }
+        }
+
+        private boolean isComplete() {
+            return lastSequence >= requiredSequence && recordedEpoch >= requiredEpoch;
+        }
+
+        /** Returns the open subscriber, or a new one that continues the recording. */
+        private OutcomeSubscriber openSubscription() {
+            if (subscriber == null) {
+                subscriber = new OutcomeSubscriber(
+                        context,
+                        target.listFeeds(pairId),
+                        target.createSubscriberKey(),
+                        pairId,
+                        lastSequence + 1,
+                        this);
+                subscriber.start();
+            }
+            return subscriber;
+        }
+
+        private void closeSubscription() {
+            if (subscriber != null) {
+                subscriber.close();
+                subscriber = null;
+            }
+        }
+
+        private void recordEpochChange(OutcomeDecoder outcome) {
+            boolean seal = outcome.entryType() == EntryType.SEAL;
+            if (seal || outcome.entryType() == EntryType.EPOCH_START) {
+                EpochEntryDecoder entry = new EpochEntryDecoder().wrap(outcome.buffer(), outcome.offset());
+                recordedEpoch = Math.max(recordedEpoch, entry.epoch());
+                epochChanges.add(
+                        new EpochChange(pairId, seal, entry.epoch(), entry.partitionId(), entry.timestampNanos()));
+            }
+        }
     }
 }

@@ -24,9 +24,6 @@ final class LoadDriver {
     /** The policy comes on this long before the baseline, when the preload has left its rate estimates. */
     private static final double POLICY_LEAD_SECONDS = 0.5;
 
-    /** Polls in a row without a change, after which no report is assumed to be in transit. */
-    private static final int QUIET_POLL_COUNT = 6;
-
     private final LoadPlan plan;
     private final Scenario scenario;
     private final BenchCluster cluster;
@@ -72,7 +69,7 @@ final class LoadDriver {
             first = generator.sumCounters();
             usage = runLoad(clock, first, resources);
         }
-        drainLoad(monitor);
+        new LoadDrain(generator, monitor, cluster.isAttached(), scenario.drainTimeoutSeconds).drainLoad(progress);
         try {
             cluster.getProcesses().requireAllRunning();
         } catch (IllegalStateException e) {
@@ -183,33 +180,6 @@ final class LoadDriver {
                 maxBusyNanos / 1e9 / clock.getSeconds(),
                 lastUsage.collectionCount() - firstUsage.collectionCount(),
                 lastUsage.collectionMillis() - firstUsage.collectionMillis());
-    }
-
-    /** Waits until every command has its result, and the sessions and the streams have received the same reports. */
-    private void drainLoad(MigrationMonitor monitor) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + (long) (scenario.drainTimeoutSeconds * 1e9);
-        long previousReportCount = -1;
-        int quietCount = 0;
-        while (quietCount < QUIET_POLL_COUNT) {
-            generator.requireReportedSequences();
-            boolean finished = generator.isLoadFinished();
-            LoadCounters counters = generator.sumCounters();
-            long streamReportCount = generator.countStreamReports();
-            boolean quiet = finished
-                    && counters.pendingCount == 0
-                    && counters.reportCount == streamReportCount
-                    && counters.reportCount == previousReportCount;
-            monitor.pollMigrations();
-            quietCount = quiet && !monitor.hasActiveMigration() ? quietCount + 1 : 0;
-            previousReportCount = counters.reportCount;
-            if (System.nanoTime() - deadlineNanos > 0) {
-                reportProgress(
-                        "WARNING: not drained after %.0f s: %,d commands pending, %,d reports received, %,d in the streams",
-                        scenario.drainTimeoutSeconds, counters.pendingCount, counters.reportCount, streamReportCount);
-                return;
-            }
-            TimeUnit.MILLISECONDS.sleep(POLL_MILLIS);
-        }
     }
 
     @SuppressWarnings("AnnotateFormatMethod") // The annotation is not a dependency.

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the migrations that begin after its construction, by polling, because the coordinator retains only some. */
@@ -44,9 +45,12 @@ final class MigrationMonitor {
         }
     }
 
-    synchronized boolean hasActiveMigration() {
+    synchronized Set<Long> getActiveMigrationIds() {
         return migrationById.values().stream()
-                .anyMatch(migration -> !migration.record().isFinished());
+                .map(ObservedMigration::record)
+                .filter(record -> !record.isFinished())
+                .map(MigrationRecord::migrationId)
+                .collect(Collectors.toSet());
     }
 
     synchronized List<ObservedMigration> listMigrations() {
