@@ -27,6 +27,31 @@ Each was removed by itself, and `FailoverTest` was run on the simulated runtime.
 All timeouts use a clock that advances by at most 100 ms between two readings, so the coordinator's own pause counts
 against nobody.
 
+## A split that includes ZooKeeper's leader
+
+The independent check saw a stall of 6.5 s, with a new leader after 6.1 s; the floor is 3 s. To find the parts, ZooKeeper's
+leader, the leading coordinator and an owner were stopped with SIGSTOP at once, on an idle cluster, 3 times per version.
+
+| Step | Ends after |
+|---|---|
+| ZooKeeper's followers give their leader up (`syncLimit`, 20 ticks of 100 ms) | 2.0 s |
+| They elect another | 2.2 to 2.4 s |
+| The old leader's session, whose 1.5 s start again, expires, and another coordinator leads | 3.8 to 3.9 s |
+| The pairs have an owner | 3.8 to 4.0 s |
+
+The other 2.2 s of the independent check were not reproduced. In 2 of the 3 runs a surviving coordinator also lost its
+session while it reconnected, and had to join the election again, which may take longer on a real network.
+
+| Option | Result |
+|---|---|
+| A `syncLimit` of 0.5 s | Not built. The sum would be 2.4 s plus the takeover, without the unexplained part. A stall of 0.5 s in ZooKeeper would start an election, and an external ensemble would not gain. |
+| A shorter session | Not built. A reconnection to ZooKeeper would more often depose a working leader. |
+| Any coordinator that hears no leader orders takeovers | Not built. One that is cut off from the leader and from an owner would replace a working owner. |
+| The first of a majority of coordinators that hear no leader orders them | Chosen. The pairs had an owner after 1.71, 1.74 and 1.66 s. |
+
+The acting leader waits for the session timeout, and uses the leader's failure detector. It therefore orders only what a new
+leader could have ordered at that time with a working ZooKeeper. Takeovers now also continue without a ZooKeeper quorum.
+
 ## Stored state
 
 ZooKeeper holds intent, never ownership: the highest reported epoch wins. Three things that look like coordinator state

@@ -50,4 +50,7 @@ Removing either wait makes `RandomFaultTest` fail, at seed 5 and seed 8. With bo
   session has forgotten one, it refuses an unknown `PossResend`. Comparing `TransactTime` would refuse fewer, but a client
   may set a new one on the copy.
 - A checkpoint is encoded in one step on the FIX thread, so a session with many open orders delays the others there.
+- A session's log is never truncated. Its entries share archive files with the pairs' logs, which are permanent. Dropping them
+  needs a first retained sequence in the journal's formats, in replica recovery and in archive repair, and a rewrite of closed
+  files. That was not built. A logon reads only from the last checkpoint, so the cost is disk space.
 - A gateway's first FIX sessions load the dictionary and run uncompiled code.

@@ -302,6 +302,9 @@ stalled a FIX session for 4.3 s. Findings 6 and 9 have fixes in b104216 and 1323
 is documented and not fixed. In run 28 `bench` also waited for its whole drain timeout with nothing pending; the author read
 its drain loop, the only implementation code consulted, and did not establish the cause.
 
+After this check, finding 10 and the drain timeout were fixed (`load-generator.md`), as was finding 12's stall
+(`failure-detection.md`). No independent run has retested them.
+
 ### Not checked in the third check
 
 - Full disks, old or damaged disks, torn blocks and fsync errors; more than one journal group.

@@ -19,7 +19,7 @@ groups:
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: "No coordinator leads, so a failed pair is not taken over."
+          summary: "No coordinator leads, so no pair is moved, and takeovers need a majority of the coordinators."
       - alert: BeaconPairLatencyHigh
         expr: max by (pair) (beacon_pair_ack_p99_seconds) > 0.05 or max by (pair) (beacon_pair_waiting_seconds) > 1
         for: 30s

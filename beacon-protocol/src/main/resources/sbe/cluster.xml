@@ -22,6 +22,12 @@
       <validValue name="FALSE">0</validValue>
       <validValue name="TRUE">1</validValue>
     </enum>
+    <!-- MISSING: no LEADING status has arrived for the ZooKeeper session timeout. -->
+    <enum name="LeaderContact" encodingType="uint8">
+      <validValue name="LEADING">0</validValue>
+      <validValue name="HEARD">1</validValue>
+      <validValue name="MISSING">2</validValue>
+    </enum>
     <enum name="SubscriptionRejection" encodingType="uint8">
       <validValue name="WRONG_EPOCH">0</validValue>
       <validValue name="CURSOR_NOT_RETAINED">1</validValue>
@@ -159,6 +165,11 @@
     <field name="catalogVersion" id="4" type="int64"/>
     <field name="ready" id="5" type="BooleanType"/>
     <data name="detail" id="6" type="varString"/>
+  </sbe:message>
+
+  <!-- Coordinator to each coordinator, after each NodeHeartbeat. -->
+  <sbe:message name="LeaderStatus" id="127">
+    <field name="contact" id="1" type="LeaderContact"/>
   </sbe:message>
 
   <!-- Coordinator or gateway to a partition, which returns it at once. At most one is outstanding per connection. -->

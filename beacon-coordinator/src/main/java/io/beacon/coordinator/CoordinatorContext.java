@@ -24,12 +24,15 @@ final class CoordinatorContext {
     final LongHashSet unappliedRequestIds = new LongHashSet();
 
     Supplier<List<String>> storeProblemSource = List::of;
+    /** When a leader, which may be this coordinator, was last heard; at first, when this coordinator started. */
+    long leaderHeardNanos;
 
     CoordinatorContext(Environment environment, Catalog fileCatalog, Member member, CoordinatorSettings settings) {
         this.member = member;
         this.fileCatalog = fileCatalog;
         this.settings = settings;
         clock = new RunClock(environment);
+        leaderHeardNanos = clock.getNanos();
         view = new ClusterView(fileCatalog, settings.policy());
         failures = new FailureDetector(view, clock, settings);
         reachability = new GatewayReachability(view, failures, clock);

@@ -12,6 +12,7 @@ import io.beacon.runtime.Environment;
 import io.beacon.runtime.MetricSink;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +34,8 @@ public final class CoordinatorNode {
     private final NodeConnections connections;
     private final AdminService admin;
     private final LeaderIsolation isolation;
+    private final ActingLeader actingLeader;
+    private @Nullable CoordinatorClient coordinators;
     private @Nullable Leader leader;
     private boolean roundScheduled;
 
@@ -49,6 +52,7 @@ public final class CoordinatorNode {
         connections = new NodeConnections(context, () -> leader != null, this::scheduleRound);
         admin = new AdminService(context, apiKeys, () -> leader);
         isolation = new LeaderIsolation(context);
+        actingLeader = new ActingLeader(context, store);
     }
 
     /** Adds the store's failed members to the status. */
@@ -61,11 +65,16 @@ public final class CoordinatorNode {
         environment.scheduleRepeating(TICK_NANOS, this::runRound);
         environment.scheduleRepeating(TrafficLog.SAMPLE_INTERVAL_NANOS, context.traffic::closeSecond);
         // The coordinators report to each other like any other node.
-        var unused = new CoordinatorClient(
+        coordinators = new CoordinatorClient(
                 environment, context.fileCatalog, context.member, 0, new CoordinatorClient.Listener() {
                     @Override
                     public void onCatalog(Catalog catalog) {
                         context.adoptCatalog(catalog);
+                    }
+
+                    @Override
+                    public void onHeartbeat() {
+                        actingLeader.broadcastStatus(Objects.requireNonNull(coordinators), leader != null);
                     }
 
                     @Override
@@ -105,6 +114,7 @@ public final class CoordinatorNode {
         if (leader != null) {
             leader.reconcileCluster();
         }
+        actingLeader.reconcileOwners(leader != null);
     }
 
     private final class LeadershipEvents implements CoordinatorStore.Listener {

@@ -44,7 +44,7 @@ final class Leader {
         if (!catalogs.isSynchronized()) {
             return;
         }
-        ownership.reconcileOwners();
+        ownership.reconcileOwners(pair -> true);
         migrations.reconcileMigrations();
         tradingStatuses.advanceChanges();
         cancellations.advanceCancellations();

@@ -10,6 +10,8 @@ import io.beacon.protocol.codec.CatalogUpdateDecoder;
 import io.beacon.protocol.codec.CatalogUpdateEncoder;
 import io.beacon.protocol.codec.EntryAppliedDecoder;
 import io.beacon.protocol.codec.GatewayTrafficDecoder;
+import io.beacon.protocol.codec.LeaderContact;
+import io.beacon.protocol.codec.LeaderStatusDecoder;
 import io.beacon.protocol.codec.MigrationStatusDecoder;
 import io.beacon.protocol.codec.NodeHeartbeatDecoder;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
@@ -124,6 +126,9 @@ final class NodeConnections {
                 case EntryAppliedDecoder.TEMPLATE_ID ->
                     context.unappliedRequestIds.remove(Messages.wrapMessage(new EntryAppliedDecoder(), buffer, offset)
                             .requestId());
+                case LeaderStatusDecoder.TEMPLATE_ID ->
+                    onLeaderStatus(Messages.wrapMessage(new LeaderStatusDecoder(), buffer, offset)
+                            .contact());
                 case PingEncoder.TEMPLATE_ID -> pingOutstanding = false;
                 default -> {} // From a newer version.
             }
@@ -148,6 +153,15 @@ final class NodeConnections {
             if (openConnection != null && Math.max(catalogVersion, sentCatalogVersion) < version) {
                 sentCatalogVersion = version;
                 sendCatalog(openConnection);
+            }
+        }
+
+        private void onLeaderStatus(LeaderContact contact) {
+            if (contact == LeaderContact.LEADING) {
+                context.leaderHeardNanos = context.clock.getNanos();
+            }
+            if (node != null) {
+                node.leaderMissing = contact == LeaderContact.MISSING;
             }
         }
 

@@ -20,6 +20,8 @@ class NodeView {
     long connectedNanos = RunClock.NEVER;
     long heartbeatNanos = RunClock.NEVER;
     long catalogVersion;
+    /** What a coordinator last reported. */
+    boolean leaderMissing;
 
     @Nullable
     String notReadyReason;

@@ -5,6 +5,7 @@ import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.PairRole;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,10 +59,10 @@ final class OwnershipReconciler {
         return recoveries.containsKey(pair.getId());
     }
 
-    void reconcileOwners() {
+    void reconcileOwners(Predicate<PairView> filter) {
         stalls.updateQuorums();
         if (failures.isViewReliable()) {
-            context.view.pairs.forEach(this::reconcilePair);
+            context.view.pairs.stream().filter(filter).forEach(this::reconcilePair);
         }
     }
 

@@ -83,7 +83,7 @@ final class StatusBuilder {
         List<String> problems = new ArrayList<>();
         if (leader == null) {
             problems.add(context.member.getName() + " is not the leader: an election is in progress, ZooKeeper has no"
-                    + " quorum, or the leader is unreachable; without a leader no failed pair is taken over");
+                    + " quorum, or the leader is unreachable; without a leader no pair is moved");
         } else {
             problems.addAll(leader.catalogs.getConflicts());
             if (!leader.catalogs.isSynchronized()) {
