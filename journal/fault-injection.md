@@ -70,4 +70,6 @@ order in all 8 attempts, its latency is infinite. That is admission control, not
 
 `recovery_ms` now counts such a command until its first refusal; `max_latency_ms` and `never_accepted_command_count` still show
 it. Ending every command at its first refusal was rejected, because it would hide the retries of the accepted ones. In two
-extracts of `crash`, at 217,000 and 239,000 commands/s, every order was accepted, and the recovery took 1,303 and 1,212 ms.
+extracts of `crash`, at 217,000 and 239,000 commands/s, every order was accepted, and the recovery took 1,303 and 1,212 ms. A third,
+confined to 12 cores, had 155,000 refusals and took 2,589 ms. None had an infinite latency, so the cause is deduced from the code;
+`shouldEndTheRecoveryFromAGatewayFaultAtARefusal` reproduces it.

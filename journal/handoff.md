@@ -61,6 +61,9 @@ entry during 6 s of migrations, and wrote it after 1.7 s with one take-back.
 | Each partition times its own missing connections | Not built. A target whose cut has just healed would declare a reconnecting gateway lost at the cutover. |
 | Carry the time without a connection to the owner | Chosen. The entry follows a kill within 1.2 s at every migration interval, and with a take-back. |
 
+In one run with real processes, both gateways were killed while pair 5 moved 3 times. It wrote the entry 1.43 s after the
+signal, as did the pairs that did not move.
+
 `ConsumerHello` names the gateway, and `Handoff` has the counts, which raised the internal protocol version to 3. A
 connection to either partition resets the count. The time without a subscription still counts within one epoch, for a
 gateway that is connected and does not subscribe. A takeover after the owner's failure has no counts to inherit, and

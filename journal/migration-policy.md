@@ -148,8 +148,8 @@ and compares by order. `shouldNotReportTheAgeOfASurgeAsADetectionTimeUnderANewLe
 A later `crash` run had a median of 6,510 ms and a worst value of 12,810 ms, which is what two values, 210 and 12,810, give.
 The second is the same kind of defect. A pair is cool after 1 s without commands. When they return it passes the threshold
 again, on its spare, and needs no move. The move after a later takeover was then reported with the age of that second
-surge. This is inferred from the times: that run's report was not kept, but its cut-off gateway had all sessions, and
-recovered at about 230 s, and the pair moves after the double fault at 238 s. Two extracts of `crash` with a smaller book had
+surge. This is inferred from the times: that run's report was not available, but its cut-off gateway should have had all
+sessions and recovered at about 230 s, and the pair moves after the double fault at 238 s. Two extracts of `crash` with a smaller book had
 one detection time each, 199 and 196 ms. `shouldNotReportADetectionTimeForASurgeThatNeededNoMigration` reproduces the defect.
 
 | Option | Result |
