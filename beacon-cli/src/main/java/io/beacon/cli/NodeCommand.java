@@ -3,6 +3,7 @@ package io.beacon.cli;
 import io.beacon.cli.node.NodeContext;
 import io.beacon.cli.node.NodeHooks;
 import io.beacon.cli.node.NodeRole;
+import io.beacon.cli.warmup.ClassPreloader;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.launcher.JvmOptions;
@@ -45,6 +46,9 @@ final class NodeCommand implements Callable<Integer> {
         NodeContext context = NodeContext.open(file, member, hooks);
         role.start(context);
         context.startMonitoring();
+        if (member.role().carriesOrders()) {
+            ClassPreloader.loadClasses(System.getProperty("java.class.path"));
+        }
         return context.awaitFailure();
     }
 }

@@ -105,9 +105,13 @@ final class Acceptor {
             storage.storePromise(log, promise);
             // Copying the previous writer's log could truncate entries of the new one.
             catchUp.cancelCopy(log.getPairId());
-            if (previousConnection != null) {
-                replies.runWhenDurable(() -> sendConflict(previousConnection, previous.ownerId(), promise));
-            }
+            // The test is inside the lambda so that a pair's first epoch links it. That takes 2 ms, too long for a
+            // cutover.
+            replies.runWhenDurable(() -> {
+                if (previousConnection != null) {
+                    sendConflict(previousConnection, previous.ownerId(), promise);
+                }
+            });
         }
     }
 
