@@ -24,7 +24,7 @@ final class ReplayPipeline {
     private static final int MAX_BATCH_COUNT = 16;
     /** Bounds the outcomes of a batch, and is enough for one chunk of ordinary entries. */
     private static final int BATCH_WORK_BUDGET = 4 << ENTRY_CHUNK_SHIFT;
-    /** A state of this size grows by RESERVED_BYTES at a time, because only large allocations get huge pages. */
+    /** A state of this size keeps RESERVED_BYTES free, in large slabs, because only large allocations get huge pages. */
     private static final long LARGE_STATE_BYTES = 1 << 20;
 
     private static final long RESERVED_BYTES = 32 << 20;
@@ -102,8 +102,7 @@ final class ReplayPipeline {
         }
         if (!reserving && allocator.getUsedBytes() >= LARGE_STATE_BYTES && allocator.getFreeBytes() < RESERVED_BYTES) {
             reserving = true;
-            long freeBytes = allocator.getFreeBytes() + RESERVED_BYTES;
-            memoryWorker.submit(() -> allocator.reserveBytes(freeBytes), failure -> reserving = false);
+            memoryWorker.submit(allocator::addLargeSlab, failure -> reserving = false);
         }
     }
 

@@ -52,11 +52,13 @@ final class EntryPrefetcher {
         if (entryCount < MIN_ENTRY_COUNT || usedBytes < MIN_UNCACHED_BYTES || orderIndex.getPageCount() == 0) {
             return;
         }
-        addSessions(firstEntry, entryCount);
         if (usedBytes - sessions.getSizeBytes() < MIN_UNCACHED_BYTES) {
+            addSessions(firstEntry, entryCount);
             loader.loadLines();
             return;
         }
+        loadEntries(firstEntry, entryCount);
+        addSessions(firstEntry, entryCount);
         locateOrders(firstEntry, entryCount);
         addBuckets(entryCount);
         loader.loadLines();
@@ -66,6 +68,14 @@ final class EntryPrefetcher {
 
     private static long getEntry(long firstEntry, int index) {
         return firstEntry + (long) index * ENTRY_LENGTH;
+    }
+
+    /** Another core may have written the entries. */
+    private void loadEntries(long firstEntry, int entryCount) {
+        for (int offset = 0; offset < entryCount * ENTRY_LENGTH; offset += PageAllocator.LINE_LENGTH) {
+            loader.addAddress(firstEntry + offset);
+        }
+        loader.loadLines();
     }
 
     private void locateOrders(long firstEntry, int entryCount) {

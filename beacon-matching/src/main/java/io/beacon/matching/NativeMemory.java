@@ -2,13 +2,9 @@ package io.beacon.matching;
 
 import static org.agrona.UnsafeAccess.UNSAFE;
 
-import java.util.Objects;
-
 /** Unchecked access to off-heap memory by address, in the byte order of the processor. */
 @SuppressWarnings({"deprecation", "removal"}) // Java 17 has no other access by 64-bit address.
 final class NativeMemory {
-    private static final long LONG_ARRAY_OFFSET = UNSAFE.arrayBaseOffset(long[].class);
-
     private NativeMemory() {}
 
     static int getUnsignedByte(long address) {
@@ -41,12 +37,6 @@ final class NativeMemory {
 
     static void putLongRelease(long address, long value) {
         UNSAFE.putOrderedLong(null, address, value);
-    }
-
-    /** Reads an element without a bounds check. */
-    static long getElement(long[] array, int index) {
-        // Unless the JIT knows that the base is not null, it surrounds the access with barriers.
-        return UNSAFE.getLong(Objects.requireNonNull(array), LONG_ARRAY_OFFSET + ((long) index << 3));
     }
 
     /** The source and destination ranges may overlap. */

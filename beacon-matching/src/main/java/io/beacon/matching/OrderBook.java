@@ -140,7 +140,7 @@ final class OrderBook extends RecordPool {
         orderCount--;
         ordersByClientId.removeRecord(locator, index);
         unlinkOrder(order, account);
-        freeRecord(index);
+        freeRecord(index, order);
     }
 
     void removeOrder(int index) {

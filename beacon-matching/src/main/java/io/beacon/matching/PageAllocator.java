@@ -58,6 +58,14 @@ public final class PageAllocator {
         }
     }
 
+    /**
+     * Adds 32 MiB in one allocation, which can get huge pages. If another thread takes pages meanwhile, reserveBytes
+     * ends with ever smaller allocations, which cannot.
+     */
+    public void addLargeSlab() {
+        addSlab(MAX_SLAB_PAGE_COUNT);
+    }
+
     public synchronized long getFreeBytes() {
         return (long) freePageCount * PAGE_LENGTH;
     }

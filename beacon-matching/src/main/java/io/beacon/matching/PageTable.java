@@ -38,10 +38,12 @@ class PageTable {
         store.addTable(this);
     }
 
-    /** index must be in a page of the table; it is not checked. */
+    /**
+     * A wrong link never yields the memory of another table or pair. An index beyond the array throws, and one in its
+     * unused part yields an address below PAGE_LENGTH, which is not mapped.
+     */
     final long getAddress(int index) {
-        return NativeMemory.getElement(addresses, index >>> PAGE_NUMBER_SHIFT)
-                + ((long) (index & (LINES_PER_PAGE - 1)) << LINE_SHIFT);
+        return addresses[index >>> PAGE_NUMBER_SHIFT] + ((long) (index & (LINES_PER_PAGE - 1)) << LINE_SHIFT);
     }
 
     final long getPageAddress(int pageNumber) {

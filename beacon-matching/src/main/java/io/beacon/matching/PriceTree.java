@@ -313,7 +313,7 @@ final class PriceTree {
             int oldRoot = root;
             root = getInt(nodes.getAddress(oldRoot) + SLOT_CHILD);
             height--;
-            nodes.freeRecord(oldRoot);
+            nodes.freeRecord(oldRoot, nodes.getAddress(oldRoot));
         }
     }
 
@@ -339,7 +339,7 @@ final class PriceTree {
         if (slotHeight == 1) {
             freeLeaf(getInt(slot + SLOT_CHILD));
         } else {
-            nodes.freeRecord(getInt(slot + SLOT_CHILD));
+            nodes.freeRecord(getInt(slot + SLOT_CHILD), getChild(slot));
         }
         removeSlot(slot);
     }

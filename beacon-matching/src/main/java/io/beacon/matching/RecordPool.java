@@ -48,8 +48,10 @@ class RecordPool extends PageTable {
         return index;
     }
 
-    void freeRecord(int index) {
-        NativeMemory.putInt(getWritableAddress(index), firstFreeIndex);
+    /** record is the address of index. */
+    void freeRecord(int index, long record) {
+        prepareLineWrite(index);
+        NativeMemory.putInt(record, firstFreeIndex);
         firstFreeIndex = index;
     }
 

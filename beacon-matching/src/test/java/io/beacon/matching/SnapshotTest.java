@@ -157,6 +157,21 @@ class SnapshotTest {
         assertRejected(PAIR_ID, List.of(newerVersion), "version differs: expected=2, actual=3");
     }
 
+    /** The checksums cannot detect memory that was damaged before it was encoded. */
+    @Test
+    void shouldThrowAtLinkBeyondPageTable() throws SnapshotException {
+        PairState state = createState(0);
+        Journals.applyUntil(state, createSparseJournal(100), 50);
+        OrderBook book = state.getBook();
+        long order = book.getAddress(book.getBestOrder(EntryRecord.BUY));
+        NativeMemory.putInt(order + OrderRecord.NEXT_IN_LEVEL, 1 << 20);
+        OrderBook loadedBook = Snapshots.loadState(PAIR_ID, allocator, Snapshots.encodeState(state))
+                .getBook();
+
+        assertThatThrownBy(() -> loadedBook.removeOrder(loadedBook.getBestOrder(EntryRecord.BUY)))
+                .isInstanceOf(IndexOutOfBoundsException.class);
+    }
+
     @Test
     void shouldRejectCallsOutOfOrder() {
         PairState state = createState(2_000);
