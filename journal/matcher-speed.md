@@ -114,7 +114,7 @@ four dependent loads and a bounds check, whose traps made the JIT spill most val
 | A handler class per command, so that each is compiled alone, with a lookup pass for sessions and hashes | `SMALL` 0.99 to 1.12 | handlers only |
 | Removing that pass again | `SMALL` 0.85 to 0.91 | yes |
 | An off-heap page table without bounds checks | `SMALL` 0.89 to 0.99 | no; its growth takes page faults |
-| The same on the heap, with a null check so that the JIT adds no barriers | `SMALL` 0.89 to 1.01 of the previous row | yes |
+| The same on the heap, with a null check so that the JIT adds no barriers | `SMALL` 0.89 to 1.01 of the previous row | until the [third round](#the-page-tables-bounds-check) |
 | A three-operation tag search, with no tag of 1 | `SMALL` 0.92 to 1.01 | yes |
 | Hash the entry's `accountId` without waiting for the session | `SMALL` 0.91 to 0.95 | yes |
 | Skip the directory of an index with one page | `SMALL` 0.99 to 1.01 | yes |
@@ -171,3 +171,68 @@ The worker is busy 94% of the time, at 255 to 330 ns per entry. The feed's reade
 each of the first 2.5M entries, which include the JIT's warm-up and the index's growth, and then 190 to 260 ns. A third of that
 is waiting for prefetched lines, which Java cannot overlap with other work because it has no prefetch instruction. Writing
 outcomes to a private queue and copying them in bulk gained nothing, and neither did the nodes' trap limits.
+
+## Third round
+
+Neither goal was reached: replay stays near 3M entries/s, and the small book near 1.15 times exchange-core.
+
+### What limits a replay
+
+The journals are "large" (17.3M entries, 2.1M orders) and "small" (12.5M entries, 9,000 orders).
+
+| Stage | ns per entry |
+|---|---|
+| The matcher's worker, which is busy for 85 to 94% of the run | 260 to 460 (large), 190 to 265 (small) |
+| The receiving thread, under a profiler | 250 (large), 190 (small) |
+| Reading and decoding the feed's blocks, measured alone | 100 to 120 per outcome |
+| Reading the journal's archive, measured alone | 40 to 60 |
+
+The worker waited at most 0.2 s for entries or for the feed. Connecting takes 0.15 s, and the JIT's warm-up about 0.25 s.
+Alone, on entries from a file, the same matcher took 190 to 420 ns (large) and 150 to 270 ns (small), depending on the minute.
+The host's load thus decides more than any change below, and only its best minutes allow 200 ns. In a two-thread model,
+entries and outcomes that cross cores cost 25 to 45 ns. A fifth of the large journal's time is in the prefetcher's loads.
+
+### Attempts
+
+The method is that of the first round, in 1 to 8 JVMs per figure. Differences under 3% are noise.
+
+| Change | Time, relative to the version without it | Kept |
+|---|---|---|
+| Load a group's entries in their own pass | Large 0.95 to 1.00; small 0.97 to 0.99 | yes, unless only sessions are prefetched |
+| Free an order by its known address | `SMALL` 0.96 to 0.99 | yes |
+| Grow a replay's state only in 32 MiB slabs | Large 0.95 to 0.99, against a model of the old slab sizes | yes |
+| Align those slabs to 2 MiB | Large 0.97 to 1.01 | no |
+| Reuse the prefetcher's locators until the index splits | Large 0.93 to 1.01; `SMALL` 0.98 to 1.02 | no; prefetching would affect results |
+| Find the order's candidate before the dispatch | `SMALL` 0.95 to 0.98 alone, about 1.00 with the kept changes | no |
+| In a small book, never skip the level on a removal | `SMALL` 0.97 to 0.98 | no; it needs a size threshold |
+| A session cache of addresses; no lookup of a session's own account | `SMALL` 0.97 to 1.06; 0.96 to 1.02 | no |
+| A level cache of 8-byte entries; a larger one; a branch-free lookup | Small 0.96 to 1.04; large 1.03 to 1.06 | no |
+| 8,192 empty levels; groups of 48; groups of 256 | Small 0.96 to 1.03; large 1.07; large 0.98 | no |
+| No prefetching below 12 MiB | Small 0.91, but 0.93 to 0.99 with retained outcomes | no |
+| Load a maker's neighbors and bucket together | Large 0.96 to 1.03 | no |
+| Compare on the worker; a private outcome queue; huge pages for the queues | 0.93 to 1.08 in the two-thread model | no |
+| Batches of 8,192 entries; a queue of 262,144 published outcomes | Within the noise of whole replays | no |
+| Decode the feed's columns through array views | 0.80 to 0.84 of a stage that does not limit | no |
+
+Whole replays, alternating, in M entries/s. The host slowed both versions in the third pair. They show no difference.
+
+| Journal | Before | After |
+|---|---|---|
+| Large | 2.3, 2.6, 1.0 | 2.8, 2.4, 1.4 |
+| Small | 3.7, 2.7, 2.3 | 2.9, 2.9, 1.1 |
+
+### The page table's bounds check
+
+No journal entry can produce an index: its fields are hashed or masked, and the comparison with the reference includes
+entries of random bytes. Damage to an encoded snapshot fails a checksum. But memory that was damaged before encoding gets
+valid checksums, and a wrong link then read outside the page table and wrote through the result, possibly into another pair.
+
+| Option | `SMALL` | Kept |
+|---|---|---|
+| An ordinary array access | 1.01 to 1.05 | yes |
+| Mask the page number | 1.05 to 1.08, and it hides the error | no |
+| Check against the page count | About 3% more than the array access | no |
+| Validate links when loading | Not built: a tree node's kind is known only from a walk of the tree | no |
+
+With the kept changes, the time is 0.98 to 1.04 of the previous version's on `SMALL`, 0.99 to 1.01 on `SMALL_MANY_ACCOUNTS`,
+and 0.96 to 1.04 on both journals. A wrong link within the table, or a wrong slot count, is still not detected.
