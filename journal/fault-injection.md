@@ -73,3 +73,9 @@ it. Ending every command at its first refusal was rejected, because it would hid
 extracts of `crash`, at 217,000 and 239,000 commands/s, every order was accepted, and the recovery took 1,303 and 1,212 ms. A third,
 confined to 12 cores, had 155,000 refusals and took 2,589 ms. None had an infinite latency, so the cause is deduced from the code;
 `shouldEndTheRecoveryFromAGatewayFaultAtARefusal` reproduces it.
+
+A review found that this alone can hide an outage. If a gateway refuses every attempt for 5 s, each command within 7 ms, no
+command counts for more than 7 ms. The recovery therefore also lasts from the fault to the last such refusal, 5,007 ms in
+`shouldCountTheTimeForWhichAGatewayRefusesEveryAttempt`. A backlog that is refused once after a resume still gives a finite
+figure. The run with the infinite figure was not kept, so which of the two cases it was is unknown. In either case it had a
+command that was never accepted, and so an infinite latency.

@@ -152,7 +152,9 @@ public final class ReportBuilder {
                 statistics.resultDelays.mergeBuckets(isInInterval).getPercentileMillis(100);
         if (fault.fault().role == Fault.Victim.GATEWAY && maxDelayMillis != null) {
             // The other gateways keep delivering each pair's results, so only the commands' delays show the outage.
-            recoveryMillis = Math.max(recoveryMillis, maxDelayMillis);
+            // A refusal is not a result: the outage lasts while commands are refused in every attempt.
+            int refusingMillis = statistics.findLastNeverAcceptedMillis(endMillis) - startMillis;
+            recoveryMillis = Math.max(recoveryMillis, Math.max(maxDelayMillis, refusingMillis));
         }
         return new Report.FaultResult(
                 fault.fault().role.getLabel(),

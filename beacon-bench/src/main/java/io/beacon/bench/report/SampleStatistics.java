@@ -2,6 +2,7 @@ package io.beacon.bench.report;
 
 import io.beacon.bench.scenario.Population;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,9 @@ final class SampleStatistics {
     long resultCountInRun;
     long rejectedCount;
 
+    /** The milliseconds with the first refusal of a command that was never accepted. */
+    private final BitSet neverAcceptedRefusalMillis = new BitSet();
+
     private final long durationMicros;
     private final List<List<PairWindow>> windowsByPair;
     private final Int2ObjectHashMap<ResultGaps> gapsByPair = new Int2ObjectHashMap<>();
@@ -83,6 +87,11 @@ final class SampleStatistics {
         return gapsByPair.computeIfAbsent(pairIndex, ignored -> new ResultGaps());
     }
 
+    /** Returns the last time up to endMillis at which a command that was never accepted had its first refusal, or -1. */
+    int findLastNeverAcceptedMillis(int endMillis) {
+        return neverAcceptedRefusalMillis.previousSetBit(endMillis);
+    }
+
     Group getGroup(Population population) {
         return Objects.requireNonNull(groups.get(population));
     }
@@ -94,9 +103,12 @@ final class SampleStatistics {
         all.recordSample(sample);
         getGroup(sample.population).recordSample(sample);
         sendLags.recordMicros(sample.intendedMicros, sample.sendLagMicros);
-        resultDelays.recordMicros(
-                sample.intendedMicros,
-                sample.refused && !sample.isAccepted() ? sample.refusalMicros : sample.latencyMicros);
+        if (sample.refused && !sample.isAccepted()) {
+            resultDelays.recordMicros(sample.intendedMicros, sample.refusalMicros);
+            neverAcceptedRefusalMillis.set((int) ((sample.intendedMicros + sample.refusalMicros) / 1000));
+        } else {
+            resultDelays.recordMicros(sample.intendedMicros, sample.latencyMicros);
+        }
         if (sample.cancel) {
             cancelLatencies.recordMicros(sample.intendedMicros, sample.latencyMicros);
         }

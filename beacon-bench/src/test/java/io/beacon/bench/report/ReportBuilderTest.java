@@ -117,9 +117,7 @@ class ReportBuilderTest {
     /** The gateway's sessions wait for 1.2 s, and some of their commands are then refused in every attempt. */
     @Test
     void shouldEndTheRecoveryFromAGatewayFaultAtARefusal() throws IOException {
-        Fault fault = new Fault();
-        fault.role = Fault.Victim.GATEWAY;
-        faults.add(new RunRecord.InjectedFault(fault, "gateway-0", "none", false, 3.0, List.of(1)));
+        addGatewayFault(3.0);
 
         Report report = buildReport(millis -> switch (millis) {
             case 3010 -> 1_200_000;
@@ -129,6 +127,23 @@ class ReportBuilderTest {
 
         assertThat(report.faults().get(0).recoveryMs()).isCloseTo(1200, withinPercentage(1));
         assertThat(report.faults().get(0).maxLatencyMs()).isInfinite();
+    }
+
+    /** For 5 s one gateway refuses every attempt within 7 ms, while the other delivers results. */
+    @Test
+    void shouldCountTheTimeForWhichAGatewayRefusesEveryAttempt() throws IOException {
+        addGatewayFault(3.0);
+
+        Report report = buildReport(
+                millis -> millis >= 3000 && millis <= 8000 && millis % 2 == 0 ? Sample.INFINITE_MICROS : 100);
+
+        assertThat(report.faults().get(0).recoveryMs()).isEqualTo(5007);
+    }
+
+    private void addGatewayFault(double atSeconds) {
+        Fault fault = new Fault();
+        fault.role = Fault.Victim.GATEWAY;
+        faults.add(new RunRecord.InjectedFault(fault, "gateway-0", "none", false, atSeconds, List.of(1)));
     }
 
     private void addFault(double atSeconds, int pairId) {
