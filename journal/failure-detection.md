@@ -52,6 +52,10 @@ session while it reconnected, and had to join the election again, which may take
 The acting leader waits for the session timeout, and uses the leader's failure detector. It therefore orders only what a new
 leader could have ordered at that time with a working ZooKeeper. Takeovers now also continue without a ZooKeeper quorum.
 
+A review found that the first coordinator was chosen even if it heard no partition. It could order nothing, and the others
+deferred to it for as long as the cut lasted. Such a coordinator now reports `ISOLATED`: it counts toward the majority, but is
+not chosen. `shouldChooseTheNextCoordinatorWhenTheActingLeaderHearsNoPartition` fails without that.
+
 ## Stored state
 
 ZooKeeper holds intent, never ownership: the highest reported epoch wins. Three things that look like coordinator state

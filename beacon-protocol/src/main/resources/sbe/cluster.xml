@@ -22,11 +22,13 @@
       <validValue name="FALSE">0</validValue>
       <validValue name="TRUE">1</validValue>
     </enum>
-    <!-- MISSING: no LEADING status has arrived for the ZooKeeper session timeout. -->
+    <!-- MISSING: no LEADING status has arrived for the ZooKeeper session timeout. ISOLATED: the same, and the
+         sender cannot order takeovers, because it hears no partition or is in its grace period. -->
     <enum name="LeaderContact" encodingType="uint8">
       <validValue name="LEADING">0</validValue>
       <validValue name="HEARD">1</validValue>
       <validValue name="MISSING">2</validValue>
+      <validValue name="ISOLATED">3</validValue>
     </enum>
     <enum name="SubscriptionRejection" encodingType="uint8">
       <validValue name="WRONG_EPOCH">0</validValue>

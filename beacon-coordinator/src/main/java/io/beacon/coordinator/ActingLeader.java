@@ -32,8 +32,7 @@ final class ActingLeader {
     }
 
     void broadcastStatus(CoordinatorClient coordinators, boolean leading) {
-        LeaderContact contact = isLeaderMissing() ? LeaderContact.MISSING : LeaderContact.HEARD;
-        message.beginMessage(new LeaderStatusEncoder()).contact(leading ? LeaderContact.LEADING : contact);
+        message.beginMessage(new LeaderStatusEncoder()).contact(leading ? LeaderContact.LEADING : getOwnContact());
         coordinators.broadcast(message.getBuffer(), message.getLength());
     }
 
@@ -58,16 +57,33 @@ final class ActingLeader {
         return context.clock.hasElapsed(context.leaderHeardNanos, context.settings.zookeeperSessionTimeoutMillis());
     }
 
-    /** Returns whether this is the first of a majority of coordinators that hear no leader. */
-    private boolean isChosen() {
-        List<Member> coordinators = context.fileCatalog.getMembers(Role.COORDINATOR);
-        List<Member> voters =
-                coordinators.stream().filter(this::reportsMissingLeader).toList();
-        return voters.size() > coordinators.size() / 2 && voters.get(0).index() == context.member.index();
+    private LeaderContact getOwnContact() {
+        if (!isLeaderMissing()) {
+            return LeaderContact.HEARD;
+        }
+        return context.failures.isViewReliable() ? LeaderContact.MISSING : LeaderContact.ISOLATED;
     }
 
-    private boolean reportsMissingLeader(Member coordinator) {
+    /** Returns whether a majority of coordinators hears no leader, and this is the first of them that is not isolated. */
+    private boolean isChosen() {
+        List<Member> coordinators = context.fileCatalog.getMembers(Role.COORDINATOR);
+        int voteCount = 0;
+        Member chosen = null;
+        for (Member coordinator : coordinators) {
+            LeaderContact contact = getReportedContact(coordinator);
+            if (contact == LeaderContact.MISSING || contact == LeaderContact.ISOLATED) {
+                voteCount++;
+            }
+            if (contact == LeaderContact.MISSING && chosen == null) {
+                chosen = coordinator;
+            }
+        }
+        return voteCount > coordinators.size() / 2 && chosen != null && chosen.index() == context.member.index();
+    }
+
+    /** Returns null if the coordinator is not running. */
+    private @Nullable LeaderContact getReportedContact(Member coordinator) {
         NodeView node = context.view.findNode(Role.COORDINATOR.getCode(), coordinator.index());
-        return node != null && node.leaderMissing && context.failures.isRunning(node);
+        return node != null && context.failures.isRunning(node) ? node.leaderContact : null;
     }
 }

@@ -161,7 +161,7 @@ final class NodeConnections {
                 context.leaderHeardNanos = context.clock.getNanos();
             }
             if (node != null) {
-                node.leaderMissing = contact == LeaderContact.MISSING;
+                node.leaderContact = contact;
             }
         }
 

@@ -1,6 +1,7 @@
 package io.beacon.coordinator;
 
 import io.beacon.cluster.Member;
+import io.beacon.protocol.codec.LeaderContact;
 import io.beacon.runtime.Connection;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ class NodeView {
     long heartbeatNanos = RunClock.NEVER;
     long catalogVersion;
     /** What a coordinator last reported. */
-    boolean leaderMissing;
+    LeaderContact leaderContact = LeaderContact.HEARD;
 
     @Nullable
     String notReadyReason;

@@ -1,0 +1,81 @@
+package io.beacon.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** All durations are simulated time. */
+class ActingLeaderTest {
+    /** The store elects nobody, as while ZooKeeper replaces its own leader. The old leader still hears an owner. */
+    @Test
+    void shouldTakeOverWithoutTheStoreWhenTheLeaderIsInAMinority() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(30);
+        List<String> minority = List.of(cluster.findLeaderName(), "partition-0");
+        cluster.ensemble.setAvailable(false);
+        for (Member member : cluster.fileCatalog.members()) {
+            if (!minority.contains(member.host())) {
+                minority.forEach(host -> cluster.world.getNetwork().cut(host, member.host()));
+            }
+        }
+
+        cluster.runMillis(1_200);
+        assertThat(cluster.getOwnerIds(1, 2, 3)).containsOnly(0);
+        cluster.runMillis(800);
+        assertThat(cluster.getOwnerIds(1, 2, 3)).containsOnly(1, 2);
+    }
+
+    @Test
+    void shouldOrderNoTakeoverOfRunningOwnersWithoutALeader() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(31);
+        cluster.ensemble.setAvailable(false);
+        cluster.runMillis(20_000);
+
+        assertThat(cluster.findLeaderName()).isNull();
+        assertThat(cluster.takeoverOrders).isEmpty();
+    }
+
+    /** The first follower hears neither the leader nor an owner, but the other follower hears the leader. */
+    @Test
+    void shouldOrderNoTakeoverFromAFollowerThatAloneMissesTheLeader() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(32);
+        String leaderName = cluster.findLeaderName();
+        String followerName = leaderName.equals("coordinator-0") ? "coordinator-1" : "coordinator-0";
+        cluster.world.getNetwork().cut(followerName, leaderName);
+        cluster.world.getNetwork().cut(followerName, "partition-0");
+        cluster.runMillis(20_000);
+
+        assertThat(cluster.takeoverOrders).isEmpty();
+    }
+
+    /** The last status of a failed coordinator must not keep it chosen. */
+    @Test
+    void shouldChooseTheNextCoordinatorWhenTheActingLeaderFailsWithAnOwner() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(33);
+        cluster.ensemble.setAvailable(false);
+        cluster.runMillis(5_000);
+        cluster.getProcess("coordinator-0").kill();
+        cluster.getProcess("partition-0").kill();
+        cluster.runMillis(1_000);
+
+        assertThat(cluster.findLeaderName()).isNull();
+        assertThat(cluster.getOwnerIds(1, 2, 3)).containsOnly(1, 2);
+    }
+
+    /** The acting leader still hears the other coordinators, but can order nothing. */
+    @Test
+    void shouldChooseTheNextCoordinatorWhenTheActingLeaderHearsNoPartition() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(34);
+        cluster.ensemble.setAvailable(false);
+        for (Member partition : cluster.fileCatalog.getMembers(Role.PARTITION)) {
+            cluster.world.getNetwork().cut("coordinator-0", partition.host());
+        }
+        cluster.runMillis(5_000);
+        cluster.getProcess("partition-0").kill();
+        cluster.runMillis(1_000);
+
+        assertThat(cluster.getOwnerIds(1, 2, 3)).containsOnly(1, 2);
+    }
+}
