@@ -82,26 +82,14 @@ final class CheckpointSchedule {
      * serves orders there. Returns the checkpoint sequence from which the target counts its interval.
      */
     long planFinalStore() {
-        finalStorePlanned = isDue(MAX_INTERVAL_FACTOR) && !context.finalStoresByPairId.containsKey(definition.pairId());
+        finalStorePlanned = isDue(MAX_INTERVAL_FACTOR) && !context.finalCheckpoints.isStoring(definition.pairId());
         return finalStorePlanned ? state.getAppliedSequence() : newestSequence;
     }
 
     /** Starts the store that {@link #planFinalStore} planned, if any. It continues after the pair is released. */
     void startFinalStore() {
-        int pairId = definition.pairId();
         if (finalStorePlanned && state.isBetweenEntries() && !state.hasOpenSnapshot()) {
-            context.finalStoresByPairId.put(
-                    pairId,
-                    context.checkpoints.storeCheckpoint(
-                            definition, state.freeze(), stored -> context.finalStoresByPairId.remove(pairId)));
-        }
-    }
-
-    /** A pair that stayed here as a standby may return, and migrate again, before its final store has ended. */
-    void cancelFinalStore() {
-        Environment.Cancellable store = context.finalStoresByPairId.remove(definition.pairId());
-        if (store != null) {
-            store.cancel();
+            context.finalCheckpoints.startStore(definition, state.freeze());
         }
     }
 

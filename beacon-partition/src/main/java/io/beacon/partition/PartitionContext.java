@@ -18,7 +18,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The services that all pairs of one partition process share. */
@@ -44,9 +43,7 @@ final class PartitionContext {
     final MemoryReserve memory;
     final Worker snapshotWorker;
     final CheckpointClient checkpoints;
-    /** The pairs that have left this partition and whose last checkpoint here is still being stored. */
-    final Int2ObjectHashMap<Environment.Cancellable> finalStoresByPairId = new Int2ObjectHashMap<>();
-
+    final FinalCheckpoints finalCheckpoints;
     final CoordinatorClient coordinators;
     final List<JournalProbe> journalProbes = new ArrayList<>();
 
@@ -76,6 +73,7 @@ final class PartitionContext {
         memory.reserveQueues(entryPool, outcomePool);
         snapshotWorker = environment.createWorker("migration-snapshot");
         checkpoints = new CheckpointClient(environment, catalog, allocator);
+        finalCheckpoints = new FinalCheckpoints(checkpoints);
         coordinators = new CoordinatorClient(environment, catalog, member, incarnation, coordinatorListener);
         for (int group = 0; group < catalog.getJournalGroupCount(); group++) {
             journals.add(new JournalClient(environment, catalog, group, journalSettings));

@@ -172,7 +172,7 @@ final class SourceMigration implements ConnectionHandler {
             // A slice includes the page copies that the open snapshot causes.
             report.snapshotMaxPauseNanos = Math.max(report.snapshotMaxPauseNanos, pauseNanos);
         } else if (freezePending && pair.replica.state.hasOpenSnapshot()) {
-            pair.replica.checkpoints.cancelFinalStore();
+            context.finalCheckpoints.cancelStore(pair.getPairId());
         } else if (freezePending) {
             progressNanos = context.getNanos(); // Waiting for the end of a large command is not the target's failure.
             pair.replica.runBetweenEntries(() -> startSnapshot(target));

@@ -101,8 +101,9 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     }
 
     /**
-     * Makes later internal and outgoing connections read 256 KiB per iteration instead of 4 MiB. It suits a thread that does much work
-     * per byte, where one connection's backlog would delay the others. See journal/overload.md.
+     * Makes later internal and outgoing connections read 256 KiB per iteration instead of 4 MiB. It suits a
+     * thread that does much work per byte, where one connection's backlog would delay the others. See
+     * journal/overload.md.
      */
     public void shortenBulkReads() {
         loop.requireOwnThread();

@@ -65,8 +65,9 @@ final class ChunkSender {
         long busyNanos = environment.getBusyNanos();
         pollIntervalNanos = Math.max(busyNanos - lastPollBusyNanos, pollIntervalNanos - pollIntervalNanos / 4);
         lastPollBusyNanos = busyNanos;
-        double scaledBytes = Math.min(pollIntervalNanos * POLL_LIMIT_BYTES_PER_NANO, MAX_POLL_LIMIT_BYTES);
-        int limitBytes = Math.max(MIN_POLL_LIMIT_BYTES, (int) scaledBytes);
+        int scaledBytes = (int) Math.min(pollIntervalNanos * POLL_LIMIT_BYTES_PER_NANO, MAX_POLL_LIMIT_BYTES);
+        boolean saturated = scaledBytes > MIN_POLL_LIMIT_BYTES;
+        int limitBytes = saturated ? scaledBytes : MIN_POLL_LIMIT_BYTES;
         int sentBytes = 0;
         while (sentBytes < limitBytes) {
             int length = sendFragment();
@@ -75,7 +76,7 @@ final class ChunkSender {
             }
             sentBytes += length;
         }
-        if (sentBytes > 0 && limitBytes == MIN_POLL_LIMIT_BYTES) {
+        if (sentBytes > 0 && !saturated) {
             // The pollers after this one must not delay the fragments, or the delay would count as queueing. A
             // saturated thread leaves the write to the end of the round, where another thread can make it.
             connection.flush();
