@@ -10,6 +10,7 @@ import io.beacon.runtime.NettyEnvironment;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,10 +36,13 @@ public final class LoadGenerator implements LoadSource {
     private final List<Hosted<LoadShard>> shards = new ArrayList<>();
     private final List<Hosted<StreamRecorder>> recorders = new ArrayList<>();
     private final Placement placement;
+    private final Path historyDirectory;
     private final Path sampleDirectory;
+    private final BackgroundSync backgroundSync = new BackgroundSync();
 
     public LoadGenerator(Placement placement, Path historyDirectory, Path sampleDirectory) throws IOException {
         this.placement = placement;
+        this.historyDirectory = historyDirectory;
         this.sampleDirectory = sampleDirectory;
         history = HistoryFile.create(historyDirectory, placement.processIndex(), placement.processCount());
     }
@@ -91,6 +95,9 @@ public final class LoadGenerator implements LoadSource {
                                 samples::appendSample);
                     }));
         }
+        backgroundSync.addFiles(historyDirectory);
+        backgroundSync.addFiles(Files.createDirectories(sampleDirectory));
+        backgroundSync.start();
     }
 
     @Override
@@ -177,7 +184,8 @@ public final class LoadGenerator implements LoadSource {
     @Override
     public void close() throws IOException {
         environments.forEach(NettyEnvironment::close);
-        try (history) {
+        try (backgroundSync;
+                history) {
             for (SampleFile samples : sampleFiles) {
                 samples.close();
             }
