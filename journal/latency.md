@@ -146,6 +146,20 @@ shards and 12 load threads did not help (p99 15 to 22 in most seconds), since th
 still pass Netty's pipeline, about 14% of a shard's time. Bypassing it means sharing the engine's state with `SslHandler`, and was
 not built.
 
+## The first cutover
+
+In seven runs of `slice`, the first cutover's p99 was 7.6 to 11.6 ms and the second's 4.4 to 7.9, although the second has five
+times the rate. A class loading log showed the cause: all three journal replicas loaded two codecs just before the seal and
+linked a lambda at the new epoch's first append, for 2.2 to 2.7 ms each time. Partitions warm up; journals do not.
+
+| Option | Result |
+|---|---|
+| Run the partitions' warm-up in journals | Not built: it needs the port of the checkpoint server, and delays a restart |
+| **Link the order path's classes at the start (`ClassPreloader`), link that lambda at a pair's first epoch, and compile string concatenation without `invokedynamic`** | No class loads around a cutover. The first one's p99 was 6.2, 6.2 and 6.5 ms, and 11.1 on a busier host |
+
+The three parts were not measured separately. A partition's first checkpoint still links six lambdas, because the warm-up has
+no port for a checkpoint server.
+
 ## Baseline
 
 The tag `baseline` is commit ede98f0, the first on which the whole test suite and the demo were run and passed. It has

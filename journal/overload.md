@@ -97,3 +97,44 @@ At C = 1.4M/s, nine runs gave `colocated` 17 to 129 ms, with a median of 43. A l
 15 to 60 ms after the cutover, nearly all of it in reads: one partition's link could deliver 4 MiB, or 36,000 outcomes, per
 round. With 256 KiB, five runs gave 17 to 66 ms, with a median of 23. In both series the worst run was the first on a new
 VM. The logged one also had journal event loops that stalled for 140 to 155 ms; first-touch page faults are the suspect.
+
+## The storm after the cutover
+
+A probe recorded every event loop iteration over 12 ms, with its CPU time and its kernel and Java stacks. It is not in the
+repository. Rows are single runs of `choke` on a contended host, and each adds to the one above.
+
+| Change | Longest gateway iteration, ms | `colocated` worst second | Adopted |
+|---|---|---|---|
+| None | 39, and a journal's event loop 86 | 71 | |
+| A journal touches its batch buffers at the start, and a worker its entry memory. Only short reads earn extra reads. Load threads read at most 256 KiB per connection | 49; no journal stall | 90 | yes |
+| Pools reuse objects in allocation order (`ObjectPool`) | under 15; 17 and 27 in two more runs | 44; 40 and 111 | yes |
+
+- **The journal's stall** was its batch buffer doubling on the event loop: 86 ms of first-touch page faults. It has not
+  recurred.
+- **Extra reads** were granted by elapsed time, so four busy connections of a shard earned them for each other. That was my
+  guess for the long iterations, and the second row shows that it was not their main cause. It stays because it removes a
+  feedback loop; its own gain is not established.
+- **The cause** was in the profile: over half of a gateway's time, and 36% of a load thread's, went to cache misses on pooled
+  objects. A free list shuffles them, and a backlog of 50 ms exceeds the cache. Overload therefore raised the cost per
+  command, which prolonged the overload.
+
+Two more attempts were not kept.
+
+| Attempt | Result |
+|---|---|
+| Refuse after 20 ms instead of 50 while the credits are reduced | Idle VM, alternating: first answer at the cutover 78, 78 and 76 ms, against 79, 83, 95 and 79. A refusal waits behind its session's cancels, and the hot pair's share of the source is about its cancel rate. |
+| Double the credits after a period without a backlog, and scale their minimum with the commit latency | No gain in one pair of runs. A trace showed the small pairs' credits at their maximum nearly throughout. |
+
+**What remains.** On an idle VM with a quiet host, eight runs of these variants gave `colocated` 14 to 37 ms. The first run on a
+new VM gave 65 and 219, and the second 83 and 28. In those, the vCPUs waited 25 to 71 s for the host instead of under 6, and
+slow iterations were runnable threads without a core. `choke` keeps about 24 of the 32 cores busy, a third of them in the load
+generator, so it has no slack for that.
+
+The hot pair's first answer stays near 80 ms at the cutover. Its queue at the gateways is full from the overload before, and
+only refusing cancels, or favouring the hot pair over the others, would empty it sooner.
+
+## Reduced credits wait for no outcome
+
+In `flood`, the credits fell during the first scan, but gateways learned of it only with the next outcome, after that scan.
+The first reduction is now sent at once. The worst second of the traders on that pair fell from 426 to 230 ms, in one run
+each. The rest is the scans that arrive during the 8,000 work units of detection.

@@ -84,3 +84,23 @@ The longest gap in results after a replica was killed was 21 to 28 ms, 17 to 28 
 with both changes. The longest latency of a second without any fault was 18 to 57 ms in those runs, so they show no effect
 of either the fault or the changes on it.
 In a later run of `failover` (seed 663160788), the gap was 12 ms.
+
+## The kernel's writeback of a history
+
+One `slice` run stalled for up to 0.4 s outside its migrations. Its logs were lost, and I suspected a
+regression. Seven more runs with a stall probe, whose output was deleted after each, had a worst second of 9 to 15 ms.
+
+They did show 1.1 GB of dirty pages per run: the load generator never synced its history. This VM writes dirty pages after
+600 s, and the stalled run was the sixth in a row, about that long after the first. Syncing 1.2 GB of dirty data during a
+`slice` reproduced the pattern: all three replicas' syncs took 0.3 to 0.5 s, in the block layer's writeback throttle, and the
+hot pair's worst second was 1.1 s. That makes it the likely cause, not a proven one. With the usual expiry of 30 s, a run
+would meet its own history.
+
+`BackgroundSync` now syncs the history and the samples in steps of 512 KiB.
+
+| Alternating, ms | With it | Without |
+|---|---|---|
+| `slice`, worst second | 10.8 (vCPU wait 33 s), 7.3 | 10.4, 7.2 |
+| `choke`, `colocated` worst second | 14, 14 | 15, 18 |
+
+The journal cannot protect itself from another program's writeback, so it needs a disk without large writers.

@@ -122,7 +122,8 @@ load, the socket's receive queue reached 2.7 MB. Three alternating runs each:
 | The connections share one more read every 2 ms, and save up to 16 (chosen) | 578, 614, 268; none refused | 602, 655, 299 |
 
 A limit per connection that grows with the round was rejected without a run: with several flooding clients, longer rounds
-would allow more reads, which lengthen the rounds.
+would allow more reads, which lengthen the rounds. The shared reads had a weaker form of that feedback, and are
+[now earned by short reads](overload.md#the-storm-after-the-cutover) instead of time.
 
 The hot pair's stream was also recorded on the machine of its most active session, which received 38 MB/s against 12 for
 the others. The last generator now records it.
