@@ -52,6 +52,7 @@ Another model read the changes after commit 8ce7b13.
 |---|---|
 | A gateway fault's `recovery_ms` ended at a command's first refusal, so seconds of refusals counted as milliseconds. | It lasts [until the last such refusal](fault-injection.md#recovery-after-a-gateway-fault). |
 | An acting leader that heard no partition kept the other coordinators from ordering takeovers. | It is [not chosen](failure-detection.md#a-split-that-includes-zookeepers-leader). |
+| A leader and an acting leader on two sides of a split took pairs from each other without end. The independent check found it; this review had missed it. | The acting leader [backs off](failure-detection.md#a-split-that-includes-zookeepers-leader). |
 | `CheckpointSchedule` edited a map in `PartitionContext`. | `FinalCheckpoints` owns the stores that outlive a schedule. |
 | `ChunkSender` inferred saturation from its limit. | The limit follows from a named condition. |
 | `FailoverTest` also tested the acting leader. | `ActingLeaderTest` |

@@ -56,6 +56,16 @@ A review found that the first coordinator was chosen even if it heard no partiti
 deferred to it for as long as the cut lasted. Such a coordinator now reports `ISOLATED`: it counts toward the majority, but is
 not chosen. `shouldChooseTheNextCoordinatorWhenTheActingLeaderHearsNoPartition` fails without that.
 
+The independent check then split the leader, ZooKeeper and two partitions from the other coordinators and partitions, with
+the journal reachable from both sides. The leader and the acting leader took every pair from each other about 8 times per
+second, until the split ended.
+
+| Option | Result |
+|---|---|
+| Partitions report whether they hear a leader | Not built. Those on the acting leader's side hear none. |
+| Never take over a pair that a running partition has lost | Not built. The pair would have no owner if the other side then failed. |
+| Wait from the second such loss, 3 s and doubling | Chosen. In the coordinator's simulated test, one pair has 12 takeovers in 60 s instead of 447. |
+
 ## Stored state
 
 ZooKeeper holds intent, never ownership: the highest reported epoch wins. Three things that look like coordinator state

@@ -23,12 +23,14 @@ final class ActingLeader {
 
     private final CoordinatorContext context;
     private final CoordinatorStore store;
+    private final TakeoverBackoff backoff;
     private final MessageBuffer message = new MessageBuffer();
     private @Nullable OwnershipReconciler ownership;
 
     ActingLeader(CoordinatorContext context, CoordinatorStore store) {
         this.context = context;
         this.store = store;
+        backoff = new TakeoverBackoff(context);
     }
 
     void broadcastStatus(CoordinatorClient coordinators, boolean leading) {
@@ -40,6 +42,7 @@ final class ActingLeader {
     void reconcileOwners(boolean leading) {
         if (leading || !isLeaderMissing() || !isChosen()) {
             ownership = null;
+            backoff.clearDelays();
             return;
         }
         if (ownership == null) {
@@ -50,7 +53,7 @@ final class ActingLeader {
                     context, new ControlState(store, Map.of()), new Placements(context, store, Map.of()));
         }
         // The first placement of a pair needs the stored records.
-        ownership.reconcileOwners(pair -> pair.lastOwner != null);
+        ownership.reconcileOwners(pair -> pair.lastOwner != null && !backoff.checkDelay(pair.lastOwner));
     }
 
     private boolean isLeaderMissing() {

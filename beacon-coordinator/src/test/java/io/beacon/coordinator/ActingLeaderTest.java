@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.protocol.Epochs;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -77,5 +78,45 @@ class ActingLeaderTest {
         cluster.runMillis(1_000);
 
         assertThat(cluster.getOwnerIds(1, 2, 3)).containsOnly(1, 2);
+    }
+
+    /** Each side sees the other's partitions as failed. The journal and the store still answer the leader's side. */
+    @Test
+    void shouldRarelyTakeAPairBackFromALeaderOnTheOtherSideOfASplit() {
+        ScriptedCluster cluster = splitFromLeader(35);
+        int initialTerm = Epochs.getTerm(cluster.getLog(1).epoch);
+        cluster.runMillis(60_000);
+
+        // Two takeovers at the split, and one after each delay of 3, 6, 12 and 24 s; the leader reverses each.
+        assertThat(Epochs.getTerm(cluster.getLog(1).epoch) - initialTerm).isEqualTo(12);
+        assertThat(cluster.getOwnerIds(1, 4, 7)).containsOnly(0);
+    }
+
+    @Test
+    void shouldTakeAPairBackAfterTheOtherSideOfASplitHasFailed() {
+        ScriptedCluster cluster = splitFromLeader(36);
+        cluster.runMillis(2_500);
+        cluster.ensemble.setAvailable(false);
+        cluster.getProcess("partition-0").kill();
+        cluster.runMillis(3_000);
+
+        assertThat(cluster.getOwnerIds(1, 4, 7)).doesNotContain(-1, 0);
+    }
+
+    /** Cuts the leader and partition-0 off from the other coordinators and partitions. */
+    private static ScriptedCluster splitFromLeader(long seed) {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(seed);
+        for (Member partition : cluster.fileCatalog.getMembers(Role.PARTITION)) {
+            cluster.getPartition(partition.index()).detectsFencing = true;
+        }
+        List<String> leaderSide = List.of(cluster.findLeaderName(), "partition-0");
+        for (Role role : List.of(Role.COORDINATOR, Role.PARTITION)) {
+            for (Member member : cluster.fileCatalog.getMembers(role)) {
+                if (!leaderSide.contains(member.host())) {
+                    leaderSide.forEach(host -> cluster.world.getNetwork().cut(host, member.host()));
+                }
+            }
+        }
+        return cluster;
     }
 }

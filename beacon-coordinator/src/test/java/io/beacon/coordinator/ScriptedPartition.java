@@ -65,6 +65,9 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
     boolean takeoversStall;
     boolean refusesMigrations;
     boolean discardsEntries;
+    /** Whether it drops a pair that another partition has taken over, without an order to release it. */
+    boolean detectsFencing;
+
     String notReadyReason;
 
     long reservedBytes;
@@ -142,6 +145,11 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
     @Override
     public void onHeartbeat() {
         migrations.forEach(this::broadcastStatus);
+        if (detectsFencing) {
+            copies.entrySet()
+                    .removeIf(entry -> entry.getValue().role == PairRole.OWNER
+                            && entry.getValue().epoch < cluster.getLog(entry.getKey()).epoch);
+        }
         long nowNanos = environment.getMonotonicNanos();
         double intervalSeconds = (nowNanos - lastReportNanos) / 1e9;
         lastReportNanos = nowNanos;
