@@ -6,6 +6,7 @@ import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.HandoffDecoder;
 import io.beacon.protocol.codec.HandoffEncoder;
+import io.beacon.runtime.TransportTimeouts;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Int2IntHashMap;
@@ -13,9 +14,9 @@ import org.agrona.collections.IntHashSet;
 
 /**
  * Journals GATEWAY_LOST for a gateway that has cancel-on-disconnect sessions on a pair, and for gatewayLossMillis has
- * had no subscription in this epoch or no connection to the pair's owner. Every cutover ends the subscriptions, so only
- * the time without a connection continues in the next epoch. Both times are counted in ticks, so that a pause of this
- * process is not taken for the gateway's absence.
+ * had no connection to the pair's owner. That time continues in the next epoch. A connected gateway without a
+ * subscription first gets the transport's silence timeout, so a stall costs it no more across a cutover than at any other
+ * time. Both times are counted in ticks, so that a pause of this process is not taken for the gateway's absence.
  */
 final class GatewayLossDetector {
     private final PartitionContext context;
@@ -127,8 +128,10 @@ final class GatewayLossDetector {
         if (publisher.isSubscribed(gatewayId)) {
             return;
         }
-        if (Math.max(tickCount, disconnectedTickCounts.get(gatewayId)) * PartitionNode.TICK_NANOS >= timeoutNanos
-                && sequencer.hasCapacity()) {
+        long absentNanos = Math.max(
+                tickCount * PartitionNode.TICK_NANOS - TransportTimeouts.SILENCE_TIMEOUT_NANOS,
+                disconnectedTickCounts.get(gatewayId) * PartitionNode.TICK_NANOS);
+        if (absentNanos >= timeoutNanos && sequencer.hasCapacity()) {
             // The disconnected count stays until the entry is applied, because a seal drops unsequenced entries.
             lastLossSequence = entries.getNextSequence();
             sequencer.enqueueEntries(context.controlEntries.encodeGatewayLost(gatewayId), 0, 1);

@@ -88,6 +88,17 @@ class GatewayLossTest {
         run.verifyRecovery();
     }
 
+    @Test
+    void shouldNotDeclareGatewayLostThatStallsAcrossOneCutover() {
+        gateways.forEach(gateway -> run.injectFault(gateway, NodeFault.PAUSE, 1800 * MILLISECOND));
+
+        assertThat(migrateToNextPartition().isCompleted()).isTrue();
+        run.world.runFor(2 * SECOND);
+
+        assertThat(lossAppendNanos).isEmpty();
+        run.verifyRecovery();
+    }
+
     /** The target has had no connection from the gateway for longer than the timeout, unlike the source. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
