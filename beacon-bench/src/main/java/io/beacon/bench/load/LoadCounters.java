@@ -23,6 +23,9 @@ public final class LoadCounters {
     /** The cause of a recent connection loss, or null. */
     public @Nullable String lastConnectionLoss;
 
+    /** The reason of a recent rejection, or null. */
+    public @Nullable String lastRejection;
+
     /** Why a gateway ended a session permanently, or null. */
     public @Nullable String termination;
 
@@ -36,6 +39,7 @@ public final class LoadCounters {
         refusalCount += other.refusalCount;
         reportCount += other.reportCount;
         lastConnectionLoss = lastConnectionLoss == null ? other.lastConnectionLoss : lastConnectionLoss;
+        lastRejection = lastRejection == null ? other.lastRejection : lastRejection;
         termination = termination == null ? other.termination : termination;
     }
 }

@@ -4,6 +4,7 @@ import io.beacon.bench.scenario.SessionPlan;
 import io.beacon.history.HistoryWriter;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalReason;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,6 +83,9 @@ final class LoadSession {
 
     /** Records an ack or an order report, before {@link #onAck} or {@link #onOrderClosed}. */
     void recordReport(int pairId, int partitionId, long epoch, OutcomeDecoder outcome, long nowNanos) {
+        if (outcome.outcomeType() == OutcomeType.REJECTED) {
+            context.counters.lastRejection = outcome.reason().name();
+        }
         context.reports.recordReport(
                 plan.index(), nowNanos + context.epochOffsetNanos, pairId, partitionId, epoch, outcome);
     }

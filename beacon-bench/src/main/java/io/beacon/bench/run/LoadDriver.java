@@ -102,9 +102,9 @@ final class LoadDriver {
         if (restingCount < plan.getPreloadOrderCount()) {
             throw new IllegalStateException("the preload failed: expectedOrderCount=" + plan.getPreloadOrderCount()
                     + ", acceptedCount=" + restingCount + ", rejectedCount=" + counters.rejectedCount
-                    + ", refusalCount="
+                    + ", rejectionReason=" + counters.lastRejection + ", refusalCount="
                     + counters.refusalCount
-                    + "; check that the pairs are open, and their limits against the flow's prices and quantities");
+                    + "; check that the pairs are open, and their limits against the preload and the flow");
         }
         reportProgress("Preloaded in %.1f s, at %,.0f orders/s", seconds, restingCount / seconds);
     }
