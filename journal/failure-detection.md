@@ -64,7 +64,8 @@ second, until the split ended.
 |---|---|
 | Partitions report whether they hear a leader | Not built. Those on the acting leader's side hear none. |
 | Never take over a pair that a running partition has lost | Not built. The pair would have no owner if the other side then failed. |
-| Wait from the second such loss, 3 s and doubling | Chosen. In the coordinator's simulated test, one pair has 12 takeovers in 60 s instead of 447. |
+| Wait from the second such loss, 3 s and doubling | In the coordinator's simulated test, one pair has 12 takeovers in 60 s instead of 447. But when the leader's partitions lost power 26 s into a real split, trading stalled for the remaining 22 s of the delay. |
+| **The same with a constant 1.5 s** | At most 84 takeovers in that test, whose limit was raised from 12 for this design; it now also requires an owner within 3 s of such a failure after 26 and 120 s. Traders hardly notice a takeover between two running partitions: at 8 per second, no session waited 1 s. |
 
 ## Stored state
 

@@ -8,8 +8,6 @@ import java.util.Map;
  * network split is probably taking it, and the two would otherwise take it from each other several times per second.
  */
 final class TakeoverBackoff {
-    private static final int MAX_DOUBLING_COUNT = 6;
-
     private static final class PairBackoff {
         int lossCount;
         boolean lost;
@@ -25,7 +23,8 @@ final class TakeoverBackoff {
 
     /**
      * Call in each round. Returns true while the pair's takeover must wait. The first loss has no delay, because a failed
-     * handoff or the last order of a deposed leader can cause it. The delay then doubles with each loss.
+     * handoff or the last order of a deposed leader can cause it. The delay does not grow, because the pair has no
+     * owner during it if the other side has failed.
      */
     boolean checkDelay(PairCopy lastOwner) {
         PairBackoff backoff = backoffsByPairId.computeIfAbsent(lastOwner.pair.getId(), pairId -> new PairBackoff());
@@ -36,12 +35,9 @@ final class TakeoverBackoff {
             backoff.lossCount++;
         }
         backoff.lost = lost;
-        if (!lost || backoff.lossCount == 1) {
-            return false;
-        }
-        int doublingCount = Math.min(backoff.lossCount - 1, MAX_DOUBLING_COUNT);
-        long delayMillis = (long) context.settings.zookeeperSessionTimeoutMillis() << doublingCount;
-        return !context.clock.hasElapsed(backoff.lostNanos, delayMillis);
+        return lost
+                && backoff.lossCount > 1
+                && !context.clock.hasElapsed(backoff.lostNanos, context.settings.zookeeperSessionTimeoutMillis());
     }
 
     void clearDelays() {
