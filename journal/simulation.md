@@ -90,3 +90,12 @@ each step beyond the retained range replayed the journal from its start. No resu
 
 With [the fix](feed-storage.md#readers-that-restart-a-regeneration) and no other change, the seed passes: 11 replays in 7 s,
 instead of 34 in 14 s without an end. Seeds 8,100,000 to 8,101,999 passed too.
+
+## A login from a replaced connection
+
+Seeds 9,000,000 to 9,099,999 passed at 7b4b12c. Of 100,000 seeds from 9200000 at 72688e0, seed 9289482 ended a session with
+`SUPERSEDED` although no other client had its key. A gateway's link to the registry's owner was reset with a login in flight,
+and the gateway resent it on a new link. The first copy arrived 235 ms later on the old link, whose end the owner had not
+seen. The client had logged in again meanwhile, so the registry took that copy for a third login. No result was wrong.
+
+An owner now keeps only the newest subscription of each gateway, in either order of arrival (`StaleSubscriptionTest`).

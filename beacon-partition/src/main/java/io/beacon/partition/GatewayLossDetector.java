@@ -93,7 +93,7 @@ final class GatewayLossDetector {
         if (gatewayId == Records.NO_GATEWAY_ID || cursor != Records.NEWEST_CURSOR) {
             return true;
         }
-        publisher.rejectGatewaySubscriptions(gatewayId);
+        publisher.rejectGatewaySubscription(gatewayId);
         IntHashSet pendingGatewayIds = new IntHashSet();
         state.forEachCancelOnDisconnectGateway(pendingGatewayIds::add);
         if (pendingGatewayIds.contains(gatewayId) || hasUnappliedEntry(gatewayId)) {

@@ -64,8 +64,20 @@ final class Publisher {
         pairId = replica.definition.pairId();
     }
 
+    /**
+     * Keeps only a gateway's newest subscription. A connection that the gateway has replaced may still deliver frames, and
+     * a late copy of a login would supersede the session's next login.
+     */
     void addSubscription(Connection connection, int subscriptionId, int gatewayId, long cursor) {
         removeSubscription(connection);
+        Subscription other = gatewayId == Records.NO_GATEWAY_ID ? null : findGatewaySubscription(gatewayId);
+        if (other != null && other.subscriptionId > subscriptionId) {
+            context.routes.rejectSubscription(connection, pairId, subscriptionId, SubscriptionRejection.WRONG_EPOCH, 0);
+            return;
+        }
+        if (other != null) {
+            rejectSubscription(other, SubscriptionRejection.WRONG_EPOCH);
+        }
         long startCursor = cursor == Records.NEWEST_CURSOR ? outcomes.getNextSequence() - 1 : cursor;
         Subscription subscription = new Subscription(connection, subscriptionId, gatewayId, startCursor);
         subscriptions.add(subscription);
@@ -99,11 +111,10 @@ final class Publisher {
         }
     }
 
-    void rejectGatewaySubscriptions(int gatewayId) {
-        for (int index = subscriptions.size() - 1; index >= 0; index--) {
-            if (subscriptions.get(index).gatewayId == gatewayId) {
-                rejectSubscription(subscriptions.get(index), SubscriptionRejection.WRONG_EPOCH);
-            }
+    void rejectGatewaySubscription(int gatewayId) {
+        Subscription subscription = findGatewaySubscription(gatewayId);
+        if (subscription != null) {
+            rejectSubscription(subscription, SubscriptionRejection.WRONG_EPOCH);
         }
     }
 
@@ -119,12 +130,7 @@ final class Publisher {
     }
 
     boolean isSubscribed(int gatewayId) {
-        for (int index = 0; index < subscriptions.size(); index++) {
-            if (subscriptions.get(index).gatewayId == gatewayId) {
-                return true;
-            }
-        }
-        return false;
+        return findGatewaySubscription(gatewayId) != null;
     }
 
     /** Returns the number of gateway shards that have sent a command in this epoch. */
@@ -216,6 +222,15 @@ final class Publisher {
                 publishToFeed(subscription, lastSequence, true);
             }
         }
+    }
+
+    private @Nullable Subscription findGatewaySubscription(int gatewayId) {
+        for (int index = 0; index < subscriptions.size(); index++) {
+            if (subscriptions.get(index).gatewayId == gatewayId) {
+                return subscriptions.get(index);
+            }
+        }
+        return null;
     }
 
     private boolean checkRetained(Subscription subscription) {
