@@ -6,6 +6,46 @@ worst-window p99. The scenarios ran on several commits, and most were not repeat
 
 The next section has the current runs; the ones after it are earlier.
 
+## Runs on the code of 5dc5fae
+
+| `slice`, alternating | Seed | Wait | Worst, any population | Settled p99, hot | Cutover p99 | Duration | Pause | Detection |
+|---|---|---|---|---|---|---|---|---|
+| `baseline` | 784188613 | 7 | 13.4 | 6.4 | 7.3, 13.2 | 132, 180 | 0.15, 0.62 | 210 |
+| 72688e0 | 299741675 | 14 | 7.2 | 5.7 | 8.7, 6.2 | 187, 176 | 0.20, 0.78 | 193 |
+| `baseline` | 850927755 | 9 | 14.3 | 8.6 | 13.3, 8.1 | 126, 168 | 0.09, 0.65 | 191 |
+| 72688e0 | 915963460 | 3 | **47.9** | 5.4 | 5.8, 8.3 | 133, 170 | 0.23, 0.40 | 197 |
+| `baseline` | 813832722 | 1 | 17.5 | 8.3 | 8.7, 6.8 | 125, 168 | 0.23, 0.30 | 208 |
+| 72688e0 | 377366170 | 1 | 6.0 | 4.4 | 8.5, 5.3 | 129, 151 | 0.27, 0.32 | 192 |
+| `baseline` | 660661955 | 2 | 14.5 | 7.4 | 12.0, 6.5 | 130, 205 | 0.15, 0.28 | 191 |
+| 5dc5fae | 466781296 | 0 | 11.7 | 4.8 | 7.1, 6.7 | 121, 168 | 0.27, 0.32 | 195 |
+| `baseline` | 898682531 | 4 | 23.0 | 10.1 | 17.4, 7.4 | 137, 157 | 0.14, 0.26 | 211 |
+| 5dc5fae | 896015452 | 2 | 7.8 | 5.0 | 4.6, 5.2 | 140, 158 | 0.16, 0.29 | 195 |
+| `baseline` | 924981244 | 0 | 11.7 | 6.2 | 6.9, 6.5 | 123, 155 | 0.20, 0.29 | 208 |
+| 5dc5fae | 566168272 | 1 | 5.2 | 3.8 | 4.0, 4.2 | 153, 194 | 0.44, 0.25 | 192 |
+
+The 47.9 ms window began at 17.5 s and hit every population, with no send lag. That fits a slow flush of the host's disk,
+which a probe saw take 35 ms on all three replicas in another run, but this run had no probe.
+
+| Scenario | Commit | Seed (wait) | Figures, in the order of the seeds |
+|---|---|---|---|
+| `choke` | 72688e0 | 560502921 (7, the first on its VM), 198203756 (1), 644401765 (15), 381606303 (1), 745762058 (9) | Colocated worst 31, 19, 17, 35, 24. The first had a second of 73 before the surge |
+| `choke --no-migration` | 72688e0 | 920377855 (1), 611022058 (7), 891323969 (5) | Colocated worst 15, 24, 41; `hot` refused 6%, 44%, 52% |
+| `correlated` | ba71e27 | 744340193 (21), 500586775 (12), 198694397 (6) | Worst cutover p99 17, 18, 11 |
+| `slow-catch-up` | ba71e27 | 609887673 (105), 265300011 (29), 465250231 (39) | Cutover p99 47, 41; 28, 92; 32, 32 |
+| `capacity` | ba71e27 | 309929642 (0), 654408321 (3), 637071502 (1) | Worse second of the 1.4M/s step: 57, infinite, 48 |
+| `headroom` | ba71e27 | 579679007 (1), 856388906 (0), 12112969 (5) | Cutover p99 at 1M/s: 22, 100, 13 |
+| `overload` | ba71e27, 5dc5fae | 515690021 (19); 38544681 (38), 166326516 (1) | |
+| `failover` | 72688e0, 5dc5fae | 526320997 (4); 149496887 (11), 521078969 (4) | |
+| `rolling-restart` | ba71e27 | 394073866 (25) | |
+| `flood`, `slice-tls` | 72688e0 | 704605034 (1), 204679938 (8) | |
+| `venue-local` | 72688e0 | 358040882 (8) | Worst 14, cutover p99 10.2 and 7.6. The policy also moved six small pairs as it came on |
+| `crash`, on the second VM | 7b4b12c | 572071711 (14) | Detection 187, worst 190 |
+
+`choke` keeps its rates for C = 1.4M/s, although two of these three `capacity` runs missed that step in one second.
+
+In `headroom` and `choke`, the new owner falls behind for 1 to 4 s at times. I suspected checkpoints on the owner. A trace on
+the second VM showed none, but a matching time that varied between 420 and 1,000 ns per entry at an unchanged mix.
+
 ## Runs on the code of 265b586
 
 | `slice`, alternating | Seed | Wait | Worst, any population | Settled p99, hot | Cutover p99 | Duration | Pause | Detection |
@@ -17,9 +57,8 @@ The next section has the current runs; the ones after it are earlier.
 | `baseline` | 236884438 | 1 | 10.6 | 6.8 | 11.4, 5.1 | 153, 167 | 0.23, 0.34 | 205 |
 | 265b586 | 740579634 | 2 | **389** | **77** | 7.8, 6.7 | 164, 168 | 0.47, 0.55 | 196 |
 
-The last run's worst windows began at 14.4 s for `hot` and at 27.2 s for the others. Its logs were not kept. No `baseline` run
-has shown this, so it may be a regression. The candidates are untested: the standby's checkpoints, which fall due at about
-those times; the gateway's shorter reads from a partition; and a stall of the host's disk. Three more runs on a second VM
+The last run's worst windows began at 14.4 s for `hot` and at 27.2 s for the others. Its logs were not kept. The likely cause is
+[the writeback of an earlier run's history](sync-latency.md#the-kernels-writeback-of-a-history). Three more runs on a second VM
 (631122740, 182547600, 347310200) had no such stall, but that VM was slow throughout.
 
 | Scenario | Seed (wait) | Figures, in the order of the seeds |
@@ -31,7 +70,7 @@ those times; the gateway's shorter reads from a partition; and a stall of the ho
 | `slow-catch-up` | 166775726 (110), 350426468 (57) | Cutover p99 50, 52; 63, 55. On the second VM (406830465): 174, 96 |
 | `capacity` | 686310000 (71) and 633776121 (1), both at d243c35; 228733134 (3) | 1.0M, 1.4M, 1.4M |
 | `overload`, `headroom`, `failover` | 27154864 (61), 552849479 (11), 772343652 (18) | |
-| `crash`, on the second VM | 644244551 | 8% steal in one sample. Detection median 6,510, worst 12,810, and the paused gateway's infinite recovery: both are defects of the report, see `migration-policy.md` and `fault-injection.md` |
+| `crash`, on the second VM | 644244551 | 8% steal in one sample. Detection median 6,510, worst 12,810, and the paused gateway's infinite recovery: both deduced, not shown, to be defects of the report, see `migration-policy.md` and `fault-injection.md` |
 
 ## `slice`, alternating with the `baseline` tag (ede98f0)
 

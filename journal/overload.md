@@ -137,4 +137,4 @@ only refusing cancels, or favouring the hot pair over the others, would empty it
 
 In `flood`, the credits fell during the first scan, but gateways learned of it only with the next outcome, after that scan.
 The first reduction is now sent at once. The worst second of the traders on that pair fell from 426 to 230 ms, in one run
-each. The rest is the scans that arrive during the 8,000 work units of detection.
+each, and was 74 ms on an idle VM. The rest is the scans that arrive during the 8,000 work units of detection.
