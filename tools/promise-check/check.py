@@ -39,7 +39,7 @@ def check_sessions(directory, manifest, streams, findings):
         check = SESSION_CHECK_CLASSES[session.protocol](session, manifest, streams, findings)
         check.check_records(read_records(directory / f"{session.name}.rec"))
         cancellation_seconds = max(
-            cancellation_seconds, check_cancel_on_disconnect(session, check.login_end_times, streams, findings))
+            cancellation_seconds, check_cancel_on_disconnect(session, check.login_end_times, check.stalls, streams, findings))
         stalls += [(*stall, session.name) for stall in check.stalls]
         latencies += check.latencies
     return dict(stalls=timing.merge_stalls(stalls), max_cancellation_seconds=cancellation_seconds,
@@ -72,6 +72,8 @@ def check_recording(directory, final_directories):
         streams.check_streams([session.session_id for session in manifest.sessions])
         figures = check_sessions(directory, manifest, streams, findings)
         figures["max_silence_seconds"] = check_subscriptions(directory, manifest, streams, findings)
+        figures.update(takeovers=timing.group_pair_events(streams.takeovers),
+                       gateway_losses=timing.group_pair_events(streams.gateway_losses))
         for pair_findings in results.get():
             findings.merge_findings(pair_findings)
     return dict(figures, examples=findings.examples, counts=dict(sorted(findings.counts.items())),

@@ -1,4 +1,5 @@
 """What all clients share: the reconnect loop, and a trader's pacing and deliberate disconnects."""
+import math
 import time
 from collections import namedtuple
 
@@ -11,9 +12,13 @@ MEAN_CONNECTION_SECONDS = 20
 RESULT_TIMEOUT_SECONDS = 10
 RECONNECT_DELAY_SECONDS = 0.1
 MAX_ABSENCE_SECONDS = 8
+MEAN_FLOOD_INTERVAL_SECONDS = 30
+MAX_READ_PAUSE_SECONDS = 4
 
 # `addresses` are the members' (host, port); each protocol adds its offset. `end` is the event that stops the client.
 Environment = namedtuple("Environment", "addresses tls_context pairs random load_end end")
+# `max_absence_seconds` applies to sessions without cancel-on-disconnect.
+TraderOptions = namedtuple("TraderOptions", "commands_per_second max_flood_count max_absence_seconds")
 
 
 class Client:
@@ -77,12 +82,13 @@ class Trader(Client):
     """A subclass also defines send_command, and calls start_trading, add_unresolved and resolve_command."""
     poll_seconds = 0.002
 
-    def __init__(self, environment, api_key, cancel_on_disconnect, commands_per_second):
+    def __init__(self, environment, api_key, cancel_on_disconnect, options):
         super().__init__(environment)
-        self.api_key, self.cancel_on_disconnect, self.commands_per_second = api_key, cancel_on_disconnect, commands_per_second
+        self.api_key, self.cancel_on_disconnect, self.options = api_key, cancel_on_disconnect, options
         self.workload = Workload(list(self.pairs), self.random)
         self.unresolved = {}  # Keys in submission order.
         self.next_send_time = self.progress_time = None
+        self.flood_time = math.inf
 
     def use_connection(self):
         self.next_send_time, self.progress_time = None, time.monotonic()
@@ -90,6 +96,22 @@ class Trader(Client):
 
     def start_trading(self):
         self.next_send_time = self.progress_time = time.monotonic()
+        self.schedule_flood()
+
+    def schedule_flood(self):
+        if self.options.max_flood_count:
+            self.flood_time = time.monotonic() + self.random.expovariate(1 / MEAN_FLOOD_INTERVAL_SECONDS)
+
+    def send_flood(self):
+        """Sends commands at full speed without reading, and then only heartbeats for up to MAX_READ_PAUSE_SECONDS."""
+        for _ in range(self.random.randrange(self.options.max_flood_count) - len(self.unresolved)):
+            self.send_command()
+        pause_end_time = time.monotonic() + self.random.uniform(0, MAX_READ_PAUSE_SECONDS)
+        while time.monotonic() < pause_end_time and not self.environment.load_end.wait(0.1):
+            super().send_due_messages()
+        write_record(self.connection.recording, RETURNED)
+        self.connection.receive_time = time.monotonic()
+        self.start_trading()
 
     def add_unresolved(self, key):
         if not self.unresolved:
@@ -105,9 +127,11 @@ class Trader(Client):
         if (self.unresolved or not self.next_send_time) and now - self.progress_time > RESULT_TIMEOUT_SECONDS:
             raise TimeoutError(f"no result for {RESULT_TIMEOUT_SECONDS} s")
         while self.next_send_time and self.next_send_time < now and not self.environment.load_end.is_set():
-            self.next_send_time += self.random.expovariate(self.commands_per_second)
+            self.next_send_time += self.random.expovariate(self.options.commands_per_second)
             if len(self.unresolved) < MAX_UNRESOLVED_COUNT:
                 self.send_command()
+        if self.next_send_time and self.flood_time < now and not self.environment.load_end.is_set():
+            self.send_flood()
         super().send_due_messages()
 
     def prepare_close(self):
@@ -118,4 +142,5 @@ class Trader(Client):
     def draw_absence_seconds(self):
         """A resume cancels the orders too, so only an absence shows that the end of the login does."""
         was_trading, self.next_send_time = self.next_send_time, None
-        return self.random.uniform(0, MAX_ABSENCE_SECONDS) if self.cancel_on_disconnect and was_trading else 0
+        max_seconds = MAX_ABSENCE_SECONDS if self.cancel_on_disconnect else self.options.max_absence_seconds
+        return self.random.uniform(0, max_seconds) if was_trading else 0

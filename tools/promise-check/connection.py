@@ -2,6 +2,7 @@
 import base64
 import json
 import os
+import select
 import socket
 import struct
 import time
@@ -33,6 +34,10 @@ class Connection:
         self.socket.settimeout(SILENCE_TIMEOUT_SECONDS)
         self.socket.sendall(data)
         self.send_time = time.monotonic()
+
+    def read_until_writable(self):
+        while not select.select([], [self.socket], [], 0)[1]:
+            self.fill_buffer(0.01)
 
     def is_heartbeat_due(self):
         return time.monotonic() - self.send_time > HEARTBEAT_INTERVAL_SECONDS

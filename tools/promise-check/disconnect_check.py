@@ -8,7 +8,7 @@ DISCONNECTED = p.REASON_NAMES.index("DISCONNECTED")
 CANCELLATION_TIMEOUT_SECONDS = 5
 
 
-def check_cancel_on_disconnect(session, login_end_times, streams, findings):
+def check_cancel_on_disconnect(session, login_end_times, stalls, streams, findings):
     """Returns the longest time from the end of a login to the end of one of its orders, in the same kind of seconds."""
     max_delay_seconds = 0
     for pair_id, chain in streams.chains[session.session_id].items():
@@ -19,6 +19,7 @@ def check_cancel_on_disconnect(session, login_end_times, streams, findings):
                     findings.report_violation("unrequested_cancellation", f"{session.name} {pair_id=} {outcome}")
         if not session.cancel_on_disconnect:
             continue
+        check_live_logins(session.name, pair_id, chain, login_end_times, stalls, findings)
         for ack, last_outcome in iterate_order_lifetimes(session.name, pair_id, chain, findings):
             login_index = bisect_left(login_end_times, ack.timestamp_nanos / 1e9)
             if login_index == len(login_end_times):
@@ -29,6 +30,29 @@ def check_cancel_on_disconnect(session, login_end_times, streams, findings):
             if delay_seconds > CANCELLATION_TIMEOUT_SECONDS:
                 findings.report_violation("late_cancellation", f"{session.name} {pair_id=} {delay_seconds=} {last_outcome}")
     return max_delay_seconds
+
+
+def check_live_logins(name, pair_id, chain, login_end_times, stalls, findings):
+    """Reports a login whose order was cancelled as DISCONNECTED, and that then traded on with its connection still open.
+
+    The docs allow that for a stalled gateway, so a cancellation in one of the session's `stalls` is only counted.
+    """
+    first_ack, order_ids, cancellation = p.Outcome(), set(), None
+    for outcome in chain:
+        if outcome.outcome_type == p.CANCELLED and outcome.reason == DISCONNECTED and outcome.order_id in order_ids:
+            cancellation = outcome
+        elif outcome.outcome_type in p.ACK_TYPES:
+            if outcome.request_sequence >> p.GENERATION_SHIFT != first_ack.request_sequence >> p.GENERATION_SHIFT:
+                first_ack, order_ids = outcome, set()
+            elif cancellation and (bisect_left(login_end_times, first_ack.timestamp_nanos / 1e9)
+                                   == bisect_left(login_end_times, outcome.timestamp_nanos / 1e9)):
+                if any(start < cancellation.timestamp_nanos / 1e9 < end for start, end in stalls):
+                    findings.counts["cancelled_while_stalled"] += 1
+                else:
+                    findings.report_violation("cancelled_while_connected", f"{name} {pair_id=} {cancellation}")
+            cancellation = None
+            if outcome.entry_type == p.NEW_ORDER:
+                order_ids.add(outcome.order_id)
 
 
 def iterate_order_lifetimes(name, pair_id, chain, findings):

@@ -31,6 +31,7 @@ class FixTrader(Trader):
         for sequence_number, (message_type, sending_time, body) in enumerate(self.sent_messages[first:last + 1], first):
             if message_type in fix.SESSION_TYPES:
                 message_type, body = fix.SEQUENCE_RESET, {fix.GAP_FILL_FLAG: "Y", fix.NEW_SEQ_NO: sequence_number + 1}
+            self.connection.read_until_writable()  # The gateway reads nothing until its own resend has been read.
             self.transmit_message(message_type, sequence_number, fix.format_current_time(),
                                   {fix.POSS_DUP_FLAG: "Y", fix.ORIG_SENDING_TIME: sending_time, **body})
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Kills and pauses the members of a cluster on this machine, within the fault model of docs/guarantees.md."""
+"""Kills, pauses and slows the members of a cluster on this machine, within the fault model of docs/guarantees.md."""
 import argparse
 import os
 import random
@@ -12,7 +12,11 @@ from pathlib import Path
 from migrate import add_admin_arguments, create_admin_client
 
 HOT_PAIR_ID = 1
+ACTIONS = dict(mixed=("kill", "pause", "pause", "wipe"), migration=("kill", "pause", "pause", "pause"),
+               overload=("kill", "restrict", "restrict", "restrict", "restrict"), retention=("wipe",))
 READY_TIMEOUT_SECONDS = 60
+# A restricted process runs briefly between stops that are shorter than the failure detector's timeout.
+RESTRICTED_RUN_SECONDS, RESTRICTED_STOP_SECONDS = 0.005, 0.15
 
 
 class FaultInjector:
@@ -40,11 +44,26 @@ class FaultInjector:
             time.sleep(0.1)
         return self.select_role("partition")
 
+    def select_hot_owner(self):
+        status = self.admin.send_request("status") or dict(pairs=[])
+        return [f"partition-{pair['owner_partition_id']}" for pair in status["pairs"]
+                if pair["pair_id"] == HOT_PAIR_ID and pair["owner_partition_id"] >= 0] or self.select_role("partition")
+
     def create_selections(self):
-        return [
+        partition_selections = [
             lambda: self.select_migration_parties("source"),
             lambda: self.select_migration_parties("target"),
             lambda: self.select_migration_parties("source", "target"),
+            lambda: self.list_members("zookeeper") + self.select_hot_owner(),
+        ]
+        if self.arguments.profile == "migration":
+            return partition_selections
+        if self.arguments.profile == "overload":
+            return [self.select_hot_owner] * 4 + [lambda: self.select_role("gateway"), lambda: self.select_role("journal", 2)]
+        if self.arguments.profile == "retention":
+            return [lambda: self.list_members("feed"), lambda: self.select_role("gateway") + self.list_members("feed"),
+                    lambda: self.select_role("feed") + self.select_hot_owner()]
+        return partition_selections + [
             lambda: self.select_migration_parties("source") + self.select_role("gateway"),
             lambda: self.select_migration_parties("target") + self.select_role("journal"),
             lambda: self.select_leader() + self.select_migration_parties("source"),
@@ -60,16 +79,26 @@ class FaultInjector:
         for member in members:
             os.kill(int((self.arguments.data_directory / member / ".pid").read_text().split()[0]), signal_number)
 
+    def pause_members(self, members, seconds):
+        self.signal_members(members, signal.SIGSTOP)
+        time.sleep(seconds)
+        self.signal_members(members, signal.SIGCONT)
+
     def inject_fault(self, members, action):
         seconds = self.random.uniform(0.3, 4)
         print(f"{time.time():.1f} {action} {' '.join(members)} for {seconds:.1f} s", flush=True)
-        self.signal_members(members, signal.SIGSTOP if action == "pause" else signal.SIGKILL)
-        time.sleep(seconds)
         if action == "pause":
-            self.signal_members(members, signal.SIGCONT)
+            self.pause_members(members, seconds)
+        elif action == "restrict":
+            for _ in range(round(seconds / RESTRICTED_STOP_SECONDS)):
+                self.pause_members(members, RESTRICTED_STOP_SECONDS)
+                time.sleep(RESTRICTED_RUN_SECONDS)
         else:
+            self.signal_members(members, signal.SIGKILL)
+            time.sleep(seconds)
             if action == "wipe":
-                shutil.rmtree(self.arguments.data_directory / members[-1])
+                for member in {members[-1], *(member for member in members if member.startswith("feed"))}:
+                    shutil.rmtree(self.arguments.data_directory / member)
             subprocess.run([self.arguments.beacon, "cluster", "start", *members], check=True, stdout=subprocess.DEVNULL)
         self.wait_until_ready()
 
@@ -86,7 +115,8 @@ class FaultInjector:
         deadline, selections = time.monotonic() + self.arguments.duration_seconds, []
         while time.monotonic() < deadline:
             selections = selections or self.random.sample(self.create_selections(), len(self.create_selections()))
-            self.inject_fault(selections.pop()(), self.random.choice(("kill", "pause", "pause", "wipe")))
+            self.inject_fault(selections.pop()(), self.random.choice(ACTIONS[self.arguments.profile]))
+            time.sleep(self.arguments.interval_seconds)
 
 
 def main():
@@ -94,7 +124,9 @@ def main():
     add_admin_arguments(parser)
     parser.add_argument("--beacon", required=True, help="the beacon script; BEACON_CLUSTER names the cluster file")
     parser.add_argument("--data-directory", type=Path, required=True)
+    parser.add_argument("--profile", choices=ACTIONS, default="mixed", help="see README.md")
     parser.add_argument("--duration-seconds", type=float, required=True)
+    parser.add_argument("--interval-seconds", type=float, default=0, help="from a ready cluster to the next fault")
     parser.add_argument("--migration-seconds", type=float, default=0.15, help="the usual duration of a migration")
     FaultInjector(parser.parse_args()).inject_faults()
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Requests migrations of random pairs to random partitions through the admin API, until it is terminated."""
+"""Requests and aborts migrations of random pairs to random partitions through the admin API, until it is terminated."""
 import argparse
 import http.client
 import json
@@ -8,6 +8,8 @@ import ssl
 import time
 import urllib.request
 from pathlib import Path
+
+MAX_ABORT_DELAY_SECONDS = 0.05
 
 
 class AdminClient:
@@ -51,10 +53,14 @@ def main():
     add_admin_arguments(parser)
     parser.add_argument("--pairs", nargs="+", type=int, required=True)
     parser.add_argument("--interval-seconds", type=float, default=0.2, help="the mean time between two requests")
+    parser.add_argument("--abort-fraction", type=float, default=0.2, help="the share of migrations to abort")
     arguments = parser.parse_args()
     admin, draw = create_admin_client(arguments), random.Random(arguments.seed)
     while True:
-        admin.request_migration(draw.choice(arguments.pairs), draw.randrange(arguments.partition_count))
+        pair_id = draw.choice(arguments.pairs)
+        if admin.request_migration(pair_id, draw.randrange(arguments.partition_count)) and draw.random() < arguments.abort_fraction:
+            time.sleep(draw.uniform(0, MAX_ABORT_DELAY_SECONDS))
+            admin.send_request(f"pairs/{pair_id}/abort", {})
         time.sleep(draw.expovariate(1 / arguments.interval_seconds))
 
 

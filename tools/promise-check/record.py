@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from binary_clients import BinaryTrader, StreamSubscriber, fetch_pairs
-from client import Environment
+from client import Environment, TraderOptions
 from fix_client import FixTrader
 from recording import Manifest, SessionDescription, write_manifest
 from websocket_clients import MarketDataSubscriber, WebSocketTrader
@@ -35,6 +35,10 @@ def parse_arguments():
     parser.add_argument("--feed-key-file", type=Path, required=True, help="a privileged API key")
     parser.add_argument("--protocols", nargs="+", choices=TRADER_CLASSES, default=list(TRADER_CLASSES))
     parser.add_argument("--commands-per-second", type=float, default=100, help="per session")
+    parser.add_argument("--max-flood-count", type=int, default=0,
+                        help="about every 30 s, a session sends up to this many commands and stops reading")
+    parser.add_argument("--max-absence-seconds", type=float, default=0,
+                        help="how long a session without cancel-on-disconnect may stay disconnected")
     parser.add_argument("--duration-seconds", type=float, default=30)
     parser.add_argument("--stop-file", type=Path, help="the load ends early once this file exists")
     parser.add_argument("--until-idle", action="store_true", help=f"end once no file has grown for {IDLE_SECONDS} s")
@@ -67,7 +71,8 @@ class Recorder:
         session = SessionDescription(f"{protocol}-{index}", protocol, session_id, account_id, round_index % 3 == 1)
         pairs = sorted({self.pairs[0], self.pairs[index % len(self.pairs)]})
         environment = self.create_environment(self.arguments.gateways, pairs, self.traders_end)
-        trader = TRADER_CLASSES[protocol](environment, api_key, session.cancel_on_disconnect, self.arguments.commands_per_second)
+        options = TraderOptions(*(getattr(self.arguments, name) for name in TraderOptions._fields))
+        trader = TRADER_CLASSES[protocol](environment, api_key, session.cancel_on_disconnect, options)
         self.start_client(session.name, trader, index)
         return session
 

@@ -8,7 +8,8 @@ from protocol import Pair
 
 # A record is this header (direction, Unix time, length), then one message without its transport framing.
 RECORD_HEADER = struct.Struct("<BdI")
-# The payload of CONNECTED is the address, and that of CLOSED the cause. RETURNED ends a deliberate absence.
+# The payload of CONNECTED is the address, and that of CLOSED the cause. RETURNED ends a deliberate absence or
+# a pause in reading.
 SENT, RECEIVED, CONNECTED, CLOSED, RETURNED = range(5)
 
 SessionDescription = namedtuple("SessionDescription", "name protocol session_id account_id cancel_on_disconnect")

@@ -20,6 +20,7 @@ class Streams:
         self.chains = {}  # sessionId: {pairId: its acks and order reports}
         self.active_ticks = {}  # pairId: the sorted timestamps of its entries, divided by TICK_NANOS
         self.handoffs = defaultdict(list)  # pairId: the Unix times of each SEAL and of the next EPOCH_START
+        self.takeovers, self.gateway_losses = [], []  # The Unix time and pairId of each
 
     def check_emitter(self, pair_id, partition_id, epoch):
         if (first_partition_id := self.emitters.setdefault((pair_id, epoch), partition_id)) != partition_id:
@@ -99,6 +100,8 @@ class Streams:
     def check_epochs(self, pair_id):
         current_epoch, seal = -1, None
         for outcome in self.iterate_outcomes(pair_id):
+            if (outcome.outcome_type, outcome.entry_type) == (p.CONTROL, p.GATEWAY_LOST):
+                self.gateway_losses.append((outcome.timestamp_nanos / 1e9, pair_id))
             if outcome.outcome_type != p.CONTROL or outcome.entry_type not in (p.EPOCH_START, p.SEAL):
                 if seal:
                     self.findings.report_violation("entry_after_seal", f"{pair_id=} {outcome}")
@@ -112,7 +115,9 @@ class Streams:
                 continue
             is_handoff = bool(epoch & 0xFFFFFFFF)
             self.findings.counts["handoffs" if is_handoff else "takeovers_after_seal" if seal else "takeovers"] += 1
-            if is_handoff and seal:
+            if not is_handoff:
+                self.takeovers.append((outcome.timestamp_nanos / 1e9, pair_id))
+            elif seal:
                 self.handoffs[pair_id].append((seal.timestamp_nanos / 1e9, outcome.timestamp_nanos / 1e9))
             current_epoch, seal = epoch, None
 

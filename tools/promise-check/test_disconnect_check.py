@@ -1,14 +1,14 @@
 """The checks of cancel-on-disconnect, on the maker's two orders. Its login ends at time 1."""
 import protocol as p
 from disconnect_check import DISCONNECTED, check_cancel_on_disconnect
-from example_history import STREAM, HistoryTestCase, describe_session
+from example_history import FIRST_REQUEST, STREAM, HistoryTestCase, describe_session
 from stream_check import TICK_NANOS
 
 
 class DisconnectCheckTest(HistoryTestCase):
     def setUp(self):
         super().setUp()
-        self.cancel_on_disconnect = True
+        self.cancel_on_disconnect, self.stalls = True, [(0.1, 0.2)]
 
     def append_outcome(self, outcome, seconds):
         self.stream.append(outcome._replace(sequence=len(self.stream) + 1, timestamp_nanos=round(seconds * 1e9)))
@@ -17,9 +17,12 @@ class DisconnectCheckTest(HistoryTestCase):
         for ack in acks:
             self.append_outcome(ack._replace(outcome_type=p.CANCELLED, reason=DISCONNECTED, remaining_quantity=0), seconds)
 
+    def append_mass_cancel(self, seconds, request_sequence=FIRST_REQUEST + 2):
+        self.append_outcome(STREAM[2]._replace(entry_type=p.MASS_CANCEL, order_id=0, request_sequence=request_sequence), seconds)
+
     def check_clients(self, streams, findings):
         findings.violation_counts.clear()  # The appended outcomes have only the fields that this check reads.
-        check_cancel_on_disconnect(describe_session(1, self.cancel_on_disconnect), [1], streams, findings)
+        check_cancel_on_disconnect(describe_session(1, self.cancel_on_disconnect), [1], self.stalls, streams, findings)
 
     def test_cancellation_after_outage_is_correct(self):
         self.cancel_orders(30)
@@ -30,7 +33,7 @@ class DisconnectCheckTest(HistoryTestCase):
         self.assert_violation("not_cancelled")
 
     def test_order_is_open_during_next_login(self):
-        self.append_outcome(STREAM[2]._replace(entry_type=p.MASS_CANCEL, order_id=0, request_sequence=2 << p.GENERATION_SHIFT), 1.1)
+        self.append_mass_cancel(1.1, 2 << p.GENERATION_SHIFT)
         self.cancel_orders(1.2)
         self.assert_violation("not_cancelled")
 
@@ -39,6 +42,21 @@ class DisconnectCheckTest(HistoryTestCase):
             self.append_outcome(STREAM[1], tick * TICK_NANOS / 1e9)
         self.cancel_orders(7)
         self.assert_violation("late_cancellation")
+
+    def test_login_trades_after_cancellation(self):
+        self.cancel_orders(0.5)
+        self.append_mass_cancel(0.6)
+        self.assert_violation("cancelled_while_connected")
+
+    def test_cancellation_during_stall_is_correct(self):
+        self.cancel_orders(0.15)
+        self.append_mass_cancel(0.6)
+        self.assert_no_violation()
+
+    def test_late_command_of_closed_connection_is_correct(self):
+        self.cancel_orders(1.1)
+        self.append_mass_cancel(1.2)
+        self.assert_no_violation()
 
     def test_cancellation_without_flag(self):
         self.cancel_on_disconnect = False

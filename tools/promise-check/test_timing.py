@@ -27,6 +27,10 @@ class TimingTest(unittest.TestCase):
                           dict(start_time=9, seconds=1, wait_count=1, session="a")],
                          timing.merge_stalls([(9, 10, "a"), (1, 3, "a"), (2, 6, "b")]))
 
+    def test_close_events_form_one_group(self):
+        self.assertEqual([dict(start_time=1, seconds=3, pair_ids=[1, 2, 1]), dict(start_time=9, seconds=0, pair_ids=[3])],
+                         timing.group_pair_events([(9, 3), (1, 1), (4, 1), (2.5, 2)]))
+
     def test_cutover_window_has_only_commands_of_its_pair(self):
         latencies = [(Submission(0, pair_id, send_time), seconds) for pair_id, send_time, seconds in (
             (1, 4.9, 1), (1, 4.995, 0.002), (1, 5.15, 0.03), (1, 5.3, 1), (2, 5, 1))]

@@ -4,6 +4,7 @@ from bisect import bisect_right
 
 # The window of `cutover_p99_ms` in docs/scenarios.md.
 BEFORE_SEAL_SECONDS, AFTER_EPOCH_START_SECONDS = 0.01, 0.1
+EVENT_GAP_SECONDS = 2
 
 
 def merge_stalls(stalls):
@@ -17,6 +18,19 @@ def merge_stalls(stalls):
         if end - start > merged[-1]["seconds"]:
             merged[-1].update(seconds=round(end - start, 1), session=name)
     return merged
+
+
+def group_pair_events(events):
+    """Takes (Unix time, pairId) of each event. Returns the groups in which each is within EVENT_GAP_SECONDS of the last."""
+    groups, previous_time = [], -math.inf
+    for unix_time, pair_id in sorted(events):
+        if unix_time - previous_time > EVENT_GAP_SECONDS:
+            start_time = unix_time
+            groups.append(dict(start_time=round(start_time, 1), seconds=0, pair_ids=[]))
+        groups[-1]["seconds"] = round(unix_time - start_time, 1)
+        groups[-1]["pair_ids"].append(pair_id)
+        previous_time = unix_time
+    return groups
 
 
 def summarize_cutover_latency(latencies, handoffs):
