@@ -11,6 +11,7 @@ agreed with the product on its first run, so `docs/matching-rules.md` was suffic
 
 Runs 1 to 7 used only the binary protocol without TLS. They checked promises 1 to 8 and 11 to 13, and the effect of the entries
 of promise 10. The [third check](#third-check-three-protocols-tls-and-market-data) covers the rest.
+The [fourth check](#fourth-check-acting-leaders-overload-and-long-resumes) is the latest.
 
 | # | Promise | Source | How it is checked |
 |---|---|---|---|
@@ -34,6 +35,9 @@ of promise 10. The [third check](#third-check-three-protocols-tls-and-market-dat
 | 18 | After each market data message the book equals the matcher's; each trade appears once; both continue on any feed | Market data | Level totals and trades derived from the stream, across resumes and new snapshots |
 | 19 | With TLS, all of this holds, and clients can verify the certificate | Security | Python's default verification of the chain and host name; `between_nodes` on |
 | 20 | A feed that is cut off ends its subscriptions within 3 s | Guarantees, market data, binary protocol | The longest trading time in which a subscription received only heartbeats; from run 22 on |
+| 21 | Migrations, aborts and take-backs cancel no order of a connected session | Binary protocol | No login trades on after a `DISCONNECTED` cancellation; no `GATEWAY_LOST` without a gateway fault; from run 31 on |
+| 22 | A majority of the coordinators replaces an owner without a leader | Guarantees, operations | Stalls and takeovers in network splits and ZooKeeper outages; from run 31 on |
+| 23 | Overload causes only retryable refusals, and a slow reader resumes without a loss | Overload | Promises 6 to 8 while sessions flood and stop reading; from run 31 on |
 
 ## Set-up of runs 1 to 5
 
@@ -312,3 +316,128 @@ After this check, finding 10 and the drain timeout were fixed (`load-generator.m
 - Faults aimed at the seal. Only one stream had a takeover directly after a `SEAL` (run 26); runs 6 and 7 aimed at it.
 - A client that is cut off from its gateway; halts, revoked keys and disabled accounts; a login without state after the first.
 - FIX's `NextExpectedMsgSeqNum`, `ResetSeqNumFlag` and `PossResend`.
+
+## Fourth check: acting leaders, overload and long resumes
+
+A fourth author added floods, pauses in reading, long absences, migration aborts and the check `cancelled_while_connected` to
+the tool. The only product code that this author read was `TakeoverBackoff`, its test, and the admin API's status record.
+
+**On the last commit, 5dc5fae, no command was lost, repeated, reordered or left without a result, and no epoch had two emitters.
+The checker reported one violation: a connected session's orders were cancelled under a link fault (finding 18).**
+
+| Set-up | Machines | Recorded sessions |
+|---|---|---|
+| One machine | One 8-core virtual machine with 17 nodes and all clients, often saturated; the profiles of `run-local` | 12 |
+| Cluster | 17 virtual machines with 1 to 4 cores, one node on each, and 2 for the clients | 18 |
+
+A third of the sessions used each protocol. Five pairs migrated all the time, and a fifth of the requested migrations were aborted.
+Each run ended with `beacon replay` of every pair and a reread of every stream. The code changed four times during the check.
+
+| Runs | Commit | Recorded commands | Findings |
+|---|---|---|---|
+| 31 to 42 | f1ef4f9 | 4,688,173 | 13, 14 |
+| 43 | ed65654 | 220,518 | 15 |
+| 44 to 55 | 7b4b12c | 3,737,886 | 15 to 17 |
+| 56 to 65 | 72688e0 | 3,285,132 | No violation |
+| 66 to 71 | 5dc5fae | 1,835,783 | 18, 19 |
+
+As a control, five changes were made to run 46's recording: a missing ack, a wrong quantity in a WebSocket fill, a repeated FIX
+fill, a missing stream frame and a wrong emitter. The checker reported each of them, and exited with 1.
+
+### Last round, on 5dc5fae
+
+| Run | Set-up | Seed | Surge per second | Faults | Recorded commands | Outcomes | Handoffs | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 66 | One machine, TLS, `mixed` | 80417351 | 20,000 | 8 | 191,706 | 3,329,561 | 434 | 0 |
+| 67 | One machine, `migration` | 80417352 | 20,000 | 28 | 186,341 | 3,236,804 | 572 | 0 |
+| 68 | One machine, `overload` | 80417353 | 20,000 | 25 | 815,177 | 4,234,178 | 698 | 0 |
+| 69 | One machine, `retention` | 80417354 | 20,000 | 4 | 90,815 | 3,094,873 | 797 | 0 |
+| 70 | Cluster | 43190862 | 10,000 | 17, and 140 link resets | 380,499 | 3,380,853 | 1,524 | **1 `cancelled_while_connected`** |
+| 71 | Cluster, TLS | 68802741 | 10,000 | 3, and 37 link resets | 171,245 | 1,234,279 | 381 | 0 |
+
+- Run 70: 2 network cuts; delay and loss on the gateways; 5 pauses of all partitions without a coordinator; a killed gateway; and
+  7 power losses. The last hit the whole cluster while two journal disks ran at 60 IOPS, and the third disk was then emptied.
+- Run 71: the split of finding 13, with a power loss of the leader's two partitions after 26 s. Its feeds kept their disks.
+- A link reset aborted all of one gateway's TCP connections to one partition, while sessions kept logging in again.
+
+| Promises | Evidence in runs 66 to 71 |
+|---|---|
+| 1, 5, 15, 17 | 2,993,932 reports and FIX answers agree with the stream, as do 74,019,166 feed deliveries |
+| 2, 3 | 18,510,548 outcomes without a gap, all reproduced by the Python matcher, with 708,063 trades; 36 passing replays |
+| 4 | 4,406 handoffs, 435 aborted migrations and 288 takeovers after the first epochs, without a second emitter |
+| 6 to 8, 14, 23 | 1,835,783 commands with one result each, 75,050 of them retryable refusals, across 819 disconnects with unresolved commands. `bench` verified 14,817,974 more. |
+| 10 | 1,297 orders cancelled by `GATEWAY_LOST`; a delay of at most 3.3 s |
+| 21 | No `GATEWAY_LOST` in runs 67 and 71, which lost no gateway; but see finding 18 |
+| 11 to 13, 22 | No command was unresolved at the end. Two partitions lost power without ZooKeeper, with no stall of 1 s. |
+| 16 | 133,974 messages resent by gateways and 74,527 requests resent by clients; no copy differed, and no request ran twice |
+| 18, 20 | 1,195,770 books and 1,365,770 trades compared; silence of at most 4.7 s on the stream and 2.0 s on market data |
+
+These were measured only on earlier commits:
+
+| Case | Commit | Result |
+|---|---|---|
+| Promise 9: no faults, TLS, a surge of 100,000 commands/s | 72688e0 | A cutover p99 of 29.8 ms at the recorded sessions, over 291 handoffs; `bench` measured 16 to 30 ms on the hot pair's 4 migrations |
+| The same, on the same machines | 7b4b12c | **60.0 ms**, over 295 handoffs; `bench` measured 27 to 46 ms on 10 migrations. The recorded figure includes FIX's three commits and the Python client. |
+| 16 gateway kills while all pairs migrate (finding 11) | 7b4b12c, 72688e0 | Cancellation after at most 1.0 s |
+| 16 take-backs, with `handoff_timeout_millis` at 100, and 4 gateway pauses of 1.8 s | 72688e0 | No `GATEWAY_LOST` |
+| 6 splits, 4 of them one-way, with both leaders and an owner in the minority (finding 12) | 7b4b12c, 72688e0 | The majority's sessions stalled for 1.9 to 2.5 s. Logins on the minority's gateway waited until the split ended. |
+| Surges of 1,000,000 commands/s on 8 cores, with slow readers and reconnects | 72688e0 | 11,801,724 of `bench`'s 16,448,449 commands refused; none unresolved |
+
+### Stalls
+
+| Fault | Longest wait, restart included | Commit |
+|---|---|---|
+| Power loss of the whole cluster, with an emptied replica and emptied feeds | 15.3 s | 5dc5fae |
+| Power loss of all replicas; two replicas killed for 4 s | 6.4 s; 8.1 s | 5dc5fae |
+| Both feeds restart with empty disks, and retain 2 MiB | 12.9 s for a resume | 5dc5fae |
+| Both feeds restart with empty disks, with TLS on the saturated machine | 17.6 s; 21.5 s | 72688e0; f1ef4f9 |
+| Both feeds lose their disks about every 17 s | 46.1 s | f1ef4f9 |
+
+### Findings
+
+13. **A leader and an acting leader took every pair from each other** (run 35). The split was the leader, ZooKeeper and two
+    partitions against the other coordinators and partitions; journals and gateways reached both sides. There were about 650
+    takeovers in 15 s. No session waited 1 s. ed65654 added a delay.
+14. **A gateway pause of 1.8 s cancelled a connected session's orders** on a pair that migrated meanwhile (run 31). 2645286 fixes it.
+15. **The doubling delay of ed65654 stalled all sessions for 22.1 s** when the leader's partitions lost power 26 s into that
+    split (run 43; 13.5 s after 14 s in run 49). With the constant delay of 72688e0 the same faults cause 1.6 s (run 60) and 1.7 s
+    (run 71). Each pair still changes its owner about 70 times a minute during such a split. In run 60 that raised the p99 from 18
+    to 22 ms on the binary protocol and from 21 to 25 ms on WebSocket; FIX's was 38 ms before and 35 ms during it. In the first 3 s the
+    p99 was at most 56 ms, and 13 commands were refused with `PAIR_UNAVAILABLE`; after that none was.
+16. **A subscriber received only heartbeats for 5.7 s** while a restarted feed regenerated its gap (run 44, 3 `silent_subscription`).
+    The docs said that silence means an idle pair. They now name this case; the behavior is unchanged.
+17. **A resume took 25.9 s** (run 53), with feeds that retained 2 MiB and 150 ms of delay with 1% loss on the journal nodes. It
+    completed when the delay ended. With 30 to 70 ms of delay, another waited 9.8 s (run 61).
+18. **Link resets on a slow network cancelled the orders of sessions that stayed logged in** (run 70), twice; the checker only
+    counted the one that fell in a stall. The gateways' output had 100 to 250 ms of delay and 2% loss, and each reset a link about
+    once a second. Five groups of `GATEWAY_LOST` entries fell in those 30 s, and none in the resets without delay. A reconnect
+    probably took longer than `gateway_loss_millis`; the logs do not confirm it. The reported session received its `CANCELLED` reports.
+    `docs/binary-protocol.md` gives that 1 s, but says that sessions may stay logged in only for a gateway that is still connected.
+19. **A FIX session could not log on for 20.5 s** in the same 30 s. It abandoned three logons after 4.5 to 5 s each.
+
+Two minor ones remain. When a split ends, the deposed leader's queued orders arrive and take over healthy pairs once, with no stall
+of 1 s. `beacon bench --attach` exits without a verdict if no coordinator leads when its preload or load ends (runs 31 and 43).
+
+### The changed limit of `ActingLeaderTest`
+
+72688e0 raised a test's limit from exactly 12 takeovers in 60 s to at most 84, and added two cases. The change is justified. 12
+described the doubling delay, which caused finding 15, and 84 follows from the constant one. Without a delay the test fails with
+447, and with the doubling delay both new cases fail. The test no longer asserts which side owns the pairs at the end of the split,
+which now alternates.
+
+### Mistakes
+
+- The FIX client did not read while it resent, and a gateway reads nothing until its own resend has been read. In run 39 the two
+  blocked each other on every connection for 160 s, which left 26,230 requests unresolved. A client that reads continued the same
+  session on the same disks, and had every answer after 2.3 s; the whole recording then passed. Run 42 repeated the seed.
+  `docs/fix.md` does not mention this requirement.
+- Run 31 had no surge, because its first fault ended `bench`. `run-local` now waits for the preload.
+- `cancelled_while_connected` excuses a cancellation during a stall of the session, since ed65654 documented that case. Before
+  that it reported finding 14, and two cancellations in run 41, 5.5 s after a gateway was cut off from one partition.
+- In run 70's first split the minority apparently owned no pair, so it shows nothing about takeovers.
+
+### Not checked in the fourth check
+
+- The race that 5dc5fae fixes. The link resets caused no `SUPERSEDED`, but none is known to have delayed a login on an old link.
+- Take-backs and cutover latency without faults on 5dc5fae.
+- Everything in the third check's list, except for the short surges above.
