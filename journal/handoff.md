@@ -66,5 +66,6 @@ signal, as did the pairs that did not move.
 
 `ConsumerHello` names the gateway, and `Handoff` has the counts, which raised the internal protocol version to 3. A
 connection to either partition resets the count. The time without a subscription still counts within one epoch, for a
-gateway that is connected and does not subscribe. A takeover after the owner's failure has no counts to inherit, and
+gateway that is connected and does not subscribe. It first gets the transport's 3 s, because a pause of 1.8 s otherwise
+cancelled orders only on the pairs that had moved. A takeover after the owner's failure has no counts to inherit, and
 waits the whole second.

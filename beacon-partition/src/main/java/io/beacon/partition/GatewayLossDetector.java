@@ -11,6 +11,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntHashSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Journals GATEWAY_LOST for a gateway that has cancel-on-disconnect sessions on a pair, and for gatewayLossMillis has
@@ -19,6 +21,8 @@ import org.agrona.collections.IntHashSet;
  * time. Both times are counted in ticks, so that a pause of this process is not taken for the gateway's absence.
  */
 final class GatewayLossDetector {
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayLossDetector.class);
+
     private final PartitionContext context;
     private final PairState state;
     private final RecordQueue entries;
@@ -132,6 +136,12 @@ final class GatewayLossDetector {
                 tickCount * PartitionNode.TICK_NANOS - TransportTimeouts.SILENCE_TIMEOUT_NANOS,
                 disconnectedTickCounts.get(gatewayId) * PartitionNode.TICK_NANOS);
         if (absentNanos >= timeoutNanos && sequencer.hasCapacity()) {
+            LOG.warn(
+                    "gateway lost, so cancel-on-disconnect applies: pairId={}, gatewayId={}, disconnectedMillis={}, unsubscribedMillis={}",
+                    state.getPairId(),
+                    gatewayId,
+                    TimeUnit.NANOSECONDS.toMillis(disconnectedTickCounts.get(gatewayId) * PartitionNode.TICK_NANOS),
+                    TimeUnit.NANOSECONDS.toMillis(tickCount * PartitionNode.TICK_NANOS));
             // The disconnected count stays until the entry is applied, because a seal drops unsequenced entries.
             lastLossSequence = entries.getNextSequence();
             sequencer.enqueueEntries(context.controlEntries.encodeGatewayLost(gatewayId), 0, 1);
