@@ -11,7 +11,8 @@ agreed with the product on its first run, so `docs/matching-rules.md` was suffic
 
 Runs 1 to 7 used only the binary protocol without TLS. They checked promises 1 to 8 and 11 to 13, and the effect of the entries
 of promise 10. The [third check](#third-check-three-protocols-tls-and-market-data) covers the rest.
-The [fourth check](#fourth-check-acting-leaders-overload-and-long-resumes) is the latest.
+The [fourth check](#fourth-check-acting-leaders-overload-and-long-resumes) adds overload, and the
+[fifth](#fifth-check-the-cause-of-finding-18) is the latest.
 
 | # | Promise | Source | How it is checked |
 |---|---|---|---|
@@ -441,3 +442,50 @@ which now alternates.
 - The race that 5dc5fae fixes. The link resets caused no `SUPERSEDED`, but none is known to have delayed a login on an old link.
 - Take-backs and cutover latency without faults on 5dc5fae.
 - Everything in the third check's list, except for the short surges above.
+
+## Fifth check: the cause of finding 18
+
+A fifth author ran the unchanged tool on 908f336, and read `GatewayLossDetector` and the gateway's reconnect code.
+
+**No run violated promises 1 to 4. Finding 18 recurred, and is the failure detector's documented limit, not a defect.** The
+checker still reports it as a violation, so run 74 exited with 1.
+
+| Run | Set-up | Seed | Surge per second | Faults | Recorded commands | Outcomes | Handoffs | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 72 | Cluster | 27713904 | 10,000 | 28 link resets; finding 18's fault for 32 s, with 70 resets; power losses of an owner, a journal node, and one of each together | 202,345 | 2,079,110 | 922 | 0 |
+| 73 | One machine, TLS, `mixed` | 59260417 | 20,000 | 11 | 146,196 | 3,189,147 | 445 | 0 |
+| 74 | Cluster | 85016233 | 10,000 | Finding 18's fault for 110 s, with 242 resets | 149,068 | 1,785,070 | 866 | **1 `cancelled_while_connected`** |
+
+The cluster had 14 virtual machines with 2 or 4 cores and 2 for the clients, without TLS. Each run recorded 12 sessions, 4 on each
+protocol. All 18 replays passed, and `bench` verified 6,371,040 more commands. The power losses caused no stall of 1 s.
+
+### Each `GATEWAY_LOST`
+
+A gateway had one shard and two FIX threads, each with its own identifier and its own link to every partition. On gateways and
+partitions, `ss` sampled each socket's state and received bytes, with no gap of 0.1 s.
+
+The link fault caused 15 entries in 11 incidents, which cancelled 279 orders of the recorded sessions. Each entry has its log line,
+with `disconnectedMillis=1000`. The resets without delay caused none. Run 73's 5 entries followed its two gateway kills.
+
+In every incident a reset had closed the links to that owner, and at least as many links as were declared lost delivered no
+`ConsumerHello` for 1.0 to 2.0 s. `ss` does not name a socket's thread, so the links were matched by count.
+
+| The late link, when the owner declared the loss | Incidents |
+|---|---|
+| Had no TCP connection | 3 |
+| Had a TCP connection, not yet authenticated | 2 |
+| Was authenticated, and its `ConsumerHello` had not arrived | 6 |
+
+At this delay a reconnect took 0.75 s: 0.25 s each for TCP, authentication and `ConsumerHello`. One retransmission or a second
+reset therefore exceeded `gateway_loss_millis`. The gateway's other links were usually back in time.
+
+### Findings
+
+20. **"Connection" in `docs/binary-protocol.md` is imprecise.** It gives a gateway with "a connection but no subscription" 3 s more.
+    That holds from the arrival of `ConsumerHello`, and for each shard or FIX thread separately. In 8 of the 11 incidents the late
+    link had a TCP connection at some time in that second.
+21. **A FIX session could not log on until the fault ended**, and stalled for 28.0 s in run 72 and 63.2 s in run 74. It abandoned
+    each logon after 5 s. `docs/guarantees.md` gives 20 s for this case, which is not a bound. In run 74 the other three FIX sessions
+    logged on 13 times during the fault. The cause was not determined. No request was lost.
+
+Not checked: a higher `gateway_loss_millis`, the link fault with TLS, and cutover latency without faults (promise 9, the 50 ms limit).
