@@ -8,29 +8,31 @@
   <description>A partitioned order matching engine that moves a hot pair mid-surge.</description>
 
   <modules>
-    <module>beacon-protocol</module>
-    <module>beacon-runtime</module>
-    <module>beacon-simulated-runtime</module>
-    <module>beacon-cluster</module>
-    <module>beacon-reference</module>
-    <module>beacon-matching</module>
-    <module>beacon-journal</module>
-    <module>beacon-snapshot</module>
-    <module>beacon-partition</module>
-    <module>beacon-gateway</module>
-    <module>beacon-feed</module>
-    <module>beacon-fix</module>
-    <module>beacon-coordinator</module>
-    <module>beacon-monitoring</module>
-    <module>beacon-client</module>
-    <module>beacon-websocket</module>
-    <module>beacon-history</module>
-    <module>beacon-launcher</module>
-    <module>beacon-bench</module>
-    <module>beacon-simulation</module>
-    <module>beacon-cli</module>
-    <module>beacon-microbenchmarks</module>
-    <module>beacon-release</module>
+    <module>libraries/catalog</module>
+    <module>libraries/client</module>
+    <module>libraries/matching</module>
+    <module>libraries/protocol</module>
+    <module>libraries/runtime</module>
+    <module>libraries/snapshot</module>
+    <module>server/coordinator</module>
+    <module>server/feed</module>
+    <module>server/fix</module>
+    <module>server/gateway</module>
+    <module>server/journal</module>
+    <module>server/monitoring</module>
+    <module>server/node</module>
+    <module>server/partition</module>
+    <module>server/websocket</module>
+    <module>tools/bench</module>
+    <module>tools/cli</module>
+    <module>tools/launcher</module>
+    <module>tools/release</module>
+    <module>verification/history</module>
+    <module>verification/microbenchmarks</module>
+    <module>verification/reference</module>
+    <module>verification/simulated-runtime</module>
+    <module>verification/simulation</module>
+    <module>verification/system-tests</module>
   </modules>
 
   <properties>
@@ -212,6 +214,11 @@
       <dependency>
         <groupId>io.beacon</groupId>
         <artifactId>beacon-monitoring</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.beacon</groupId>
+        <artifactId>beacon-node</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -22,7 +22,7 @@ def get_jdk_tool(name):
 
 def get_source_path(root, mutation):
     module, class_name = mutation.source.split("/")
-    return next((root / f"beacon-{module}" / "src" / "main").rglob(f"{class_name}.java"))
+    return next(root.glob(f"*/{module}/src/main/**/{class_name}.java"))
 
 
 def create_mutated_source(root, mutation):
@@ -38,9 +38,9 @@ def create_mutated_source(root, mutation):
 def build_copy(copy):
     """Returns the class path of the unmodified build."""
     shutil.copytree(REPOSITORY, copy, ignore=shutil.ignore_patterns("target", ".git", ".beacon"))
-    command = ["mvn", "-B", "-q", "-Dquick", "-Dmaven.test.skip", "-pl", "beacon-cli", "-am", "package"]
+    command = ["mvn", "-B", "-q", "-Dquick", "-Dmaven.test.skip", "-pl", ":beacon-cli", "-am", "package"]
     subprocess.run(command, cwd=copy, check=True)
-    target = copy / "beacon-cli" / "target"
+    target = copy / "tools" / "cli" / "target"
     return [str(next(target.glob("beacon-cli-*.jar"))), str(target / "lib" / "*")]
 
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Writes beacon-cli/src/test/fixtures/NAME.zip with the current sources. StoredDataIT opens every file there.
+# Writes verification/system-tests/src/test/fixtures/NAME.zip with the current sources. StoredDataIT opens every file there.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -7,17 +7,17 @@ if (($# != 1)); then
   echo "usage: tools/create_fixture.sh NAME, where NAME is the release, such as 0.2.0" >&2
   exit 2
 fi
-archive=beacon-cli/src/test/fixtures/$1.zip
+archive=verification/system-tests/src/test/fixtures/$1.zip
 if [[ -e $archive ]]; then
   echo "$archive exists; the fixture of a published release is never replaced" >&2
   exit 1
 fi
 
-mvn -B -q -Dquick -DskipTests -pl beacon-cli -am package
+mvn -B -q -Dquick -DskipTests -pl :beacon-system-tests -am package
 directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT
 mkdir -p "$(dirname "$archive")"
-target=$PWD/beacon-cli/target
-"${JAVA_HOME:+$JAVA_HOME/bin/}java" -cp "$target/test-classes:$target/classes:$target/lib/*" \
-  io.beacon.cli.StoredDataWriter "$directory" "$archive"
+target=$PWD/tools/cli/target
+"${JAVA_HOME:+$JAVA_HOME/bin/}java" -cp "verification/system-tests/target/test-classes:$target/classes:$target/lib/*" \
+  io.beacon.systemtests.StoredDataWriter "$directory" "$archive"
 echo "Wrote $archive"

@@ -1,0 +1,92 @@
+package io.beacon.coordinator;
+
+import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.LeaderContact;
+import io.beacon.protocol.codec.LeaderStatusEncoder;
+import io.beacon.runtime.CoordinatorStore;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Orders takeovers while the store elects no leader, which lasts several seconds if ZooKeeper's own leader fails too. A
+ * coordinator acts once a majority of the coordinators has heard no leader for the session timeout, when a working store
+ * would have replaced it. It reads and writes no record. See journal/failure-detection.md.
+ */
+final class ActingLeader {
+    private static final Logger LOG = LoggerFactory.getLogger(ActingLeader.class);
+
+    private final CoordinatorContext context;
+    private final CoordinatorStore store;
+    private final TakeoverBackoff backoff;
+    private final MessageBuffer message = new MessageBuffer();
+    private @Nullable OwnershipReconciler ownership;
+
+    ActingLeader(CoordinatorContext context, CoordinatorStore store) {
+        this.context = context;
+        this.store = store;
+        backoff = new TakeoverBackoff(context);
+    }
+
+    void broadcastStatus(CoordinatorClient coordinators, boolean leading) {
+        message.beginMessage(new LeaderStatusEncoder()).contact(leading ? LeaderContact.LEADING : getOwnContact());
+        coordinators.broadcast(message.getBuffer(), message.getLength());
+    }
+
+    /** Call in each round. */
+    void reconcileOwners(boolean leading) {
+        if (leading || !isLeaderMissing() || !isChosen()) {
+            ownership = null;
+            backoff.clearDelays();
+            return;
+        }
+        if (ownership == null) {
+            LOG.warn(
+                    "no leader is heard, so this coordinator orders takeovers: coordinator={}",
+                    context.member.getName());
+            ownership = new OwnershipReconciler(
+                    context, new ControlState(store, Map.of()), new Placements(context, store, Map.of()));
+        }
+        // The first placement of a pair needs the stored records.
+        ownership.reconcileOwners(pair -> pair.lastOwner != null && !backoff.checkDelay(pair.lastOwner));
+    }
+
+    private boolean isLeaderMissing() {
+        return context.clock.hasElapsed(context.leaderHeardNanos, context.settings.zookeeperSessionTimeoutMillis());
+    }
+
+    private LeaderContact getOwnContact() {
+        if (!isLeaderMissing()) {
+            return LeaderContact.HEARD;
+        }
+        return context.failures.isViewReliable() ? LeaderContact.MISSING : LeaderContact.ISOLATED;
+    }
+
+    /** Returns whether a majority of coordinators hears no leader, and this is the first of them that is not isolated. */
+    private boolean isChosen() {
+        List<Member> coordinators = context.fileCatalog.getMembers(Role.COORDINATOR);
+        int voteCount = 0;
+        Member chosen = null;
+        for (Member coordinator : coordinators) {
+            LeaderContact contact = getReportedContact(coordinator);
+            if (contact == LeaderContact.MISSING || contact == LeaderContact.ISOLATED) {
+                voteCount++;
+            }
+            if (contact == LeaderContact.MISSING && chosen == null) {
+                chosen = coordinator;
+            }
+        }
+        return voteCount > coordinators.size() / 2 && chosen != null && chosen.index() == context.member.index();
+    }
+
+    /** Returns null if the coordinator is not running. */
+    private @Nullable LeaderContact getReportedContact(Member coordinator) {
+        NodeView node = context.view.findNode(Role.COORDINATOR.getCode(), coordinator.index());
+        return node != null && context.failures.isRunning(node) ? node.leaderContact : null;
+    }
+}

@@ -1,0 +1,72 @@
+package io.beacon.coordinator;
+
+import io.beacon.runtime.CoordinatorStore;
+import java.util.Map;
+
+/** One term of leadership: the stored records, and the loop that reconciles the cluster with them. */
+final class Leader {
+    private static final long SLOW_INTERVAL_MILLIS = 200;
+
+    final ControlState control;
+    final CatalogKeeper catalogs;
+    final Placements placements;
+    final OwnershipReconciler ownership;
+    final MigrationDriver migrations;
+    final TradingStatusChanges tradingStatuses;
+    final AccountCancellations cancellations;
+    final PendingRequests requests;
+
+    private final CoordinatorContext context;
+    private final RunClock clock;
+    private final StandbyPlanner standbys;
+    private long slowRoundNanos = RunClock.NEVER;
+
+    Leader(
+            CoordinatorContext context,
+            CoordinatorStore store,
+            Map<String, String> records,
+            Runnable distributeCatalog) {
+        this.context = context;
+        clock = context.clock;
+        control = new ControlState(store, records);
+        catalogs = new CatalogKeeper(context, control, store, records, distributeCatalog);
+        placements = new Placements(context, store, records);
+        ownership = new OwnershipReconciler(context, control, placements);
+        standbys = new StandbyPlanner(context, control, ownership);
+        migrations = new MigrationDriver(context, control, placements, ownership, standbys, store, records);
+        tradingStatuses = new TradingStatusChanges(context);
+        cancellations = new AccountCancellations(context, control, catalogs);
+        requests = new PendingRequests(clock);
+    }
+
+    void reconcileCluster() {
+        catalogs.synchronizeCatalog();
+        if (!catalogs.isSynchronized()) {
+            return;
+        }
+        ownership.reconcileOwners(pair -> true);
+        migrations.reconcileMigrations();
+        tradingStatuses.advanceChanges();
+        cancellations.advanceCancellations();
+        if (clock.hasElapsed(slowRoundNanos, SLOW_INTERVAL_MILLIS)) {
+            slowRoundNanos = clock.getNanos();
+            standbys.reconcileStandbys();
+            reserveSpareMemory();
+            placements.updatePlacements();
+            requests.expireRequests();
+        }
+    }
+
+    private void reserveSpareMemory() {
+        long largestBytes = context.view.pairs.stream()
+                .flatMap(pair -> pair.copies.stream())
+                .mapToLong(copy -> copy.sizeBytes)
+                .max()
+                .orElse(0);
+        for (PartitionView partition : context.view.partitions) {
+            if (partition.member.spare()) {
+                context.instructions.sendMemoryReservation(partition, largestBytes);
+            }
+        }
+    }
+}

@@ -1,0 +1,286 @@
+package io.beacon.coordinator;
+
+import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.coordinator.admin.MigrationRecord.Progress;
+import io.beacon.coordinator.admin.MigrationRecord.Trigger;
+import io.beacon.coordinator.policy.MigrationPolicy;
+import io.beacon.coordinator.policy.PairLoad;
+import io.beacon.coordinator.policy.PartitionLoad;
+import io.beacon.protocol.Epochs;
+import io.beacon.protocol.codec.AbortReason;
+import io.beacon.protocol.codec.MigrationPhase;
+import io.beacon.runtime.CoordinatorStore;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts the migrations that the policy or an operator asks for, and follows them to their end. The source and the
+ * target run a migration by themselves; the driver only infers the result when the source cannot report it.
+ */
+final class MigrationDriver {
+    private static final Logger LOG = LoggerFactory.getLogger(MigrationDriver.class);
+    private static final String KEY = "migrations";
+    /** A running source reports each of its migrations with every heartbeat. */
+    private static final long REPORT_TIMEOUT_MILLIS = 2_000;
+
+    private final CoordinatorContext context;
+    private final ControlState control;
+    private final Placements placements;
+    private final OwnershipReconciler ownership;
+    private final StandbyPlanner standbys;
+    private final MigrationLog log;
+    private final MigrationPolicy policy;
+    private final StoredRecord record;
+    /** For each migration whose end this leader has not handled yet, when its source was last sent a message. */
+    private final TreeMap<Long, Long> sentNanos = new TreeMap<>();
+
+    private final Set<Long> abortingIds = new HashSet<>();
+    private long storedChangeCount;
+
+    MigrationDriver(
+            CoordinatorContext context,
+            ControlState control,
+            Placements placements,
+            OwnershipReconciler ownership,
+            StandbyPlanner standbys,
+            CoordinatorStore store,
+            Map<String, String> records) {
+        this.context = context;
+        this.control = control;
+        this.placements = placements;
+        this.ownership = ownership;
+        this.standbys = standbys;
+        log = context.migrations;
+        policy = new MigrationPolicy(context.settings.policy());
+        record = new StoredRecord(store, KEY, () -> new MigrationRecord.History(log.getRecords()));
+        MigrationRecord.History stored = StoredRecord.parseRecord(records, KEY, MigrationRecord.History.class);
+        for (MigrationRecord migration : stored == null ? List.<MigrationRecord>of() : stored.migrations()) {
+            log.mergeStoredRecord(migration);
+            if (!migration.isFinished()) {
+                sentNanos.put(migration.migrationId(), RunClock.NEVER);
+            }
+        }
+    }
+
+    void reconcileMigrations() {
+        for (MigrationRecord migration : log.getActiveRecords()) {
+            sentNanos.putIfAbsent(migration.migrationId(), RunClock.NEVER);
+            superviseMigration(migration);
+        }
+        sentNanos.keySet().removeIf(this::handleEnd);
+        if (control.policyEnabled || !control.drainingPartitionIds.isEmpty()) {
+            applyPolicy();
+        }
+        if (storedChangeCount != log.getChangeCount()) {
+            storedChangeCount = log.getChangeCount();
+            record.writeDocument();
+        }
+    }
+
+    /** The order does not wait for the store: a later leader learns of the migration from its source. */
+    MigrationRecord startMigration(PairCopy owner, int targetPartitionId, Trigger trigger, String explanation) {
+        MigrationRecord migration = new MigrationRecord(
+                log.createMigrationId(),
+                owner.pair.getId(),
+                owner.pair.definition.symbol(),
+                owner.partition.getId(),
+                targetPartitionId,
+                owner.epoch,
+                trigger.isAutomatic(),
+                trigger,
+                explanation,
+                trigger == Trigger.SURGE ? findUnansweredSurgeNanos(owner.pair) : 0,
+                context.clock.getEpochNanos(),
+                Progress.NOT_STARTED);
+        log.putRecord(migration);
+        sentNanos.put(migration.migrationId(), context.clock.getNanos());
+        context.instructions.sendMigrate(owner.partition, migration);
+        standbys.retainSourceIfNeeded(owner, targetPartitionId);
+        storedChangeCount = log.getChangeCount();
+        record.writeDocument();
+        LOG.info(
+                "ordering a migration: pairId={}, epoch={}, migrationId={}, source={}, target={}, trigger={}; {}",
+                migration.pairId(),
+                Epochs.formatEpoch(owner.epoch),
+                migration.migrationId(),
+                migration.sourcePartitionId(),
+                targetPartitionId,
+                trigger,
+                explanation);
+        return migration;
+    }
+
+    void requestAbort(MigrationRecord migration) {
+        policy.recordOperatorAbort(migration.pairId(), context.clock.getNanos());
+        abortingIds.add(migration.migrationId());
+        sentNanos.put(migration.migrationId(), RunClock.NEVER);
+        superviseMigration(migration);
+    }
+
+    /** Returns the best target for an operator's request, or -1. */
+    int chooseTarget(PairCopy owner) {
+        return policy.chooseTarget(
+                context.clock.getNanos(), createPartitionLoads(), createPairLoads(), createPairLoad(owner, -1));
+    }
+
+    /**
+     * Returns when the pair's surge began, or 0 if an earlier migration was the reaction to it or it needed none.
+     * Coordinators differ slightly in that time, so the records of other leaders are compared by order, not for
+     * equality.
+     */
+    private long findUnansweredSurgeNanos(PairView pair) {
+        long surgeNanos = pair.surge.getThresholdEpochNanos();
+        boolean answered = log.getRecords().stream()
+                .anyMatch(earlier -> earlier.pairId() == pair.getId()
+                        && (earlier.trigger() == Trigger.SURGE || earlier.isCompleted())
+                        && earlier.requestEpochNanos() >= surgeNanos);
+        return answered || pair.aloneOnSpareEpochNanos >= surgeNanos ? 0 : surgeNanos;
+    }
+
+    private void superviseMigration(MigrationRecord migration) {
+        PairView pair = context.view.findPair(migration.pairId());
+        PartitionView source = context.view.findPartition(migration.sourcePartitionId());
+        PartitionView target = context.view.findPartition(migration.targetPartitionId());
+        boolean reliable = context.failures.isViewReliable();
+        boolean sourceRunning = source != null && context.failures.isRunning(source);
+        boolean silent = context.clock.hasElapsed(log.getReportNanos(migration), REPORT_TIMEOUT_MILLIS);
+        if (reliable && (!sourceRunning || silent)) {
+            inferResult(migration, pair == null ? null : context.failures.findOwner(pair), sourceRunning);
+        }
+        long lastSentNanos = sentNanos.getOrDefault(migration.migrationId(), RunClock.NEVER);
+        if (source == null || !context.clock.hasElapsed(lastSentNanos, Instructions.REPEAT_INTERVAL_MILLIS)) {
+            return;
+        }
+        boolean targetFailed = reliable && (target == null || !context.failures.isRunning(target));
+        if (abortingIds.contains(migration.migrationId()) || targetFailed) {
+            context.instructions.sendAbort(
+                    source, migration, targetFailed ? AbortReason.TARGET_UNREACHABLE : AbortReason.REQUESTED);
+            sentNanos.put(migration.migrationId(), context.clock.getNanos());
+        } else if (migration.progress().phase() == MigrationPhase.NONE && !silent) {
+            context.instructions.sendMigrate(source, migration);
+            sentNanos.put(migration.migrationId(), context.clock.getNanos());
+        }
+    }
+
+    /** Only a handoff yields the next handoff count, so the owner's epoch shows whether the migration completed. */
+    private void inferResult(MigrationRecord migration, @Nullable PairCopy owner, boolean sourceRunning) {
+        if (owner == null) {
+            return;
+        }
+        boolean completed = owner.epoch == Epochs.getNextHandoffEpoch(migration.sourceEpoch())
+                && owner.partition.getId() == migration.targetPartitionId();
+        boolean neverStarted = sourceRunning && migration.progress().phase() == MigrationPhase.NONE;
+        log.putRecord(migration.withProgress(migration
+                .progress()
+                .withEnd(
+                        completed ? MigrationPhase.COMPLETED : MigrationPhase.ABORTED,
+                        completed ? "NONE" : neverStarted ? "NOT_STARTED" : "SOURCE_FAILED",
+                        context.clock.getEpochNanos())));
+    }
+
+    /** Returns whether the migration has ended. */
+    private boolean handleEnd(long migrationId) {
+        MigrationRecord migration = log.findRecord(migrationId);
+        if (migration != null && !migration.isFinished()) {
+            return false;
+        }
+        boolean abortedByOperator = abortingIds.remove(migrationId);
+        if (migration == null) {
+            return true;
+        }
+        LOG.info(
+                "migration ended: pairId={}, migrationId={}, phase={}, abortReason={}, durationMillis={}",
+                migration.pairId(),
+                migrationId,
+                migration.progress().phase(),
+                migration.progress().abortReason(),
+                migration.getDurationNanos() / 1_000_000);
+        if (migration.isCompleted() || !abortedByOperator) {
+            policy.recordResult(migration, context.clock.getNanos());
+        }
+        PairView pair = context.view.findPair(migration.pairId());
+        if (pair != null && migration.isCompleted() && migration.trigger() == Trigger.OPERATOR) {
+            placements.recordOperatorMove(pair, context.view.findPartition(migration.targetPartitionId()));
+        }
+        return true;
+    }
+
+    private void applyPolicy() {
+        for (MigrationPolicy.Decision decision : policy.decideMigrations(
+                context.clock.getNanos(), createPartitionLoads(), createPairLoads(), control.policyEnabled)) {
+            PairView pair = context.view.findPair(decision.pairId());
+            PairCopy owner = pair == null ? null : context.failures.findOwner(pair);
+            if (owner != null) {
+                startMigration(owner, decision.targetPartitionId(), decision.trigger(), decision.explanation());
+            }
+        }
+    }
+
+    private List<PartitionLoad> createPartitionLoads() {
+        List<PartitionLoad> loads = new ArrayList<>();
+        long catalogVersion = context.view.getCatalog().version();
+        for (PartitionView partition : context.view.partitions) {
+            if (context.failures.isRunning(partition)) {
+                boolean ready = context.failures.isReady(partition) && partition.catalogVersion >= catalogVersion;
+                loads.add(new PartitionLoad(
+                        partition.getId(),
+                        partition.member.spare(),
+                        control.drainingPartitionIds.contains(partition.getId()),
+                        ready ? context.clock.getNanos() - partition.readyNanos : -1,
+                        partition.overload.getUtilization(),
+                        partition.queueDelayNanos,
+                        partition.overload.getOverloadNanos()));
+            }
+        }
+        return loads;
+    }
+
+    /** A pair between two owners counts as arriving at the next one, so that a spare stays reserved for it. */
+    private List<PairLoad> createPairLoads() {
+        List<PairLoad> loads = new ArrayList<>();
+        for (PairView pair : context.view.pairs) {
+            MigrationRecord migration = log.findActiveRecord(pair.getId());
+            PairCopy owner = context.failures.findOwner(pair);
+            if (migration != null && pair.lastOwner != null) {
+                loads.add(createPairLoad(pair.lastOwner, migration.targetPartitionId()));
+            } else if (owner != null && !ownership.isRecovering(pair)) {
+                loads.add(createPairLoad(owner, -1));
+            } else {
+                pair.copies.stream()
+                        .filter(copy -> !copy.isStandby() && context.failures.isRunning(copy.partition))
+                        .max(Comparator.comparing(copy -> copy != pair.lastOwner))
+                        .ifPresent(copy -> loads.add(createPairLoad(copy, copy.partition.getId())));
+            }
+        }
+        return loads;
+    }
+
+    private PairLoad createPairLoad(PairCopy owner, int targetPartitionId) {
+        PairView pair = owner.pair;
+        return new PairLoad(
+                pair.getId(),
+                owner.partition.getId(),
+                placements.getHomePartitionId(pair),
+                targetPartitionId,
+                pair.copies.size() == 1
+                        ? List.of()
+                        : pair.copies.stream()
+                                .filter(copy -> copy != owner)
+                                .map(copy -> copy.partition.getId())
+                                .toList(),
+                placements.isPinned(owner),
+                pair.surge.getState(),
+                pair.surge.getRate(),
+                pair.surge.getThresholdRate(),
+                pair.surge.getLoad(),
+                pair.surge.getCoolNanos());
+    }
+}

@@ -1,0 +1,132 @@
+package io.beacon.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.beacon.runtime.CoordinatorStore;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader stores about each pair: its last known owner, its surge, and the operators' moves. */
+final class Placements {
+    private static final String KEY = "placement";
+    private static final int NONE = -1;
+
+    /**
+     * One pair's stored state.
+     *
+     * @param baselinePerSecond the rate before the surge, if hot
+     * @param thresholdEpochNanos when the surge began, if hot
+     * @param operatorHomeId replaces the pair's home partition after an operator moved it there while it was cool
+     * @param pinnedPartitionId where an operator moved the pair while it was hot, or the spare that they moved it to
+     * @param releaseWhenCool whether the pair has been hot since it was pinned
+     */
+    private record Placement(
+            int pairId,
+            int ownerPartitionId,
+            long epoch,
+            boolean hot,
+            double baselinePerSecond,
+            long thresholdEpochNanos,
+            int operatorHomeId,
+            int pinnedPartitionId,
+            boolean releaseWhenCool) {
+
+        Placement withOperatorMove(int homeId, int pinnedId, boolean release) {
+            return new Placement(
+                    pairId,
+                    ownerPartitionId,
+                    epoch,
+                    hot,
+                    baselinePerSecond,
+                    thresholdEpochNanos,
+                    homeId,
+                    pinnedId,
+                    release);
+        }
+    }
+
+    private record Document(List<Placement> pairs) {}
+
+    private final CoordinatorContext context;
+    private final StoredRecord record;
+    private final Map<Integer, Placement> placements = new TreeMap<>();
+
+    Placements(CoordinatorContext context, CoordinatorStore store, Map<String, String> records) {
+        this.context = context;
+        record = new StoredRecord(store, KEY, () -> new Document(List.copyOf(placements.values())));
+        Document stored = StoredRecord.parseRecord(records, KEY, Document.class);
+        if (stored != null) {
+            stored.pairs().forEach(this::restorePlacement);
+        }
+    }
+
+    int getHomePartitionId(PairView pair) {
+        int operatorHomeId = getPlacement(pair).operatorHomeId();
+        return operatorHomeId == NONE ? pair.definition.homePartitionId() : operatorHomeId;
+    }
+
+    boolean isPinned(PairCopy owner) {
+        return getPlacement(owner.pair).pinnedPartitionId() == owner.partition.getId();
+    }
+
+    void recordOperatorMove(PairView pair, @Nullable PartitionView target) {
+        if (target == null) {
+            return;
+        }
+        Placement previous = getPlacement(pair);
+        boolean hot = pair.surge.getState().isHot();
+        putPlacement(
+                hot || target.member.spare()
+                        ? previous.withOperatorMove(previous.operatorHomeId(), target.getId(), hot)
+                        : previous.withOperatorMove(target.getId(), NONE, false));
+    }
+
+    /** Stores the reported owners and surges where they have changed. */
+    void updatePlacements() {
+        long coolDownNanos = MILLISECONDS.toNanos(context.settings.policy().coolDownMillis());
+        for (PairView pair : context.view.pairs) {
+            PairCopy owner = context.failures.findOwner(pair);
+            if (owner == null) {
+                continue;
+            }
+            Placement previous = getPlacement(pair);
+            boolean hot = pair.surge.getState().isHot();
+            boolean pinned = previous.pinnedPartitionId() != NONE
+                    && !(previous.releaseWhenCool() && pair.surge.getCoolNanos() >= coolDownNanos);
+            putPlacement(new Placement(
+                    pair.getId(),
+                    owner.partition.getId(),
+                    owner.epoch,
+                    hot,
+                    hot ? pair.surge.getBaselineRate() : 0,
+                    hot ? pair.surge.getThresholdEpochNanos() : 0,
+                    previous.operatorHomeId(),
+                    pinned ? previous.pinnedPartitionId() : NONE,
+                    pinned && (hot || previous.releaseWhenCool())));
+        }
+    }
+
+    private void restorePlacement(Placement stored) {
+        placements.put(stored.pairId(), stored);
+        PairView pair = context.view.findPair(stored.pairId());
+        if (pair != null) {
+            pair.highestEpoch = Math.max(pair.highestEpoch, stored.epoch());
+            if (stored.hot()) {
+                pair.surge.restoreSurge(stored.baselinePerSecond(), stored.thresholdEpochNanos());
+            }
+        }
+    }
+
+    private Placement getPlacement(PairView pair) {
+        return placements.computeIfAbsent(
+                pair.getId(), id -> new Placement(id, NONE, 0, false, 0, 0, NONE, NONE, false));
+    }
+
+    private void putPlacement(Placement placement) {
+        if (!placement.equals(placements.put(placement.pairId(), placement))) {
+            record.writeDocument();
+        }
+    }
+}

@@ -1,0 +1,47 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.beacon</groupId>
+    <artifactId>beacon</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>beacon-fix</artifactId>
+  <description>FIX 4.4 order entry on the gateway's session core.</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-journal</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.quickfixj</groupId>
+      <artifactId>quickfixj-core</artifactId>
+      <version>2.3.1</version>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-simulated-runtime</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-partition</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-feed</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-coordinator</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,185 @@
+package io.beacon.fix;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.AdminService;
+import io.beacon.coordinator.CoordinatorNode;
+import io.beacon.coordinator.CoordinatorSettings;
+import io.beacon.feed.FeedNode;
+import io.beacon.feed.FeedSettings;
+import io.beacon.gateway.GatewayNode;
+import io.beacon.gateway.GatewaySettings;
+import io.beacon.journal.JournalNode;
+import io.beacon.journal.JournalSettings;
+import io.beacon.partition.PartitionNode;
+import io.beacon.partition.PartitionSettings;
+import io.beacon.runtime.Environment;
+import io.beacon.simulatedruntime.InMemoryEnsemble;
+import io.beacon.simulatedruntime.SimulatedProcess;
+import io.beacon.simulatedruntime.SimulatedWorld;
+import io.beacon.snapshot.CheckpointServer;
+import io.beacon.snapshot.CheckpointSettings;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import quickfix.SystemTime;
+import quickfix.SystemTimeSource;
+
+/** The production nodes of a small cluster in a simulated world, whose clock QuickFIX/J uses until close. */
+final class SimulatedVenue implements AutoCloseable {
+
+    final SimulatedWorld world;
+    final Catalog catalog;
+    final ApiKeys apiKeys = new ApiKeys("test cluster secret".getBytes(ISO_8859_1));
+    final SimulatedProcess clientProcess;
+    private final Map<Member, SimulatedProcess> processes = new HashMap<>();
+    private final InMemoryEnsemble ensemble = new InMemoryEnsemble();
+    private final FixSettings settings;
+    private CoordinatorNode coordinator;
+
+    SimulatedVenue(long seed, FixSettings settings) {
+        this.settings = settings;
+        world = new SimulatedWorld(seed);
+        List<Member> members = new ArrayList<>();
+        for (Role role : List.of(Role.COORDINATOR, Role.JOURNAL, Role.FEED, Role.PARTITION, Role.GATEWAY)) {
+            int count =
+                    switch (role) {
+                        case JOURNAL -> 3;
+                        case PARTITION, GATEWAY -> 2;
+                        default -> 1;
+                    };
+            for (int index = 0; index < count; index++) {
+                members.add(new Member(role, index, role.getLabel() + "-" + index, 1000, false));
+            }
+        }
+        List<PairDefinition> pairs = List.of(
+                PairDefinition.createSessionRegistry(0),
+                PairDefinition.createDefault(1, "BTC-USD", 0, 0),
+                PairDefinition.createDefault(2, "ETH-USD", 0, 1));
+        catalog = new Catalog(0, members, pairs, 1, List.of(), List.of());
+        clientProcess = world.startProcess("client", environment -> {});
+        long epochOffsetNanos = clientProcess.getEnvironment().getEpochNanos() - world.getMonotonicNanos();
+        SystemTime.setTimeSource(new SystemTimeSource() {
+            @Override
+            public long getTime() {
+                return TimeUnit.NANOSECONDS.toMillis(world.getMonotonicNanos() + epochOffsetNanos);
+            }
+
+            @Override
+            public long getTimeFromNanos() {
+                return getTime();
+            }
+
+            @Override
+            public LocalDateTime getNow() {
+                return LocalDateTime.ofInstant(Instant.ofEpochMilli(getTime()), ZoneOffset.UTC);
+            }
+        });
+    }
+
+    static SimulatedVenue startCluster(long seed, FixSettings settings) {
+        SimulatedVenue venue = new SimulatedVenue(seed, settings);
+        venue.catalog.members().forEach(venue::startMember);
+        venue.waitUntil(() -> venue.callAdmin(
+                admin -> admin.getLeadership().leader() && admin.getStatus().ready()));
+        return venue;
+    }
+
+    void startMember(Member member) {
+        SimulatedProcess process = world.startProcess(member.host(), environment -> startNode(environment, member));
+        processes.put(member, process);
+        if (member.role() == Role.JOURNAL) {
+            process.startEnvironment(environment ->
+                    new CheckpointServer(environment, member, CheckpointSettings.createDefault()).start());
+        }
+    }
+
+    SimulatedProcess getProcess(Member member) {
+        return processes.get(member);
+    }
+
+    Member getGateway(int index) {
+        return catalog.findMember(Role.GATEWAY, index);
+    }
+
+    String createKey(int sessionId, int accountId) {
+        return apiKeys.createKey(new ApiKeys.Identity(sessionId, accountId, false));
+    }
+
+    <T> T callAdmin(Function<AdminService, T> request) {
+        List<T> answers = new ArrayList<>();
+        getProcess(catalog.findMember(Role.COORDINATOR, 0))
+                .execute(() -> answers.add(request.apply(coordinator.getAdmin())));
+        return answers.get(0);
+    }
+
+    void runForMillis(long millis) {
+        world.runFor(TimeUnit.MILLISECONDS.toNanos(millis));
+    }
+
+    /** Waits for at most 60 simulated seconds. */
+    void waitUntil(BooleanSupplier condition) {
+        for (int millis = 0; millis < 60_000 && !condition.getAsBoolean(); millis += 2) {
+            runForMillis(2);
+        }
+        assertThat(condition.getAsBoolean())
+                .as("condition within 60 simulated seconds")
+                .isTrue();
+    }
+
+    @Override
+    public void close() {
+        SystemTime.setTimeSource(null);
+    }
+
+    private void startNode(Environment environment, Member member) {
+        switch (member.role()) {
+            case JOURNAL -> new JournalNode(environment, catalog, member, JournalSettings.createDefault()).start();
+            case PARTITION ->
+                new PartitionNode(environment, catalog, member, PartitionSettings.createDefault()).start();
+            case FEED -> new FeedNode(environment, catalog, member, apiKeys, FeedSettings.createDefault()).start();
+            case COORDINATOR -> {
+                coordinator = new CoordinatorNode(
+                        environment,
+                        catalog,
+                        member,
+                        apiKeys,
+                        ensemble.connect(environment),
+                        CoordinatorSettings.createDefault());
+                coordinator.start();
+            }
+            default -> {
+                long incarnation = world.getRandom().nextLong(1, Long.MAX_VALUE);
+                GatewaySettings gatewaySettings = GatewaySettings.createDefault();
+                GatewayNode shard =
+                        new GatewayNode(environment, catalog, member, apiKeys, gatewaySettings, 0, incarnation);
+                shard.start();
+                new FixGateway(
+                                environment,
+                                new FixGateway.Context(
+                                        member,
+                                        incarnation,
+                                        shard::getCatalog,
+                                        shard::findConfirmedAccessLists,
+                                        apiKeys,
+                                        gatewaySettings,
+                                        settings),
+                                0)
+                        .start();
+            }
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package io.beacon.node;
+
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.CoordinatorServer;
+import io.beacon.coordinator.CoordinatorSettings;
+
+/** Runs a coordinator on one event loop, with its ZooKeeper client and the admin API. */
+final class CoordinatorRole implements NodeRole {
+    private final CoordinatorSettings settings;
+
+    CoordinatorRole(ClusterFile file) {
+        settings = file.getSettings(Role.COORDINATOR.getLabel(), CoordinatorSettings.createDefault());
+    }
+
+    @Override
+    public void start(NodeContext context) {
+        context.startEnvironment(
+                "coordinator",
+                environment -> CoordinatorServer.start(
+                        environment,
+                        environment::execute,
+                        context.getCatalog(),
+                        context.getMember(),
+                        context.readSecret(),
+                        context.getSecurity().serverTls(),
+                        context.createZooKeeperTls(),
+                        context.getMonitor(),
+                        settings));
+    }
+}

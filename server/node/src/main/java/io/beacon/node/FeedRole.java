@@ -1,0 +1,39 @@
+package io.beacon.node;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Role;
+import io.beacon.feed.FeedNode;
+import io.beacon.feed.FeedSettings;
+import io.beacon.websocket.MarketDataServer;
+import io.beacon.websocket.MarketDataSettings;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Runs a feed on one event loop, and its public market data on another. */
+final class FeedRole implements NodeRole {
+    private final FeedSettings settings;
+    private final MarketDataSettings marketDataSettings;
+
+    FeedRole(ClusterFile file) {
+        settings = file.getSettings(Role.FEED.getLabel(), FeedSettings.createDefault());
+        marketDataSettings = file.getSettings(ClusterFile.MARKET_DATA_SECTION, MarketDataSettings.createDefault());
+    }
+
+    @Override
+    public void start(NodeContext context) {
+        AtomicReference<Catalog> newestCatalog = new AtomicReference<>(context.getCatalog());
+        context.startRestartingEnvironment("market-data", environment -> new MarketDataServer(
+                        environment,
+                        () -> Objects.requireNonNull(newestCatalog.get()),
+                        context.getMember(),
+                        marketDataSettings)
+                .start());
+        context.startEnvironment("feed", environment -> {
+            FeedNode node = new FeedNode(
+                    environment, context.getCatalog(), context.getMember(), context.createApiKeys(), settings);
+            node.setCatalogListener(StoredCatalog.createWriter(environment).andThen(newestCatalog::set));
+            node.start();
+        });
+    }
+}

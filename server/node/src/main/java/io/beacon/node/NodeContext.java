@@ -1,0 +1,197 @@
+package io.beacon.node;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.ProcessSettings;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.store.ZooKeeperTls;
+import io.beacon.monitoring.MonitoringServer;
+import io.beacon.monitoring.NodeMonitor;
+import io.beacon.monitoring.ReadAccess;
+import io.beacon.partition.MigrationObserver;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.FileDisk;
+import io.beacon.runtime.Metric;
+import io.beacon.runtime.MetricSink;
+import io.beacon.runtime.MetricSource;
+import io.beacon.runtime.NettyEnvironment;
+import io.beacon.runtime.NetworkSecurity;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a node process gives its role: its identity, its locked data directory and supervised threads. */
+public final class NodeContext {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeContext.class);
+
+    private static final Metric NODE_INFO =
+            Metric.createGauge("node_info", "Always 1; the labels identify the node.", "member", "role");
+    private static final Metric DISK_SPACE =
+            Metric.createGauge("disk_bytes", "The file system of the node's data directory.", "state");
+
+    private static final long RESTART_DELAY_MILLIS = 1000;
+
+    private final NodeMonitor monitor = new NodeMonitor();
+    private final ClusterFile file;
+    private final Member member;
+    private final FileDisk disk;
+    private final NodeHooks hooks;
+    private final NetworkSecurity security;
+    private final Catalog catalog;
+    private final CompletableFuture<String> failureMessage = new CompletableFuture<>();
+
+    private NodeContext(ClusterFile file, Member member, FileDisk disk, NodeHooks hooks) throws IOException {
+        this.file = file;
+        this.member = member;
+        this.disk = disk;
+        this.hooks = hooks;
+        security = file.createNodeSecurity(member);
+        catalog = StoredCatalog.readCatalog(getDataDirectory(), file.getCatalog());
+    }
+
+    /** Locks the member's data directory for the life of this process. */
+    public static NodeContext open(ClusterFile file, Member member, NodeHooks hooks) throws IOException {
+        Path directory = file.getDataDirectory(member);
+        FileDisk disk = FileDisk.open(directory);
+        try {
+            PidFile.writeFile(directory);
+            DataLayout.verifyAndRecord(directory, disk, file.getCatalog(), member);
+        } catch (IOException e) {
+            throw new IOException("cannot use the data directory: directory=" + directory + ", cause=" + e, e);
+        }
+        LOG.info(
+                "starting: member={}, address={}, pid={}, dataDirectory={}, javaVersion={}",
+                member.getName(),
+                member.getInternalAddress(),
+                ProcessHandle.current().pid(),
+                directory,
+                Runtime.version());
+        return new NodeContext(file, member, disk, hooks);
+    }
+
+    /**
+     * Serves health, readiness and metrics. Call it after the role has started, because a partition's warm-up uses the
+     * same port. A coordinator serves them beside its admin API instead.
+     */
+    public void startMonitoring() throws IOException {
+        File directory = getDataDirectory().toFile();
+        monitor.addProbe(new MetricSource() {
+            @Override
+            public void collectMetrics(MetricSink sink) {
+                sink.addValue(NODE_INFO, 1, member.getName(), member.role().getLabel());
+                sink.addValue(DISK_SPACE, (double) directory.getUsableSpace(), "free");
+                sink.addValue(DISK_SPACE, (double) directory.getTotalSpace(), "total");
+            }
+        });
+        if (member.role() != Role.COORDINATOR) {
+            Address address = member.getHttpAddress();
+            var unused =
+                    new MonitoringServer(address, security.serverTls(), monitor, new ReadAccess(address, readSecret()));
+        }
+    }
+
+    /** Blocks until a supervised thread has stopped. The node does not continue without it. */
+    public IllegalStateException awaitFailure() {
+        return new IllegalStateException(failureMessage.join());
+    }
+
+    /** Returns the cluster file's catalog, combined with the one that the member has stored, if any. */
+    Catalog getCatalog() {
+        return catalog;
+    }
+
+    NetworkSecurity getSecurity() {
+        return security;
+    }
+
+    @Nullable
+    ZooKeeperTls createZooKeeperTls() {
+        return ZooKeeperTls.createIfEnabled(file.getTls());
+    }
+
+    NodeMonitor getMonitor() {
+        return monitor;
+    }
+
+    Member getMember() {
+        return member;
+    }
+
+    Path getDataDirectory() {
+        return file.getDataDirectory(member);
+    }
+
+    byte[] readSecret() {
+        return file.readSecret();
+    }
+
+    MigrationObserver getMigrationObserver() {
+        return hooks.migrationObserver();
+    }
+
+    ApiKeys createApiKeys() {
+        return new ApiKeys(readSecret());
+    }
+
+    /** Starts a supervised event loop on the member's disk, and runs main on it. */
+    void startEnvironment(String threadName, Consumer<NettyEnvironment> main) {
+        supervise(threadName, launchEnvironment(threadName, main).getTermination());
+    }
+
+    /**
+     * Starts an event loop whose state is all recomputable, and that the rest of the node does not depend on. After an
+     * exception it is replaced, unless main itself has failed.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // The action cannot fail.
+    void startRestartingEnvironment(String threadName, Consumer<NettyEnvironment> main) {
+        AtomicBoolean started = new AtomicBoolean();
+        CompletableFuture<Void> termination = launchEnvironment(threadName, main.andThen(unused -> started.set(true)))
+                .getTermination();
+        termination.whenComplete((ignored, failure) -> {
+            if (failure != null && started.get()) {
+                LOG.error("restarting a failed thread: thread={}, delayMillis={}", threadName, RESTART_DELAY_MILLIS);
+                CompletableFuture.delayedExecutor(RESTART_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+                        .execute(() -> startRestartingEnvironment(threadName, main));
+            } else {
+                supervise(threadName, termination);
+            }
+        });
+    }
+
+    private NettyEnvironment launchEnvironment(String threadName, Consumer<NettyEnvironment> main) {
+        NettyEnvironment environment = NettyEnvironment.start(threadName, disk);
+        environment.setSecurity(security);
+        ProcessSettings settings =
+                file.getProcessSettings(member, Runtime.getRuntime().availableProcessors());
+        environment.setSpinNanos(TimeUnit.MICROSECONDS.toNanos(settings.spinMicros()));
+        environment.setBatchNanos(TimeUnit.MICROSECONDS.toNanos(settings.batchMicros()));
+
+        environment.execute(() -> {
+            hooks.environmentInitializer().accept(environment);
+            main.accept(environment);
+        });
+        monitor.addEnvironment(threadName, environment);
+        return environment;
+    }
+
+    /** Ends the process when termination completes. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The action cannot fail.
+    void supervise(String threadName, CompletableFuture<?> termination) {
+        termination.whenComplete((ignored, failure) -> {
+            Throwable cause = failure;
+            while (cause != null && cause.getCause() != null) {
+                cause = cause.getCause();
+            }
+            failureMessage.complete(member.getName() + " stopped: thread=" + threadName + ", cause=" + cause);
+        });
+    }
+}

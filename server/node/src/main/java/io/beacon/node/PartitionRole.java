@@ -1,0 +1,41 @@
+package io.beacon.node;
+
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Role;
+import io.beacon.node.warmup.PartitionWarmUp;
+import io.beacon.partition.PartitionNode;
+import io.beacon.partition.PartitionSettings;
+import java.io.IOException;
+import java.time.Duration;
+
+/** Warms the process up, then runs the partition on one event loop. */
+final class PartitionRole implements NodeRole {
+    private final PartitionSettings settings;
+
+    PartitionRole(ClusterFile file) {
+        settings = file.getSettings(Role.PARTITION.getLabel(), PartitionSettings.createDefault());
+    }
+
+    @Override
+    public void start(NodeContext context) throws IOException {
+        if (settings.warmUpMillis() > 0) {
+            PartitionWarmUp.runWarmUp(
+                    context.getMember(),
+                    context.getSecurity(),
+                    context.getDataDirectory().resolve("warm-up"),
+                    settings,
+                    Duration.ofMillis(settings.warmUpMillis()));
+            System.gc(); // Frees the warm-up's direct memory now, instead of in a pause under load.
+        }
+        context.startEnvironment("partition", environment -> {
+            environment.enableWriteOffload();
+            new PartitionNode(
+                            environment,
+                            context.getCatalog(),
+                            context.getMember(),
+                            settings,
+                            context.getMigrationObserver())
+                    .start();
+        });
+    }
+}

@@ -1,0 +1,41 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.beacon</groupId>
+    <artifactId>beacon</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>beacon-websocket</artifactId>
+  <description>Order entry and public market data over WebSocket JSON.</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-feed</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-simulated-runtime</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-partition</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-coordinator</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

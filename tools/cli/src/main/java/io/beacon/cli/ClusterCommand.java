@@ -1,0 +1,143 @@
+package io.beacon.cli;
+
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminClient;
+import io.beacon.launcher.LocalCluster;
+import io.beacon.node.NodeRole;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Runs all members of a cluster file on this machine. */
+@Command(name = "cluster", description = "Start, inspect or stop a cluster on this machine.")
+final class ClusterCommand {
+    private static final String MEMBERS_HELP = "Members such as journal-0. Default: all.";
+
+    /** processId is -1 for a stopped member. */
+    record MemberProcess(String name, String address, long processId) {}
+
+    /** notReadyReason is null if the cluster is ready. */
+    record ProcessStatus(
+            List<MemberProcess> members,
+            long runningCount,
+            @Nullable String notReadyReason) {}
+
+    @Spec
+    @SuppressWarnings("NullAway.Init") // Injected by picocli.
+    CommandSpec spec;
+
+    @Command(name = "start", description = "Start the members that are not running, and wait until they are ready.")
+    void startCluster(
+            @Mixin ClusterFileOption option,
+            @Parameters(paramLabel = "MEMBER", description = MEMBERS_HELP) @Nullable List<String> memberNames,
+            @Option(
+                            names = "--timeout-seconds",
+                            paramLabel = "N",
+                            defaultValue = "180",
+                            description = "Fail after this long. A failed start of the whole cluster stops it again."
+                                    + " Default: ${DEFAULT-VALUE}.")
+                    int timeoutSeconds) {
+        ClusterFile file = option.readFile();
+        NodeRole.validateSettings(file);
+        long startNanos = System.nanoTime();
+        try (LocalCluster cluster = new LocalCluster(file)) {
+            List<Member> members = memberNames == null ? file.getCatalog().members() : findMembers(file, memberNames);
+            List<Member> started = cluster.startMembers(members);
+            getOutput()
+                    .printf(
+                            "Started %d of %d processes. Logs: %s%n",
+                            started.size(), members.size(), cluster.getLogDirectory());
+            AdminClient admin = new AdminClient(file);
+            try {
+                cluster.awaitReady(
+                        () -> memberNames == null ? admin.getNotReadyReason() : admin.getNotReadyReason(members),
+                        Duration.ofSeconds(timeoutSeconds));
+                cluster.detach();
+            } finally {
+                // A member that joins a running cluster keeps running, because it may still be catching up.
+                if (started.size() < file.getCatalog().members().size()) {
+                    cluster.detach();
+                }
+            }
+        }
+        getOutput().printf("Ready after %.1f s.%n", (System.nanoTime() - startNanos) / 1e9);
+        if (memberNames != null) {
+            return;
+        }
+        getOutput().println("Gateways: " + formatClientAddresses(file, Role.GATEWAY));
+        getOutput().println("Feeds:    " + formatClientAddresses(file, Role.FEED));
+        getOutput().println("Console:  " + file.formatConsoleUrl());
+    }
+
+    @Command(name = "status", description = "List the processes. Exits with 1 unless all run and the cluster is ready.")
+    int printStatus(@Mixin ClusterFileOption option, @Mixin JsonOption json) {
+        ClusterFile file = option.readFile();
+        LocalCluster cluster = new LocalCluster(file);
+        List<MemberProcess> members = file.getCatalog().members().stream()
+                .map(member -> new MemberProcess(
+                        member.getName(), member.getInternalAddress().toString(), cluster.getProcessId(member)))
+                .toList();
+        long runningCount =
+                members.stream().filter(member -> member.processId() >= 0).count();
+        String reason = runningCount == 0 ? "the cluster is stopped" : new AdminClient(file).getNotReadyReason();
+        json.printResult(new ProcessStatus(members, runningCount, reason), ClusterCommand::formatStatus);
+        return reason == null && runningCount == members.size() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    @Command(name = "stop", description = "Stop the cluster's processes. Its data stays for the next start.")
+    void stopCluster(
+            @Mixin ClusterFileOption option,
+            @Parameters(paramLabel = "MEMBER", description = MEMBERS_HELP) @Nullable List<String> memberNames) {
+        ClusterFile file = option.readFile();
+        LocalCluster cluster = new LocalCluster(file);
+        if (memberNames == null) {
+            getOutput().printf("Stopped %d processes.%n", cluster.stop());
+            return;
+        }
+        for (Member member : findMembers(file, memberNames)) {
+            boolean running = cluster.isRunning(member);
+            cluster.killMember(member);
+            getOutput()
+                    .println(
+                            running
+                                    ? "Stopped " + member.getName() + "."
+                                    : member.getName() + " is not running on this machine.");
+        }
+    }
+
+    private static List<Member> findMembers(ClusterFile file, List<String> memberNames) {
+        return memberNames.stream().distinct().map(file::getMember).toList();
+    }
+
+    private static String formatStatus(ProcessStatus status) {
+        String table = AdminText.formatTable(
+                "MEMBER ADDRESS PROCESS",
+                status.members(),
+                member -> List.of(
+                        member.name(), member.address(), member.processId() < 0 ? "stopped" : member.processId()));
+        String readiness = status.notReadyReason() == null ? "Ready." : "Not ready: " + status.notReadyReason();
+        return table + "\n" + status.runningCount() + " of " + status.members().size() + " processes are running. "
+                + readiness;
+    }
+
+    private PrintWriter getOutput() {
+        return spec.commandLine().getOut();
+    }
+
+    private static String formatClientAddresses(ClusterFile file, Role role) {
+        return file.getCatalog().getMembers(role).stream()
+                .map(member -> member.getClientAddress().toString())
+                .collect(Collectors.joining(" "));
+    }
+}

@@ -1,0 +1,57 @@
+package io.beacon.cli;
+
+import io.beacon.coordinator.admin.AdminException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine;
+
+/** The entry point. The exit code is 0 on success, 1 on a failure and 2 on incorrect usage. */
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        executeAndExit(createCommandLine(), arguments);
+    }
+
+    static void executeAndExit(CommandLine commandLine, String[] arguments) {
+        int exitCode;
+        try {
+            exitCode = commandLine.execute(arguments);
+        } finally {
+            LogConfigurator.flushLogs();
+        }
+        System.exit(exitCode);
+    }
+
+    public static CommandLine createCommandLine() {
+        return createCommandLine(new BeaconCommand());
+    }
+
+    public static CommandLine createCommandLine(Object rootCommand) {
+        return new CommandLine(rootCommand)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionExceptionHandler((exception, command, parseResult) -> reportFailure(exception, command));
+    }
+
+    /** Prints an operating error as one message, and a defect with its stack trace. */
+    private static int reportFailure(Throwable failure, CommandLine command) {
+        if (failure instanceof CompletionException && failure.getCause() != null) {
+            return reportFailure(failure.getCause(), command);
+        }
+        if (failure instanceof IllegalArgumentException
+                || failure instanceof IllegalStateException
+                || failure instanceof UncheckedIOException
+                || failure instanceof AdminException
+                || failure.getClass() == IOException.class) {
+            command.getErr().println("beacon: " + failure.getMessage());
+        } else if (failure instanceof IOException) {
+            // The message of a subclass such as AccessDeniedException is only a path.
+            command.getErr().println("beacon: " + failure);
+        } else {
+            failure.printStackTrace(command.getErr());
+        }
+        command.getErr().flush();
+        return CommandLine.ExitCode.SOFTWARE;
+    }
+}

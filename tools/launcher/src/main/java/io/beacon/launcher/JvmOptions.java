@@ -1,0 +1,115 @@
+package io.beacon.launcher;
+
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.ProcessSettings;
+import io.beacon.cluster.Role;
+import io.beacon.node.GatewayShards;
+import io.beacon.node.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Chooses the JVM options of a node process. journal/jvm-options.md has the measurements. */
+public final class JvmOptions {
+    /**
+     * Makes glibc 2.35 and later back large allocations, and so direct buffers, with huge pages. The beacon script sets
+     * the same value.
+     */
+    static final String GLIBC_TUNABLES = "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=1048576";
+
+    private static final Pattern COLLECTOR_OPTION =
+            Pattern.compile("-XX:\\+Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC");
+    /** Live heaps are small and many processes share the cores, so the collector runs rarely and on few threads. */
+    private static final List<String> CONCURRENT_COLLECTOR_OPTIONS =
+            List.of("-XX:+UseZGC", "-XX:-ZProactive", "-XX:ConcGCThreads=2", "-XX:ParallelGCThreads=1");
+
+    private static final int FIRST_VERSION_WITH_UNSAFE_WARNING = 24;
+    private static final int MAX_PRE_TOUCHED_PERCENT = 25;
+    private static final int MIN_LARGE_MACHINE_CORE_COUNT = 4;
+
+    private JvmOptions() {}
+
+    public static List<String> createOptions(ClusterFile file, Member member, Machine machine) {
+        ProcessSettings settings = file.getProcessSettings(member.role());
+        long heapMebibytes = getHeapMebibytes(file, member, machine);
+        long directMebibytes =
+                settings.directMemoryMebibytes() > 0 ? settings.directMemoryMebibytes() : machine.memoryMebibytes() / 2;
+        List<String> options = new ArrayList<>(List.of(
+                "-Xms" + heapMebibytes + "m",
+                "-Xmx" + heapMebibytes + "m",
+                "-XX:MaxDirectMemorySize=" + directMebibytes + "m",
+                // With the default of 21 MiB, loading classes triggers a full collection.
+                "-XX:MetaspaceSize=128m",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:-OmitStackTraceInFastThrow",
+                // The counters are otherwise a mapped file, and a write to it can wait for the disk in a safepoint.
+                "-XX:+PerfDisableSharedMem",
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:GuaranteedSafepointInterval=0",
+                // Netty otherwise records a stack trace for every 128th buffer of a TLS connection.
+                "-Dio.netty.leakDetection.level=disabled",
+                "-Xlog:async",
+                "-Xlog:gc:stdout:utctime",
+                "--enable-native-access=ALL-UNNAMED"));
+        if (machine.javaVersion() >= FIRST_VERSION_WITH_UNSAFE_WARNING) {
+            options.add("--sun-misc-unsafe-memory-access=allow");
+        }
+        if (settings.jvmOptions().stream().noneMatch(COLLECTOR_OPTION.asMatchPredicate())) {
+            options.addAll(member.role().carriesOrders() ? CONCURRENT_COLLECTOR_OPTIONS : List.of("-XX:+UseSerialGC"));
+        }
+        options.addAll(
+                member.role().carriesOrders()
+                        ? createLatencyOptions(file, member, machine)
+                        : List.of("-XX:TieredStopAtLevel=1"));
+        options.addAll(settings.jvmOptions());
+        return options;
+    }
+
+    /**
+     * Gives nice value 15 to the compiler threads and to threads of the lowest Java priority. That needs no privilege,
+     * although the JVM warns that it may. On a small machine those threads would starve. The beacon script has a copy.
+     */
+    public static List<String> createSchedulingOptions(Machine machine) {
+        return machine.coreCount() < MIN_LARGE_MACHINE_CORE_COUNT
+                ? List.of()
+                : List.of(
+                        "-XX:ThreadPriorityPolicy=1",
+                        "-XX:CompilerThreadPriority=15",
+                        "-XX:JavaPriority1_To_OSPriority=15");
+    }
+
+    private static List<String> createLatencyOptions(ClusterFile file, Member member, Machine machine) {
+        List<String> options = new ArrayList<>();
+        boolean largeMachine = machine.coreCount() >= MIN_LARGE_MACHINE_CORE_COUNT;
+        options.add("-XX:CICompilerCount=" + (largeMachine ? 3 : 2));
+        // Compiles branches that have not run yet. A cutover otherwise discards the hot methods' compiled code.
+        options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+        options.addAll(createSchedulingOptions(machine));
+        long hostHeapMebibytes = file.getCatalog().members().stream()
+                .filter(other ->
+                        other.host().equals(member.host()) && other.role().carriesOrders())
+                .mapToLong(other -> getHeapMebibytes(file, other, machine))
+                .sum();
+        // Touching costs seconds of CPU per GiB, which on a small machine would delay the start of every node.
+        if (largeMachine && hostHeapMebibytes * 100 <= machine.memoryMebibytes() * MAX_PRE_TOUCHED_PERCENT) {
+            options.add("-XX:+AlwaysPreTouch");
+        }
+        return options;
+    }
+
+    /** Books, journal entries and outcomes are off the heap. A feed's cache and a gateway's buffers are on it. */
+    private static long getHeapMebibytes(ClusterFile file, Member member, Machine machine) {
+        Role role = member.role();
+        int configuredMebibytes = file.getProcessSettings(role).heapMebibytes();
+        if (configuredMebibytes > 0) {
+            return configuredMebibytes;
+        }
+        return switch (role) {
+            case ZOOKEEPER -> 128;
+            case COORDINATOR, JOURNAL, PARTITION -> 256;
+            case FEED -> 512;
+            case GATEWAY -> 256 + 192L * GatewayShards.chooseShardCount(file, member, machine);
+        };
+    }
+}

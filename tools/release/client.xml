@@ -1,0 +1,44 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- beacon-client and its dependencies. test-archives runs the example with only these jars. -->
+<assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
+  <id>client</id>
+  <formats>
+    <format>tar.gz</format>
+  </formats>
+  <files>
+    <file>
+      <source>${project.basedir}/../../docs/java-client.md</source>
+    </file>
+    <file>
+      <source>${project.basedir}/../../docs/matching-rules.md</source>
+    </file>
+    <file>
+      <source>${project.basedir}/../../libraries/client/src/main/java/io/beacon/client/example/TradingExample.java</source>
+    </file>
+  </files>
+  <dependencySets>
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <useStrictFiltering>true</useStrictFiltering>
+      <fileMode>0644</fileMode>
+      <includes>
+        <include>io.beacon:beacon-client</include>
+        <include>io.beacon:beacon-protocol</include>
+        <include>io.beacon:beacon-runtime</include>
+        <include>io.netty:netty-buffer</include>
+        <include>io.netty:netty-codec-base</include>
+        <include>io.netty:netty-common</include>
+        <include>io.netty:netty-handler</include>
+        <include>io.netty:netty-resolver</include>
+        <include>io.netty:netty-transport</include>
+        <include>io.netty:netty-transport-classes-epoll</include>
+        <include>io.netty:netty-transport-native-epoll</include>
+        <include>io.netty:netty-transport-native-unix-common</include>
+        <include>org.agrona:agrona</include>
+        <include>org.jspecify:jspecify</include>
+        <include>org.slf4j:slf4j-api</include>
+      </includes>
+    </dependencySet>
+  </dependencySets>
+</assembly>

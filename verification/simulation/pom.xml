@@ -1,0 +1,42 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.beacon</groupId>
+    <artifactId>beacon</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>beacon-simulation</artifactId>
+  <description>Deterministic whole-cluster simulation.</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-simulated-runtime</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-partition</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-feed</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-coordinator</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-history</artifactId>
+    </dependency>
+  </dependencies>
+</project>

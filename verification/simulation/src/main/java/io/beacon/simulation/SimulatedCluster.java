@@ -1,0 +1,212 @@
+package io.beacon.simulation;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.AdminService;
+import io.beacon.coordinator.CoordinatorNode;
+import io.beacon.coordinator.admin.AdminException;
+import io.beacon.coordinator.admin.ClusterStatus;
+import io.beacon.feed.FeedNode;
+import io.beacon.gateway.GatewayNode;
+import io.beacon.journal.JournalNode;
+import io.beacon.partition.MigrationObserver;
+import io.beacon.partition.PartitionNode;
+import io.beacon.protocol.codec.MigrationPhase;
+import io.beacon.runtime.Environment;
+import io.beacon.simulatedruntime.InMemoryEnsemble;
+import io.beacon.simulatedruntime.SimulatedDisk;
+import io.beacon.simulatedruntime.SimulatedProcess;
+import io.beacon.simulatedruntime.SimulatedWorld;
+import io.beacon.snapshot.CheckpointServer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The production nodes of a {@link ClusterPlan}, one process per member. */
+final class SimulatedCluster {
+    private static final Logger LOG = LoggerFactory.getLogger(SimulatedCluster.class);
+
+    final SimulatedWorld world;
+    final ClusterPlan plan;
+    final Catalog catalog;
+    final InMemoryEnsemble ensemble;
+    final ApiKeys apiKeys = new ApiKeys("simulated cluster secret".getBytes(StandardCharsets.UTF_8));
+
+    private final Map<Member, SimulatedProcess> processes = new LinkedHashMap<>();
+    private final Map<Member, JournalNode> journals = new LinkedHashMap<>();
+    private final Map<Member, PartitionNode> partitions = new LinkedHashMap<>();
+    private final Map<Member, List<GatewayNode>> gatewayShards = new LinkedHashMap<>();
+    private final Map<Member, CoordinatorNode> coordinators = new LinkedHashMap<>();
+    private final List<MigrationObserver> migrationObservers = new ArrayList<>();
+    private final DurabilityOracle durability;
+
+    SimulatedCluster(SimulatedWorld world, ClusterPlan plan, long sessionTimeoutNanos, DurabilityOracle durability) {
+        this.world = world;
+        this.plan = plan;
+        this.durability = durability;
+        catalog = plan.catalog();
+        ensemble = new InMemoryEnsemble(sessionTimeoutNanos);
+        for (Member journal : catalog.getMembers(Role.JOURNAL)) {
+            getDisk(journal).setSyncObserver(bytes -> durability.recordSync(journal, bytes));
+        }
+    }
+
+    void addMigrationObserver(MigrationObserver observer) {
+        migrationObservers.add(observer);
+    }
+
+    /** Has no effect if the member is running. */
+    void startMember(Member member) {
+        SimulatedProcess previous = processes.get(member);
+        if (previous != null && previous.isAlive()) {
+            return;
+        }
+        LOG.info("starting {}", member.getName());
+        if (member.role() == Role.JOURNAL) {
+            durability.recordStart(member, getDisk(member));
+        }
+        SimulatedProcess process = world.startProcess(member.host(), environment -> startNode(environment, member));
+        processes.put(member, process);
+        if (member.role() == Role.JOURNAL) {
+            process.startEnvironment(
+                    environment -> new CheckpointServer(environment, member, plan.checkpoint()).start());
+        } else if (member.role() == Role.GATEWAY) {
+            startGatewayShards(process, member);
+        }
+    }
+
+    Member getMember(Role role, int index) {
+        return Objects.requireNonNull(catalog.findMember(role, index));
+    }
+
+    SimulatedProcess getProcess(Member member) {
+        return Objects.requireNonNull(processes.get(member));
+    }
+
+    SimulatedDisk getDisk(Member member) {
+        return world.getHost(member.host()).getDisk();
+    }
+
+    boolean isRunning(Member member) {
+        return getProcess(member).isAlive() && !getProcess(member).isPaused();
+    }
+
+    boolean isJournalReady(Member member) {
+        return getProcess(member).isAlive()
+                && Objects.requireNonNull(journals.get(member)).getNotReadyReason() == null;
+    }
+
+    /** Returns a running coordinator that considers itself the leader, or null. */
+    @Nullable
+    Member findLeader() {
+        for (Map.Entry<Member, CoordinatorNode> entry : coordinators.entrySet()) {
+            if (isRunning(entry.getKey())
+                    && entry.getValue().getAdmin().getLeadership().leader()) {
+                return entry.getKey();
+            }
+        }
+        return null;
+    }
+
+    /** Returns the leader's answer, or null if there is no leader or it refuses the request. */
+    <T> @Nullable T callAdmin(Function<AdminService, T> request) {
+        Member leader = findLeader();
+        if (leader == null) {
+            return null;
+        }
+        AdminService admin = Objects.requireNonNull(coordinators.get(leader)).getAdmin();
+        AtomicReference<T> answer = new AtomicReference<>();
+        getProcess(leader).execute(() -> {
+            try {
+                answer.set(request.apply(admin));
+            } catch (AdminException e) {
+                LOG.info("admin request refused: {}", e.getMessage());
+            }
+        });
+        return answer.get();
+    }
+
+    /** Returns the member that owns a pair according to the leader, or null. */
+    @Nullable
+    Member findOwner(int pairId) {
+        ClusterStatus status = callAdmin(AdminService::getStatus);
+        ClusterStatus.PairStatus pair = status == null ? null : status.findPair(pairId);
+        return pair == null ? null : catalog.findMember(Role.PARTITION, pair.ownerPartitionId());
+    }
+
+    /** Returns a description of a queue that is not empty or of memory that has not been returned, or null. */
+    @Nullable
+    String findUndrainedQueue() {
+        for (Map.Entry<Member, PartitionNode> entry : partitions.entrySet()) {
+            PartitionNode node = entry.getValue();
+            if (node.getQueuedEntryCount() != 0 || node.getTransientBytes() != 0) {
+                return entry.getKey().getName() + " has queuedEntryCount=" + node.getQueuedEntryCount()
+                        + ", transientBytes=" + node.getTransientBytes();
+            }
+        }
+        for (Map.Entry<Member, List<GatewayNode>> entry : gatewayShards.entrySet()) {
+            for (GatewayNode shard : entry.getValue()) {
+                if (shard.getBufferedRecordCount() != 0) {
+                    return entry.getKey().getName() + " has bufferedRecordCount=" + shard.getBufferedRecordCount();
+                }
+            }
+        }
+        return null;
+    }
+
+    private void startNode(Environment environment, Member member) {
+        switch (member.role()) {
+            case JOURNAL -> {
+                JournalNode node = new JournalNode(environment, catalog, member, plan.journal());
+                journals.put(member, node);
+                node.start();
+            }
+            case PARTITION -> {
+                PartitionNode node = new PartitionNode(
+                        environment, catalog, member, plan.partition(), plan.journalClient(), this::notifyPhase);
+                partitions.put(member, node);
+                node.start();
+            }
+            case COORDINATOR -> {
+                CoordinatorNode node = new CoordinatorNode(
+                        environment, catalog, member, apiKeys, ensemble.connect(environment), plan.coordinator());
+                coordinators.put(member, node);
+                node.start();
+            }
+            case FEED -> new FeedNode(environment, catalog, member, apiKeys, plan.feed()).start();
+            case GATEWAY -> {} // Each shard has its own environment.
+            case ZOOKEEPER -> throw new IllegalArgumentException("cannot simulate member=" + member.getName());
+        }
+    }
+
+    private void startGatewayShards(SimulatedProcess process, Member member) {
+        long incarnation = world.getRandom().nextLong(1, Long.MAX_VALUE);
+        List<GatewayNode> shards = new ArrayList<>();
+        gatewayShards.put(member, shards);
+        for (int count = 0; count < plan.gateway().shardCount(); count++) {
+            process.startEnvironment(environment -> {
+                GatewayNode shard = new GatewayNode(
+                        environment, catalog, member, apiKeys, plan.gateway(), shards.size(), incarnation);
+                shards.add(shard);
+                shard.start();
+            });
+        }
+    }
+
+    private void notifyPhase(int pairId, MigrationPhase phase, int sourcePartitionId, int targetPartitionId) {
+        LOG.info("migration phase: pairId={}, phase={}, targetPartitionId={}", pairId, phase, targetPartitionId);
+        for (MigrationObserver observer : List.copyOf(migrationObservers)) {
+            observer.onPhase(pairId, phase, sourcePartitionId, targetPartitionId);
+        }
+    }
+}

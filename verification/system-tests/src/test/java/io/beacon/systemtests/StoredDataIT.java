@@ -1,0 +1,145 @@
+package io.beacon.systemtests;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.beacon.client.BeaconClient;
+import io.beacon.cluster.Json;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.ClusterStatus;
+import io.beacon.journal.JournalChecker;
+import io.beacon.runtime.FileDisk;
+import io.beacon.systemtests.StoredDataFixture.Expected;
+import io.beacon.systemtests.StoredDataFixture.ExpectedFixSession;
+import io.beacon.systemtests.StoredDataFixture.ExpectedPair;
+import io.beacon.systemtests.TestCommands.CommandResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import quickfix.Message;
+import quickfix.field.ExecID;
+import quickfix.field.ExecType;
+import quickfix.field.MsgSeqNum;
+import quickfix.field.MsgType;
+
+/** Starts a cluster on a copy of the data directory of each release that changed a stored format. */
+@Timeout(value = 5, unit = TimeUnit.MINUTES)
+class StoredDataIT {
+    @TempDir
+    Path directory;
+
+    static List<Path> listFixtures() throws IOException {
+        return StoredDataFixture.listFiles(Path.of("src/test/fixtures"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFixtures")
+    void shouldOpenEveryStoredFormat(Path fixture) throws Exception {
+        Expected expected = extractFixture(fixture);
+        try (TestCluster cluster = createCluster()) {
+            for (Member journal : cluster.getMembers(Role.JOURNAL)) {
+                try (FileDisk disk = FileDisk.open(cluster.file.getDataDirectory(journal))) {
+                    JournalChecker.Report report = JournalChecker.checkFiles(disk, journal.index());
+                    assertThat(report.problems()).isEmpty();
+                    assertThat(report.archiveFileCount()).isPositive();
+                }
+            }
+            cluster.start();
+
+            // Only ZooKeeper stores the policy switch and the migration history.
+            assertThat(cluster.admin.getStatus().policyEnabled()).isFalse();
+            assertThat(cluster.admin.getMigrations())
+                    .hasSize(expected.migrationCount())
+                    .isNotEmpty();
+            assertThatThrownBy(() -> BeaconClient.connect(
+                            cluster.getClientAddresses(Role.GATEWAY), expected.revokedApiKey(), report -> {}))
+                    .hasMessageContaining("REVOKED");
+            checkPairs(cluster, expected);
+            checkFixSession(cluster, expected.fixSession());
+        }
+    }
+
+    /** A stored outcome or checkpoint cannot hide a change of the matching rules here. */
+    @ParameterizedTest
+    @MethodSource("listFixtures")
+    void shouldRecomputeBooksAndTradesFromTheJournalAlone(Path fixture) throws Exception {
+        Expected expected = extractFixture(fixture);
+        for (Path file : StoredDataFixture.listFiles(directory)) {
+            if (file.resolveSibling("").endsWith("outcomes")
+                    || file.resolveSibling("").endsWith("checkpoints")) {
+                Files.delete(file);
+            }
+        }
+        try (TestCluster cluster = createCluster()) {
+            cluster.start();
+            checkPairs(cluster, expected);
+        }
+    }
+
+    private Expected extractFixture(Path fixture) throws IOException {
+        StoredDataFixture.extractArchive(fixture, directory);
+        return Json.parseJson(Files.readString(directory.resolve(StoredDataFixture.EXPECTED_FILE)), Expected.class);
+    }
+
+    private TestCluster createCluster() throws IOException {
+        return new TestCluster(Files.readString(directory.resolve(StoredDataFixture.CLUSTER_FILE)), directory);
+    }
+
+    private static void checkPairs(TestCluster cluster, Expected expected) throws Exception {
+        ClusterStatus status = cluster.admin.getStatus();
+        assertThat(expected.pairs()).isNotEmpty();
+        for (ExpectedPair pair : expected.pairs()) {
+            assertThat(requireNonNull(status.findPair(pair.pairId())).tradingStatus())
+                    .isEqualTo(pair.tradingStatus());
+            assertThat(StoredDataFixture.readOpenOrders(cluster, expected.apiKeys(), pair.symbol()))
+                    .isNotEmpty()
+                    .isEqualTo(pair.openOrders());
+            assertThat(StoredDataFixture.readFills(cluster, pair.pairId(), pair.lastOutcomeSequence()))
+                    .isNotEmpty()
+                    .isEqualTo(pair.fills());
+            CommandResult replay = cluster.runReplay(pair.symbol());
+            assertThat(replay.exitCode()).as(replay.output()).isZero();
+        }
+    }
+
+    /** The session continues its sequence numbers, resends its reports and knows its open order. */
+    private static void checkFixSession(TestCluster cluster, ExpectedFixSession session) throws Exception {
+        Member gateway = cluster.getMembers(Role.GATEWAY).get(0);
+        try (FixConnection connection = new FixConnection(gateway.getFixAddress(), session.nextClientSequence())) {
+            Message logon = connection.sendLogon(session.apiKey());
+            assertThat(logon.getHeader().getInt(MsgSeqNum.FIELD)).isEqualTo(session.nextGatewaySequence());
+
+            connection.sendMessage(MsgType.RESEND_REQUEST, "7=1|16=0");
+            List<String> execIds = new ArrayList<>();
+            while (execIds.size() < session.execIds().size()) {
+                execIds.add(readExecutionReport(connection).getString(ExecID.FIELD));
+            }
+            assertThat(execIds).isEqualTo(session.execIds());
+
+            connection.sendMessage(
+                    MsgType.ORDER_CANCEL_REQUEST,
+                    "11=cancel|41=" + session.openClOrdId() + "|55=" + session.symbol() + "|54=1|60=20270101-00:00:00");
+            assertThat(readExecutionReport(connection).getChar(ExecType.FIELD)).isEqualTo(ExecType.CANCELED);
+        }
+    }
+
+    /** Skips gap fills. */
+    private static Message readExecutionReport(FixConnection connection) throws Exception {
+        Message message = connection.readMessage();
+        String type = message.getHeader().getString(MsgType.FIELD);
+        if (type.equals(MsgType.SEQUENCE_RESET)) {
+            return readExecutionReport(connection);
+        }
+        assertThat(type).as(message.toString()).isEqualTo(MsgType.EXECUTION_REPORT);
+        return message;
+    }
+}

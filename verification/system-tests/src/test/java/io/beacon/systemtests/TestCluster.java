@@ -1,0 +1,49 @@
+package io.beacon.systemtests;
+
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminClient;
+import io.beacon.launcher.LocalCluster;
+import io.beacon.runtime.Address;
+import io.beacon.systemtests.TestCommands.CommandResult;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** A cluster of real processes on free loopback ports, and the beacon command for it. */
+final class TestCluster implements AutoCloseable {
+
+    final ClusterFile file;
+    final LocalCluster processes;
+    final AdminClient admin;
+
+    TestCluster(String yaml, Path directory) {
+        file = ClusterFile.createTemporary(yaml, directory);
+        processes = new LocalCluster(file);
+        admin = new AdminClient(file);
+    }
+
+    /** Starts the members that are not running, and waits until the cluster is ready. */
+    void start() {
+        processes.start();
+        processes.awaitReady(admin::getNotReadyReason, Duration.ofMinutes(3));
+    }
+
+    List<Member> getMembers(Role role) {
+        return file.getCatalog().getMembers(role);
+    }
+
+    List<Address> getClientAddresses(Role role) {
+        return getMembers(role).stream().map(Member::getClientAddress).toList();
+    }
+
+    CommandResult runReplay(String pairName) {
+        return TestCommands.runCommand(file, "replay", pairName);
+    }
+
+    @Override
+    public void close() {
+        processes.close();
+    }
+}
