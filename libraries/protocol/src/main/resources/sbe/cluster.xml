@@ -198,6 +198,8 @@
     <field name="incarnation" id="2" type="int64"/>
     <field name="monotonicNanos" id="3" type="int64"/>
     <field name="busyNanos" id="4" type="int64"/>
+    <!-- The part of the memory budget that is not charged to a copy. -->
+    <field name="availableBytes" id="31" type="int64"/>
     <group name="pairs" id="5">
       <field name="pairId" id="6" type="int32"/>
       <field name="role" id="7" type="PairRole"/>
@@ -212,9 +214,21 @@
       <field name="restingOrderCount" id="16" type="int64"/>
       <field name="sizeBytes" id="17" type="int64"/>
       <field name="migrationId" id="18" type="int64"/>
-            <!-- Committed entries that the journal has lost, according to a takeover; normally 0. -->
-            <field name="lostEntryCount" id="30" type="int64"/>
+      <!-- Committed entries that the journal has lost, according to a takeover; normally 0. -->
+      <field name="lostEntryCount" id="30" type="int64"/>
+      <!-- The availableBytes that another partition needs for a copy of this pair. -->
+      <field name="requiredBytes" id="32" type="int64"/>
+      <!-- Cumulative: the matching work that busyNanos was spent on. -->
+      <field name="workUnitCount" id="33" type="int64"/>
+      <!-- Cumulative: the commands that arrived at the gateways, including queued and refused ones. -->
+      <field name="offeredCommandCount" id="34" type="int64"/>
     </group>
+  </sbe:message>
+
+  <!-- Partition to each coordinator: loading or applying this pair threw an exception, so its copy was dropped. -->
+  <sbe:message name="PairFailure" id="160">
+    <field name="pairId" id="1" type="int32"/>
+    <data name="cause" id="2" type="varString"/>
   </sbe:message>
 
   <!-- Source to each coordinator, at each phase change and periodically until a few seconds after the end. The

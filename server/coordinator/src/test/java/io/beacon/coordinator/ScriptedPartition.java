@@ -170,6 +170,7 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
                 .incarnation(incarnation)
                 .monotonicNanos(nowNanos)
                 .busyNanos(busyNanos)
+                .availableBytes(Long.MAX_VALUE)
                 .pairsCount(copies.size());
         for (var entry : copies.entrySet()) {
             ScriptedCluster.PairLog log = cluster.getLog(entry.getKey());
@@ -188,6 +189,9 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
                     .commitStallNanos(copy.role == PairRole.OWNER ? nowNanos - copy.stallStartNanos : 0)
                     .restingOrderCount(0)
                     .sizeBytes(log.sizeBytes)
+                    .requiredBytes(log.sizeBytes)
+                    .workUnitCount((long) copy.commandCount)
+                    .offeredCommandCount((long) copy.commandCount)
                     .migrationId(0)
                     .lostEntryCount(0);
         }

@@ -19,6 +19,7 @@ final class LoadReporter {
                 .incarnation(context.incarnation)
                 .monotonicNanos(context.getNanos())
                 .busyNanos(context.environment.getBusyNanos())
+                .availableBytes(Long.MAX_VALUE)
                 .pairsCount(pairs.length);
         for (HostedPair pair : pairs) {
             PairReplica replica = pair.getReplica();
@@ -39,6 +40,9 @@ final class LoadReporter {
                     .commitStallNanos(owned == null ? 0 : owned.getCommitStallNanos())
                     .restingOrderCount(replica == null ? 0 : replica.state.getRestingOrderCount())
                     .sizeBytes(replica == null ? 0 : replica.state.getSizeBytes())
+                    .requiredBytes(replica == null ? 0 : 2 * replica.state.getSizeBytes())
+                    .workUnitCount(replica == null ? 0 : replica.getWorkUnitCount())
+                    .offeredCommandCount(owned == null ? 0 : owned.sequencer.getCommandCount())
                     .migrationId(pair.getMigrationId())
                     .lostEntryCount(pair instanceof FollowedPair follower ? follower.getLostEntryCount() : 0);
         }
