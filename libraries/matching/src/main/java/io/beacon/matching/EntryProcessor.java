@@ -126,9 +126,9 @@ final class EntryProcessor {
 
     private void requireSupportedRules(long entry) {
         int rulesVersion = PairControls.getRulesVersion(entry);
-        if (rulesVersion != Records.RULES_VERSION) {
+        if (rulesVersion < 1 || rulesVersion > Records.RULES_VERSION) {
             throw new IllegalStateException("unsupported matching rules: pairId=" + pairId + ", entrySequence="
-                    + (outcomes.getEntrySequence() + 1) + ", rulesVersion=" + rulesVersion + ", supportedRulesVersion="
+                    + (outcomes.getEntrySequence() + 1) + ", rulesVersion=" + rulesVersion + ", maxRulesVersion="
                     + Records.RULES_VERSION);
         }
     }

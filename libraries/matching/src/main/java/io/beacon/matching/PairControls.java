@@ -4,7 +4,6 @@ import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.matching.NativeMemory.getLong;
 import static io.beacon.matching.NativeMemory.getUnsignedByte;
 
-import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.ConfigurationEntryDecoder;
 import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
@@ -36,6 +35,11 @@ final class PairControls {
         return versionAndScales != 0;
     }
 
+    /** Returns 0 until the pair is configured. */
+    int getRulesVersion() {
+        return versionAndScales & 0xFF;
+    }
+
     TradingStatus getTradingStatus() {
         return tradingStatus;
     }
@@ -53,7 +57,7 @@ final class PairControls {
     }
 
     void applyConfiguration(long entry) {
-        versionAndScales = Records.RULES_VERSION
+        versionAndScales = getRulesVersion(entry)
                 | getUnsignedByte(entry + ConfigurationEntryDecoder.tickScaleEncodingOffset()) << 8
                 | getUnsignedByte(entry + ConfigurationEntryDecoder.lotScaleEncodingOffset()) << 16;
         tickUnscaledValue = getInt(entry + ConfigurationEntryDecoder.tickUnscaledValueEncodingOffset());

@@ -114,8 +114,9 @@ public final class PairState implements AutoCloseable {
         return store.getSizeBytes();
     }
 
-    public boolean isConfigured() {
-        return controls.isConfigured();
+    /** Returns the rulesVersion of the last applied PAIR_CONFIGURATION, or 0. */
+    public int getRulesVersion() {
+        return controls.getRulesVersion();
     }
 
     public TradingStatus getTradingStatus() {

@@ -187,10 +187,10 @@ class MatchingRulesTest {
     @Test
     void shouldNotApplyUnsupportedRulesVersion() {
         EntryEncoder configuration = Entries.createConfiguration(1, 1, 1, 1);
-        configuration.buffer().putByte(1, (byte) 2);
+        configuration.buffer().putByte(1, (byte) 3);
         long expectedHash = state.getStateHash();
 
-        assertThatThrownBy(() -> applyEntry(configuration)).hasMessageContaining("entrySequence=2, rulesVersion=2");
+        assertThatThrownBy(() -> applyEntry(configuration)).hasMessageContaining("entrySequence=2, rulesVersion=3");
         assertThat(state.getStateHash()).isEqualTo(expectedHash);
     }
 

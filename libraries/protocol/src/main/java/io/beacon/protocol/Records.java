@@ -7,7 +7,9 @@ import io.beacon.protocol.codec.OutcomeDecoder;
 public final class Records {
     public static final int ENTRY_LENGTH = EntryDecoder.ENCODED_LENGTH;
     public static final int OUTCOME_LENGTH = OutcomeDecoder.ENCODED_LENGTH;
-    public static final short RULES_VERSION = 1;
+
+    /** The matching rules version that an owner configures. The matcher also replays every lower version. */
+    public static final short RULES_VERSION = 2;
 
     /** The log that assigns login generations. It is owned, moved and recovered like a trading pair. */
     public static final int SESSION_REGISTRY_PAIR_ID = 0;

@@ -3,6 +3,7 @@ package io.beacon.partition;
 import io.beacon.journal.LogWriter;
 import io.beacon.matching.Snapshot;
 import io.beacon.protocol.Epochs;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.PairRole;
@@ -95,7 +96,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     /** Enters the pair in the partition's table and announces the route. */
     void start() {
         context.pairs.putPair(this);
-        if (!replica.state.isConfigured()) {
+        if (replica.state.getRulesVersion() < Records.RULES_VERSION) {
             sequencer.enqueueEntries(context.controlEntries.encodeConfiguration(replica.definition), 0, 1);
         }
         context.routes.announceRoute(getPairId(), context.partitionId, epoch);
