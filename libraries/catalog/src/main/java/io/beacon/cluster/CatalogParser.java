@@ -42,6 +42,7 @@ final class CatalogParser {
         if (document.pairs.isArray()) {
             for (int index = 0; index < document.pairs.size(); index++) {
                 String key = "pairs[" + index + "]";
+                rejectKeysWithoutUnit(document.pairs.get(index), key);
                 addPairs(YamlFiles.convertNode(document.pairs.get(index), PairEntry.class, sourceName, key), key);
             }
         } else {
@@ -63,7 +64,9 @@ final class CatalogParser {
         int firstIndex = spare ? countMembers(MemberGroup.PARTITIONS) : 0;
         for (int index = 0; index < countMembers(group); index++) {
             String key = value.isArray() ? group.getKey() + "[" + index + "]" : group.getKey();
-            String text = value.isArray() ? value.get(index).asText() : document.host;
+            String text = value.isArray()
+                    ? YamlFiles.convertNode(value.get(index), String.class, sourceName, key)
+                    : document.host;
             Matcher address = ADDRESS.matcher(text);
             if (!address.matches()) {
                 throw createError(value.isArray() ? key : "host", "expected HOST or HOST:PORT, found \"" + text + "\"");
@@ -90,6 +93,18 @@ final class CatalogParser {
         }
     }
 
+    /** The client protocols use these names for decimals, so a value under one of them has two readings. */
+    private void rejectKeysWithoutUnit(JsonNode entry, String key) {
+        for (String name : List.of("max_price", "min_quantity", "max_quantity")) {
+            if (entry.has(name)) {
+                String replacement = name.equals("max_price")
+                        ? "_ticks, the price divided by tick_size"
+                        : "_lots, the quantity divided by lot_size";
+                throw createError(key + "." + name, "the unit is ambiguous; use " + name + replacement);
+            }
+        }
+    }
+
     private void addPairs(PairEntry entry, String key) {
         requireRange(key + ".count", entry.count, 1, MAX_PAIR_COUNT);
         if (entry.symbol != null && entry.count > 1) {
@@ -108,9 +123,9 @@ final class CatalogParser {
                     requireNonNullElse(entry.partition, defaults.homePartitionId()),
                     requireNonNullElse(entry.tickSize, defaults.tickSize()),
                     requireNonNullElse(entry.lotSize, defaults.lotSize()),
-                    requireNonNullElse(entry.maxPrice, defaults.maxPrice()),
-                    requireNonNullElse(entry.minQuantity, defaults.minQuantity()),
-                    requireNonNullElse(entry.maxQuantity, defaults.maxQuantity()),
+                    requireNonNullElse(entry.maxPriceTicks, defaults.maxPrice()),
+                    requireNonNullElse(entry.minQuantityLots, defaults.minQuantity()),
+                    requireNonNullElse(entry.maxQuantityLots, defaults.maxQuantity()),
                     requireNonNullElse(entry.maxAccountOrderCount, defaults.maxAccountOrderCount()),
                     requireNonNullElse(entry.maxRestingOrderCount, defaults.maxRestingOrderCount()));
             requireRange(key + ".journal_group", pair.journalGroup(), 0, groupCount - 1);
@@ -131,9 +146,9 @@ final class CatalogParser {
         if (!symbols.add(pair.symbol())) {
             throw createError(key + ".symbol", "another pair is called " + pair.symbol());
         }
-        requireRange(key + ".max_price", pair.maxPrice(), 1, Long.MAX_VALUE);
-        requireRange(key + ".min_quantity", pair.minQuantity(), 1, Long.MAX_VALUE);
-        requireRange(key + ".max_quantity", pair.maxQuantity(), pair.minQuantity(), Long.MAX_VALUE);
+        requireRange(key + ".max_price_ticks", pair.maxPrice(), 1, Long.MAX_VALUE);
+        requireRange(key + ".min_quantity_lots", pair.minQuantity(), 1, Long.MAX_VALUE);
+        requireRange(key + ".max_quantity_lots", pair.maxQuantity(), pair.minQuantity(), Long.MAX_VALUE);
         requireRange(key + ".max_account_order_count", pair.maxAccountOrderCount(), 1, Integer.MAX_VALUE);
         requireRange(key + ".max_resting_order_count", pair.maxRestingOrderCount(), 1, Integer.MAX_VALUE);
     }

@@ -17,9 +17,9 @@ final class ClusterDocument {
         public @Nullable Integer journalGroup;
         public @Nullable BigDecimal tickSize;
         public @Nullable BigDecimal lotSize;
-        public @Nullable Long maxPrice;
-        public @Nullable Long minQuantity;
-        public @Nullable Long maxQuantity;
+        public @Nullable Long maxPriceTicks;
+        public @Nullable Long minQuantityLots;
+        public @Nullable Long maxQuantityLots;
         public @Nullable Integer maxAccountOrderCount;
         public @Nullable Integer maxRestingOrderCount;
     }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,10 @@ public final class ClusterFile {
     private static final List<String> PROCESS_SECTIONS =
             listSections(ALL_PROCESSES_SECTION).toList();
 
+    /** $NAME, ${name}, $(command) or %NAME%, but not a nested class such as Outer$Inner in a JVM option. */
+    private static final Pattern VARIABLE_REFERENCE =
+            Pattern.compile("\\$[{(]|(?<!\\w)\\$[A-Za-z_]|\\$[A-Z_]{2}|%[A-Z][A-Z_]+%");
+
     private final Path path;
     private final String sourceName;
     private final ClusterDocument document;
@@ -44,13 +49,14 @@ public final class ClusterFile {
     private ClusterFile(Path path, JsonNode content, String sourceName) {
         this.path = path.toAbsolutePath().normalize();
         this.sourceName = sourceName;
+        YamlFiles.visitValues(content, "", this::rejectVariable);
         document = YamlFiles.convertNode(content, ClusterDocument.class, sourceName);
         catalog = new CatalogParser(document, sourceName).parseCatalog();
-        rejectHomePath("data_directory", document.dataDirectory);
-        rejectHomePath("secret_file", document.secretFile);
-        rejectHomePath("tls.certificate_file", document.tls.certificateFile);
-        rejectHomePath("tls.key_file", document.tls.keyFile);
-        rejectHomePath("tls.ca_file", document.tls.caFile);
+        requireLiteralPath("data_directory", document.dataDirectory);
+        requireLiteralPath("secret_file", document.secretFile);
+        requireLiteralPath("tls.certificate_file", document.tls.certificateFile);
+        requireLiteralPath("tls.key_file", document.tls.keyFile);
+        requireLiteralPath("tls.ca_file", document.tls.caFile);
         requireKnownSections("settings", document.settings, SETTINGS_SECTIONS);
         requireKnownSections("processes", document.processes, PROCESS_SECTIONS);
         for (Role role : Role.values()) {
@@ -205,10 +211,20 @@ public final class ClusterFile {
         return applySection("processes", document.processes, role.getLabel(), common);
     }
 
-    /** Only a shell expands "~"; here it would name a new directory beside the cluster file. */
-    private void rejectHomePath(String key, @Nullable String value) {
+    /** Only a shell expands "~". Either value would silently name a directory beside the cluster file. */
+    private void requireLiteralPath(String key, @Nullable String value) {
         if (value != null && value.startsWith("~")) {
             throw new ConfigurationException(sourceName, key, "~ is not expanded; write the full path of " + value);
+        }
+        if (value != null && value.isBlank()) {
+            throw new ConfigurationException(sourceName, key, "the path is empty");
+        }
+    }
+
+    private void rejectVariable(String key, JsonNode value) {
+        if (value.isTextual() && VARIABLE_REFERENCE.matcher(value.asText()).find()) {
+            throw new ConfigurationException(
+                    sourceName, key, "variables are not expanded; write the value of " + value.asText());
         }
     }
 

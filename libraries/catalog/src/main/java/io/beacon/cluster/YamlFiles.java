@@ -32,7 +32,9 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.yaml.snakeyaml.error.Mark;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
@@ -65,7 +67,10 @@ public final class YamlFiles {
             .withCoercionConfigDefaults(
                     config -> config.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
             .withCoercionConfig(
-                    LogicalType.Textual, config -> config.setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
+                    // The text of a number is not preserved: 2024_01 would become "202401".
+                    LogicalType.Textual, config -> config.setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail)
+                            .setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                            .setCoercion(CoercionInputShape.Float, CoercionAction.Fail))
             .disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER)
             .build();
 
@@ -75,10 +80,12 @@ public final class YamlFiles {
         return convertNode(readTree(file), type, file.toString());
     }
 
-    /** Returns the file's top-level mapping, which is empty for an empty file. */
+    /** Returns the file's top-level mapping. A file without one is an error, since it may have been truncated. */
     public static ObjectNode readTree(Path file) {
         try {
-            return parseTree(Files.readString(file), file.toString());
+            return parseMapping(Files.readString(file), file.toString())
+                    .orElseThrow(() -> new ConfigurationException(
+                            file.toString(), "", "the file has no keys; write {} to use every default"));
         } catch (NoSuchFileException e) {
             throw new ConfigurationException(file.toString(), "", "the file does not exist");
         } catch (CharacterCodingException e) {
@@ -88,7 +95,12 @@ public final class YamlFiles {
         }
     }
 
+    /** Returns the top-level mapping of text, which is empty for empty text. */
     public static ObjectNode parseTree(String text, String sourceName) {
+        return parseMapping(text, sourceName).orElseGet(MAPPER::createObjectNode);
+    }
+
+    private static Optional<ObjectNode> parseMapping(String text, String sourceName) {
         JsonNode root;
         String content = text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
         rejectNoBreakSpaces(content, sourceName);
@@ -107,11 +119,11 @@ public final class YamlFiles {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        if (root.isMissingNode() || root.isNull()) {
-            return MAPPER.createObjectNode();
+        if (root.isMissingNode() || root.isNull() || "".equals(root.textValue())) {
+            return Optional.empty();
         }
         if (root instanceof ObjectNode mapping) {
-            return mapping;
+            return Optional.of(mapping);
         }
         throw new ConfigurationException(sourceName, "", "expected a mapping at the top level");
     }
@@ -122,7 +134,7 @@ public final class YamlFiles {
 
     /** key is the node's position in its file, for error messages. */
     public static <T> T convertNode(JsonNode node, Class<T> type, String sourceName, String key) {
-        rejectEmptyValues(node, sourceName, key);
+        visitValues(node, key, (fullKey, value) -> rejectEmptyValue(value, sourceName, fullKey));
         try {
             return MAPPER.treeToValue(node, type);
         } catch (JsonMappingException e) {
@@ -202,16 +214,20 @@ public final class YamlFiles {
         return merged;
     }
 
-    private static void rejectEmptyValues(JsonNode node, String sourceName, String key) {
+    private static void rejectEmptyValue(JsonNode node, String sourceName, String key) {
         if (node.isNull()) {
             // In a flow mapping, "rate: 1,000" is the key rate and the key 000.
             String hint = key.matches(".*\\.[0-9]+") ? "; write numbers without commas" : "";
             throw new ConfigurationException(sourceName, key, "the key has no value" + hint);
         }
-        node.properties()
-                .forEach(entry -> rejectEmptyValues(entry.getValue(), sourceName, joinKeys(key, entry.getKey())));
+    }
+
+    /** Calls visitor with the full key and the value of node and of each of its descendants. */
+    static void visitValues(JsonNode node, String key, BiConsumer<String, JsonNode> visitor) {
+        visitor.accept(key, node);
+        node.properties().forEach(entry -> visitValues(entry.getValue(), joinKeys(key, entry.getKey()), visitor));
         for (int index = 0; node.isArray() && index < node.size(); index++) {
-            rejectEmptyValues(node.get(index), sourceName, key + "[" + index + "]");
+            visitValues(node.get(index), key + "[" + index + "]", visitor);
         }
     }
 
@@ -220,7 +236,8 @@ public final class YamlFiles {
             return describeUnknownKey(unknown.getKnownPropertyIds());
         }
         if (error instanceof MismatchedInputException mismatch && mismatch.getTargetType() != null) {
-            return "expected " + describeType(mismatch.getTargetType()) + ", found " + value;
+            String hint = mismatch.getTargetType() == String.class && value.isValueNode() ? "; put it in quotes" : "";
+            return "expected " + describeType(mismatch.getTargetType()) + ", found " + value + hint;
         }
         Throwable cause = error.getCause();
         if (cause instanceof JsonProcessingException parseError) {

@@ -52,7 +52,7 @@ class ClusterFileTest {
                 tls: {enabled: true}
                 gateways: [first.example:7000, second.example]
                 pairs:
-                  - {symbol: BTC-USD, partition: 1, tick_size: 0.50, max_quantity: 1_000_000}
+                  - {symbol: BTC-USD, partition: 1, tick_size: 0.50, max_quantity_lots: 1_000_000}
                   - {count: 2, partition: 0}
                 """;
         Catalog catalog = readText(text).getCatalog();
@@ -83,6 +83,17 @@ class ClusterFileTest {
             host: 192.0.2.1                              | secret_file: required because 192.0.2.1 is not a loopback
             {host: 192.0.2.1, secret_file: secret}       | tls.enabled: required because 192.0.2.1 is not a loopback
             data_directory: ~/beacon                     | data_directory: ~ is not expanded
+            data_directory: $HOME/x                      | data_directory: variables are not expanded
+            data_directory: /srv/beacon$ID               | data_directory: variables are not expanded
+            secret_file: "%APPDATA%/secret"              | secret_file: variables are not expanded
+            settings: {fix: {comp_id: "${venue}"}}       | settings.fix.comp_id: variables are not expanded
+            data_directory: ""                           | data_directory: the path is empty
+            data_directory: 2024_01                      | data_directory: expected a string, found 202401; put it in quotes
+            gateways: [7000, 7008]                       | gateways[0]: expected a string, found 7000
+            pairs: [{max_price: 1000000}]                | pairs[0].max_price: the unit is ambiguous; use max_price_ticks
+            pairs: [{min_quantity: 0.01}]                | pairs[0].min_quantity: the unit is ambiguous; use min_quantity_lots
+            pairs: [{max_quantity: 100}]                 | pairs[0].max_quantity: the unit is ambiguous; use max_quantity_lots
+            pairs: [{max_price_ticks: 100.5}]            | pairs[0].max_price_ticks: expected an integer, found 100.5
             tls: {between_nodes: true}                   | tls.enabled: must be true
             tls: {certificate_file: server.pem}          | tls.enabled: must be true
             pairs: [{symbol: A}, {symbol: A}]            | pairs[1].symbol: another pair is called A
@@ -121,6 +132,19 @@ class ClusterFileTest {
     void shouldNameLineOfMisplacedNoBreakSpace(String line) {
         assertThatThrownBy(() -> readText("# a comment:\u00A0\n" + line + "\ngateways: 1\n"))
                 .hasMessageEndingWith("line 2: replace the no-break space (U+00A0) with a space");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\n", "\uFEFF", "# gateways: 2\n", "---\n"})
+    void shouldRejectFileWithoutKeys(String text) {
+        assertThatThrownBy(() -> readText(text)).hasMessageContaining("cluster.yaml: the file has no keys");
+    }
+
+    @Test
+    void shouldAcceptJvmOptionsThatResembleVariables() throws IOException {
+        ClusterFile file = readText("processes: {all: {jvm_options: ['-Da=Outer$Inner', '-Xlog:gc:gc-%p_%t.log']}}");
+        assertThat(file.getProcessSettings(Role.FEED).jvmOptions())
+                .containsExactly("-Da=Outer$Inner", "-Xlog:gc:gc-%p_%t.log");
     }
 
     @Test
@@ -173,8 +197,8 @@ class ClusterFileTest {
 
     @Test
     void shouldCreateOneSecretThatOnlyTheOwnerCanRead() throws IOException {
-        byte[] secret = readText("").readSecret();
-        assertThat(readText("").readSecret()).hasSize(64).isEqualTo(secret);
+        byte[] secret = readText("{}").readSecret();
+        assertThat(readText("{}").readSecret()).hasSize(64).isEqualTo(secret);
         assertThat(Files.getPosixFilePermissions(directory.resolve("data/cluster-secret")))
                 .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
