@@ -4,6 +4,7 @@ import static io.beacon.matching.SnapshotFormat.HEADER_LENGTH;
 
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.DirectBuffer;
 
@@ -42,6 +43,11 @@ public final class SnapshotLoader implements AutoCloseable {
             close();
             throw exception;
         }
+    }
+
+    /** Returns the memory that the complete state needs, or 0 before the first chunk. */
+    public long getSizeBytes() {
+        return (long) Arrays.stream(pageCounts).sum() * PageAllocator.PAGE_LENGTH;
     }
 
     public boolean isComplete() {

@@ -50,6 +50,12 @@ public interface Environment {
 
     Worker createWorker(String name);
 
+    /** step does a bounded amount of work, and returns true if more remains. */
+    Stage createStage(String name, Poller step);
+
+    /** Returns the process's limit on direct buffers, beyond which an allocation fails. */
+    long getDirectMemoryLimitBytes();
+
     /** Offers a source for periodic sampling on this thread. An environment without monitoring ignores it. */
     default void addMetricSource(MetricSource source) {}
 

@@ -45,6 +45,7 @@ final class EventLoop {
     private volatile @Nullable Thread sleepingThread;
     private @Nullable Throwable failure;
     private boolean running = true;
+    private int runningStageCount;
     private boolean busy;
     private long busyStartNanos;
     private long busyNanos;
@@ -89,6 +90,10 @@ final class EventLoop {
 
     long getBatchNanos() {
         return batchNanos;
+    }
+
+    void addRunningStageCount(int difference) {
+        runningStageCount += difference;
     }
 
     boolean isRunning() {
@@ -201,8 +206,9 @@ final class EventLoop {
         while (running) {
             boolean spinning = spinNanos > 0 && System.nanoTime() - idleStartNanos < spinNanos;
             taskSubmitted = false;
-            int eventCount = netty.run(busy || spinning ? DO_NOT_BLOCK : BLOCK_UNTIL_EVENT, MAX_TASK_BATCH_NANOS);
-            if (failure == null && (busy || eventCount > 0)) {
+            long timeoutNanos = runningStageCount > 0 ? Stage.POLL_INTERVAL_NANOS : BLOCK_UNTIL_EVENT;
+            int eventCount = netty.run(busy || spinning ? DO_NOT_BLOCK : timeoutNanos, MAX_TASK_BATCH_NANOS);
+            if (failure == null && (busy || eventCount > 0 || runningStageCount > 0)) {
                 markBusy();
                 if (!round.getAsBoolean()) {
                     busy = false;

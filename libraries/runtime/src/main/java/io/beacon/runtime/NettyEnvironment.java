@@ -1,6 +1,7 @@
 package io.beacon.runtime;
 
 import io.netty.channel.Channel;
+import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -198,6 +199,20 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
 
     @Override
     public Worker createWorker(String name) {
+        return startWorker(name);
+    }
+
+    @Override
+    public Stage createStage(String name, Poller step) {
+        return new ThreadStage(startWorker(name), loop, step);
+    }
+
+    @Override
+    public long getDirectMemoryLimitBytes() {
+        return PlatformDependent.maxDirectMemory();
+    }
+
+    private ThreadWorker startWorker(String name) {
         loop.requireOwnThread();
         ThreadWorker worker = new ThreadWorker(threadName + "-" + name, loop);
         workers.add(worker);

@@ -31,6 +31,10 @@ final class ThreadWorker implements Worker {
         executor.execute(() -> runTask(task, completion));
     }
 
+    boolean isStopped() {
+        return stopped;
+    }
+
     /** Discards queued tasks and waits for the running one. An interrupt would close the files that it uses. */
     void close() {
         stopped = true;

@@ -54,8 +54,7 @@ public final class CheckpointClient {
      * Loads the newest usable checkpoint whose outcome sequence is at most maxOutcomeSequence, or else creates an empty
      * state. onLoaded takes ownership of it.
      */
-    public Environment.Cancellable loadCheckpoint(
-            PairDefinition pair, long maxOutcomeSequence, Consumer<PairState> onLoaded) {
+    public CheckpointLoad loadCheckpoint(PairDefinition pair, long maxOutcomeSequence, Consumer<PairState> onLoaded) {
         return new CheckpointDownload(
                 environment, allocator, getServers(pair), pair.pairId(), maxOutcomeSequence, onLoaded);
     }

@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Tries each listed copy of a pair's checkpoints once, newest first, and ends with an empty state if none loads. */
-final class CheckpointDownload implements Environment.Cancellable {
+final class CheckpointDownload implements CheckpointLoad {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointDownload.class);
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -57,6 +57,11 @@ final class CheckpointDownload implements Environment.Cancellable {
             attempt.receiver.close();
             attempt = null;
         }
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return attempt == null ? 0 : attempt.receiver.getSizeBytes();
     }
 
     private void startNextAttempt() {

@@ -38,6 +38,11 @@ public final class SnapshotReceiver {
         return state;
     }
 
+    /** Returns the memory that the complete state needs, or 0 before the first chunk. */
+    public long getSizeBytes() {
+        return loader.getSizeBytes();
+    }
+
     /** Frees an incomplete state. */
     public void close() {
         if (!closed) {

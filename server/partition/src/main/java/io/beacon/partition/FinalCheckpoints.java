@@ -34,4 +34,9 @@ final class FinalCheckpoints {
             store.cancel();
         }
     }
+
+    void cancelAllStores() {
+        storesByPairId.values().forEach(Environment.Cancellable::cancel);
+        storesByPairId.clear();
+    }
 }

@@ -9,7 +9,7 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.protocol.codec.MigrationOfferDecoder;
 import io.beacon.protocol.codec.PairRole;
-import io.beacon.runtime.Environment;
+import io.beacon.snapshot.CheckpointLoad;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
 
     final PairDefinition definition;
     private final PartitionContext context;
-    private Environment.@Nullable Cancellable checkpointLoad;
+    private @Nullable CheckpointLoad checkpointLoad;
     private @Nullable PairReplica replica;
     private @Nullable LogReader reader;
     private @Nullable TargetMigration migration;
@@ -176,7 +176,7 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
         // The outage before a takeover ages every outcome, but the consumers' cursors still point at them.
         current.trimOutcomes(writer == null ? Long.MAX_VALUE : 0);
         int backlogLimit = context.settings.maxUnappliedEntryCount();
-        if (readerPaused != current.entries.getRecordCount() > backlogLimit) {
+        if (readerPaused == current.canQueueEntries(backlogLimit)) {
             readerPaused = !readerPaused;
             currentReader.setPaused(readerPaused);
         }
@@ -286,6 +286,25 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
             return migration.getReserveBytes();
         }
         return replica != null && replica.checkpoints.isDelegated() ? replica.getSnapshotReserveBytes() : 0;
+    }
+
+    @Override
+    public long getChargedBytes() {
+        if (replica != null) {
+            return replica.state.getSizeBytes();
+        }
+        if (migration != null) {
+            return migration.getSizeBytes();
+        }
+        return checkpointLoad == null ? 0 : checkpointLoad.getSizeBytes();
+    }
+
+    @Override
+    public void releaseTransientMemory() {
+        if (replica != null) {
+            replica.checkpoints.cancelStore();
+            replica.checkpoints.postponeStore();
+        }
     }
 
     /** Returns -1 until a journal replica has answered. */

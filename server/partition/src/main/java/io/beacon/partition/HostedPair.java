@@ -21,6 +21,12 @@ interface HostedPair {
     /** Returns the free memory that the pair may need at once: for copy-on-write, or for a snapshot to come. */
     long getReserveBytes();
 
+    /** Returns the size of the copy, or the size that it will have once it is loaded. */
+    long getChargedBytes();
+
+    /** Ends the snapshots and the regeneration of outcomes, which hold pages beside the copy. */
+    void releaseTransientMemory();
+
     /** Runs in each round, after matching. Returns true if work remains that needs no further event. */
     boolean finishRound();
 

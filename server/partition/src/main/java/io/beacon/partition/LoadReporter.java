@@ -1,5 +1,6 @@
 package io.beacon.partition;
 
+import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.protocol.codec.PartitionLoadEncoder;
 
 /** Sends the coordinators this partition's pairs, roles and load. */
@@ -19,7 +20,7 @@ final class LoadReporter {
                 .incarnation(context.incarnation)
                 .monotonicNanos(context.getNanos())
                 .busyNanos(context.environment.getBusyNanos())
-                .availableBytes(Long.MAX_VALUE)
+                .availableBytes(Math.max(0, context.pages.getAvailableBytes()))
                 .pairsCount(pairs.length);
         for (HostedPair pair : pairs) {
             PairReplica replica = pair.getReplica();
@@ -40,7 +41,7 @@ final class LoadReporter {
                     .commitStallNanos(owned == null ? 0 : owned.getCommitStallNanos())
                     .restingOrderCount(replica == null ? 0 : replica.state.getRestingOrderCount())
                     .sizeBytes(replica == null ? 0 : replica.state.getSizeBytes())
-                    .requiredBytes(replica == null ? 0 : 2 * replica.state.getSizeBytes())
+                    .requiredBytes(MemoryBudget.computeRequiredBytes(pair.getChargedBytes()))
                     .workUnitCount(replica == null ? 0 : replica.getWorkUnitCount())
                     .offeredCommandCount(owned == null ? 0 : owned.sequencer.getCommandCount())
                     .migrationId(pair.getMigrationId())

@@ -2,6 +2,7 @@ package io.beacon.partition;
 
 import io.beacon.cluster.QueueReserve;
 import io.beacon.matching.PageAllocator;
+import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
@@ -22,6 +23,7 @@ final class MemoryReserve {
     private final PairTable pairs;
     private final Worker worker;
     private final List<QueueReserve> queueReserves = new ArrayList<>();
+    private final long budgetBytes;
     private final long baseBytes;
     private final long idleBytes;
     private long expectedPairBytes;
@@ -32,12 +34,15 @@ final class MemoryReserve {
             PageAllocator allocator,
             PairTable pairs,
             PartitionSettings settings,
+            MemoryBudget budget,
             boolean spare) {
         this.allocator = allocator;
         this.pairs = pairs;
         worker = environment.createWorker("memory-reserve");
-        baseBytes = settings.reserveMebibytes() * MEBIBYTE;
-        idleBytes = spare ? Math.max(baseBytes, settings.spareReserveMebibytes() * MEBIBYTE) : baseBytes;
+        budgetBytes = budget.pageBytes();
+        baseBytes = Math.min(settings.reserveMebibytes() * MEBIBYTE, budgetBytes);
+        long spareBytes = Math.min(settings.spareReserveMebibytes() * MEBIBYTE, budgetBytes);
+        idleBytes = spare ? Math.max(baseBytes, spareBytes) : baseBytes;
     }
 
     void reserveQueues(RecordQueue.ChunkPool entryPool, RecordQueue.ChunkPool outcomePool) {
@@ -57,7 +62,7 @@ final class MemoryReserve {
     }
 
     boolean isFilled() {
-        return allocator.getFreeBytes() >= getRequiredBytes();
+        return allocator.getFreeBytes() >= Math.min(getRequiredBytes(), budgetBytes - allocator.getUsedBytes());
     }
 
     /** Starts to fill the reserve, in steps, if it is short. */
@@ -67,7 +72,9 @@ final class MemoryReserve {
             return;
         }
         reserving = true;
-        long stepTargetBytes = allocator.getFreeBytes() + Math.min(STEP_BYTES, Math.max(baseBytes, 1));
+        long stepTargetBytes = Math.min(
+                allocator.getFreeBytes() + Math.min(STEP_BYTES, Math.max(baseBytes, 1)),
+                budgetBytes - allocator.getUsedBytes());
         worker.submit(() -> allocator.reserveBytes(stepTargetBytes), failure -> {
             reserving = false;
             refill();

@@ -77,9 +77,9 @@ final class OutcomeRegeneration implements LogReader.Listener {
         boolean hasWork = publisher.publishOutcomes(true);
         replica.entries.removeBefore(replica.state.getAppliedSequence() + 1);
         // A gateway whose next subscription is rejected again continues from an outcome that was already sent.
-        long firstKeptSequence = replica.outcomes.getNextSequence() - context.settings.maxRetainedOutcomeCount() / 2;
+        long firstKeptSequence = replica.outcomes.getNextSequence() - replica.getMaxOutcomeCount() / 2;
         replica.outcomes.removeBefore(Math.min(firstKeptSequence, publisher.getRequiredSequence()));
-        reader.setPaused(replica.entries.getRecordCount() > context.settings.maxUnappliedEntryCount());
+        reader.setPaused(!replica.canQueueEntries(context.settings.maxUnappliedEntryCount()));
         return hasWork || canApply(replica, publisher);
     }
 
@@ -104,9 +104,7 @@ final class OutcomeRegeneration implements LogReader.Listener {
 
     private boolean canApply(PairReplica copy, Publisher copyPublisher) {
         long unsentCount = copy.outcomes.getNextSequence() - copyPublisher.getRequiredSequence();
-        return !requests.isEmpty()
-                && copy.hasUnappliedEntries()
-                && unsentCount < context.settings.maxRetainedOutcomeCount();
+        return !requests.isEmpty() && copy.hasUnappliedEntries() && unsentCount < copy.getMaxOutcomeCount();
     }
 
     private void loadCheckpoint() {

@@ -2,6 +2,7 @@ package io.beacon.partition;
 
 import io.beacon.journal.LogWriter;
 import io.beacon.matching.Snapshot;
+import io.beacon.partition.memory.GrowthLimit;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.AbortReason;
@@ -44,6 +45,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
 
     private final IntakeMeter intake;
     private final CreditController credits;
+    private final GrowthLimit growthLimit;
     private final long epoch;
     private final long epochStartSequence;
     private final long startNanos;
@@ -52,6 +54,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     private boolean active;
     private boolean sealed;
     private long tickCount;
+    private long sizeLimitBytes = Long.MAX_VALUE;
     private long sampledSequence = NO_SAMPLE;
     private long sampledCommitNanos;
     private long queueDelayNanos;
@@ -87,6 +90,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
                 startNanos,
                 replica.getWorkUnitCount(),
                 replica.state.getAppliedSequence());
+        growthLimit = new GrowthLimit(getPairId(), replica.state.getSizeBytes());
         replica.checkpoints.postponeStore();
         regeneration = new OutcomeRegeneration(context, replica, epoch);
         gatewayLossDetector = new GatewayLossDetector(context, replica, publisher, sequencer, disconnectedTickCounts);
@@ -153,7 +157,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
             firstKeptSequence = Math.min(firstKeptSequence, migration.getFirstRequiredSequence());
         }
         replica.entries.removeBefore(firstKeptSequence);
-        if (replica.outcomes.getRecordCount() > context.settings.maxRetainedOutcomeCount()) {
+        if (replica.outcomes.getRecordCount() > replica.getMaxOutcomeCount()) {
             replica.trimOutcomes(0);
         }
         if (migration != null) {
@@ -298,6 +302,25 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         return replica.getSnapshotReserveBytes();
     }
 
+    @Override
+    public long getChargedBytes() {
+        return replica.state.getSizeBytes();
+    }
+
+    @Override
+    public void releaseTransientMemory() {
+        regeneration.close();
+        replica.checkpoints.cancelStore();
+        replica.checkpoints.postponeStore();
+        if (migration != null && replica.state.hasOpenSnapshot()) {
+            abortMigration(migration.getMigrationId(), AbortReason.SOURCE_REFUSED);
+        }
+    }
+
+    void setSizeLimitBytes(long limitBytes) {
+        sizeLimitBytes = limitBytes;
+    }
+
     long getIntakePerSecond() {
         return intake.getRatePerSecond(context.getNanos(), sequencer.getCommandCount());
     }
@@ -323,7 +346,8 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
                 appliedSequence,
                 replica.getCommittedSequence() - appliedSequence);
         publisher.setCreditLimit(credits.computeCreditLimit());
-        publisher.setRefusalPermille(admission.getRefusalPermille());
+        growthLimit.recordSize(replica.state.getSizeBytes(), replica.state.getRestingOrderCount(), sizeLimitBytes);
+        publisher.setRefusalPermille(growthLimit.isReached() ? 1000 : admission.getRefusalPermille());
     }
 
     private void activate() {

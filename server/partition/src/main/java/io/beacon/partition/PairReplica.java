@@ -2,6 +2,7 @@ package io.beacon.partition;
 
 import io.beacon.cluster.PairDefinition;
 import io.beacon.matching.PairState;
+import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.EntryDecoder;
 import java.nio.ByteOrder;
@@ -131,7 +132,7 @@ final class PairReplica {
      */
     void trimOutcomes(long requiredSequence) {
         long newestSequence = outcomes.getNextSequence() - 1;
-        outcomes.removeBefore(newestSequence + 1 - context.settings.maxRetainedOutcomeCount());
+        outcomes.removeBefore(newestSequence + 1 - getMaxOutcomeCount());
         long retentionNanos = TimeUnit.MILLISECONDS.toNanos(context.settings.outcomeRetentionMillis());
         while (outcomes.getRecordCount() > 0) {
             long firstSequence = outcomes.getFirstSequence();
@@ -146,6 +147,22 @@ final class PairReplica {
             }
             outcomes.removeBefore(nextChunkSequence);
         }
+    }
+
+    long getMaxOutcomeCount() {
+        return Math.min(
+                context.settings.maxRetainedOutcomeCount(),
+                MemoryBudget.computeConsumerLimit(
+                        context.budget.outcomeCount(),
+                        context.outcomePool.getUsedRecordCount(),
+                        outcomes.getRecordCount()));
+    }
+
+    /** Returns whether the unapplied entries are at most maxCount, and within the memory budget. */
+    boolean canQueueEntries(int maxCount) {
+        long budgetCount = MemoryBudget.computeConsumerLimit(
+                context.budget.entryCount(), context.entryPool.getUsedRecordCount(), entries.getRecordCount());
+        return entries.getNextSequence() - 1 - state.getAppliedSequence() <= Math.min(maxCount, budgetCount);
     }
 
     /** Returns the free memory that copy-on-write may need for the next snapshot. */

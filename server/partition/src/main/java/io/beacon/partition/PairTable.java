@@ -3,9 +3,18 @@ package io.beacon.partition;
 import java.util.Arrays;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The pairs of a partition, and the round robin that shares the thread between them. */
 final class PairTable {
+    interface FailureListener {
+        void onPairFailure(int pairId, String cause);
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(PairTable.class);
+
+    private final FailureListener failureListener;
     private final Int2ObjectHashMap<HostedPair> pairsById = new Int2ObjectHashMap<>();
     private final int sliceWorkUnits;
     private final int roundWorkUnits;
@@ -14,7 +23,8 @@ final class PairTable {
 
     private boolean changed;
 
-    PairTable(PartitionSettings settings) {
+    PairTable(PartitionSettings settings, FailureListener failureListener) {
+        this.failureListener = failureListener;
         sliceWorkUnits = settings.sliceWorkUnits();
         roundWorkUnits = settings.roundWorkUnits();
     }
@@ -49,6 +59,13 @@ final class PairTable {
         changed = true;
     }
 
+    /** Drops a copy that cannot continue here. The other pairs are unaffected. */
+    void failPair(HostedPair pair, String cause) {
+        LOG.error("dropped a pair: pairId={}, role={}, cause={}", pair.getPairId(), pair.getRole(), cause);
+        pair.release();
+        failureListener.onPairFailure(pair.getPairId(), cause);
+    }
+
     void markChanged() {
         changed = true;
     }
@@ -81,8 +98,7 @@ final class PairTable {
             hasWork = false;
             for (HostedPair pair : pairs) {
                 PairReplica replica = pair.getReplica();
-                if (replica != null && replica.hasUnappliedEntries()) {
-                    replica.applySlice(sliceWorkUnits);
+                if (replica != null && replica.hasUnappliedEntries() && tryApplySlice(pair, replica)) {
                     if (replica.hasUnappliedEntries()) {
                         hasWork = true;
                         remainingUnits -= sliceWorkUnits;
@@ -94,5 +110,16 @@ final class PairTable {
             hasWork |= pair.finishRound();
         }
         return hasWork;
+    }
+
+    private boolean tryApplySlice(HostedPair pair, PairReplica replica) {
+        try {
+            replica.applySlice(sliceWorkUnits);
+            return true;
+        } catch (RuntimeException e) {
+            LOG.error("cannot apply an entry: pairId={}", pair.getPairId(), e);
+            failPair(pair, e.toString());
+            return false;
+        }
     }
 }

@@ -7,9 +7,11 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.journal.JournalClient;
 import io.beacon.journal.JournalClientSettings;
 import io.beacon.matching.PageAllocator;
+import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.PairFailureEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
@@ -40,6 +42,8 @@ final class PartitionContext {
     final DelayedTask feedFlush;
     final PairTable pairs;
     final RouteAnnouncer routes = new RouteAnnouncer();
+    final MemoryBudget budget;
+    final PageAccounting pages;
     final MemoryReserve memory;
     final Worker snapshotWorker;
     final CheckpointClient checkpoints;
@@ -67,13 +71,15 @@ final class PartitionContext {
         outcomePool = new RecordQueue.ChunkPool(Records.OUTCOME_LENGTH, settings.queueChunkShift());
         outcomeScratch =
                 new UnsafeBuffer(ByteBuffer.allocateDirect(Records.OUTCOME_LENGTH << (settings.queueChunkShift() + 1)));
-        pairs = new PairTable(settings);
+        pairs = new PairTable(settings, this::reportFailure);
+        budget = MemoryBudget.divideLimit(environment.getDirectMemoryLimitBytes());
         feedFlush = new DelayedTask(environment, pairs::flushFeeds);
-        memory = new MemoryReserve(environment, allocator, pairs, settings, member.spare());
+        memory = new MemoryReserve(environment, allocator, pairs, settings, budget, member.spare());
         memory.reserveQueues(entryPool, outcomePool);
         snapshotWorker = environment.createWorker("migration-snapshot");
         checkpoints = new CheckpointClient(environment, catalog, allocator);
         finalCheckpoints = new FinalCheckpoints(checkpoints);
+        pages = new PageAccounting(budget, allocator, pairs, finalCheckpoints);
         coordinators = new CoordinatorClient(environment, catalog, member, incarnation, coordinatorListener);
         for (int group = 0; group < catalog.getJournalGroupCount(); group++) {
             journals.add(new JournalClient(environment, catalog, group, journalSettings));
@@ -96,5 +102,10 @@ final class PartitionContext {
 
     void sendMessage(Connection connection, DirectBuffer payload, int offset, int length) {
         connection.send(message.getBuffer(), message.getLength(), payload, offset, length);
+    }
+
+    private void reportFailure(int pairId, String cause) {
+        message.beginMessage(new PairFailureEncoder()).pairId(pairId).cause(cause);
+        coordinators.broadcast(message.getBuffer(), message.getLength());
     }
 }

@@ -7,6 +7,8 @@ import io.beacon.runtime.MetricSink;
 final class PartitionMetrics {
     private static final Metric MEMORY =
             Metric.createGauge("partition_memory_bytes", "Memory for books and snapshots.", "state");
+    private static final Metric AVAILABLE_MEMORY = Metric.createGauge(
+            "partition_available_memory_bytes", "The part of the budget for books that no copy of a pair needs.");
     private static final Metric COMMANDS = Metric.createCounter(
             "partition_commands", "Commands sequenced since this partition became the owner.", "pair_id");
     private static final Metric COMMIT_STALL = Metric.createGauge(
@@ -21,6 +23,7 @@ final class PartitionMetrics {
     static void collectMetrics(PartitionContext context, MetricSink sink) {
         sink.addValue(MEMORY, (double) context.allocator.getUsedBytes(), "used");
         sink.addValue(MEMORY, (double) context.allocator.getFreeBytes(), "free");
+        sink.addValue(AVAILABLE_MEMORY, (double) context.pages.getAvailableBytes());
         for (HostedPair pair : context.pairs.getPairs()) {
             PairReplica replica = pair.getReplica();
             if (replica == null) {

@@ -84,6 +84,7 @@ public final class PartitionNode {
 
     private boolean runRound() {
         boolean hasWork = context.pairs.runRound();
+        context.pages.enforceBudgetIfUsageChanged();
         if (context.pairs.takeChanged()) {
             reportToCoordinators();
         }
@@ -95,6 +96,7 @@ public final class PartitionNode {
             pair.onTick();
         }
         context.journalProbes.forEach(JournalProbe::onTick);
+        context.pages.enforceBudget();
         context.memory.refill();
         ready |= context.memory.isFilled();
     }

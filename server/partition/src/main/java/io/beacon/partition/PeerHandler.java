@@ -14,9 +14,13 @@ import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One incoming connection: from a gateway, a feed, or the source of a migration. */
 final class PeerHandler implements ConnectionHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerHandler.class);
+
     private final PartitionContext context;
     private final CommandBatchDecoder batchDecoder = new CommandBatchDecoder();
     private final SubscribeDecoder subscribeDecoder = new SubscribeDecoder();
@@ -105,6 +109,15 @@ final class PeerHandler implements ConnectionHandler {
     }
 
     private void onMigrationOffer(Connection connection, MigrationOfferDecoder offer) {
+        if (!context.pages.canHostPair(offer.pairId(), offer.sizeBytes())) {
+            LOG.warn(
+                    "refused a pair that does not fit: pairId={}, sizeBytes={}, availableBytes={}",
+                    offer.pairId(),
+                    offer.sizeBytes(),
+                    context.pages.getAvailableBytes());
+            connection.close();
+            return;
+        }
         PairDefinition definition = context.coordinators.getCatalog().findPair(offer.pairId());
         HostedPair pair = context.pairs.findPair(offer.pairId());
         if (pair instanceof OwnedPair owned && owned.getEpoch() < offer.epoch()) {

@@ -122,8 +122,7 @@ final class Publisher {
     void sendFeedHeartbeats() {
         for (int index = 0; index < subscriptions.size(); index++) {
             Subscription subscription = subscriptions.get(index);
-            if (subscription.gatewayId == Records.NO_GATEWAY_ID
-                    && subscription.connection.getQueuedBytes() <= MAX_QUEUED_BYTES) {
+            if (subscription.gatewayId == Records.NO_GATEWAY_ID && canSend(subscription)) {
                 sendBatch(subscription, context.outcomeScratch, 0, 0);
             }
         }
@@ -191,7 +190,7 @@ final class Publisher {
             if (!checkRetained(subscription)) {
                 continue;
             }
-            if (subscription.connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+            if (!canSend(subscription)) {
                 publishedSequence = -1;
                 continue;
             }
@@ -218,7 +217,7 @@ final class Publisher {
                     && subscription.answered
                     && subscription.sentCursor + 1 >= outcomes.getFirstSequence()
                     && lastSequence - subscription.sentCursor < FEED_BATCH_COUNT
-                    && subscription.connection.getQueuedBytes() <= MAX_QUEUED_BYTES) {
+                    && canSend(subscription)) {
                 publishToFeed(subscription, lastSequence, true);
             }
         }
@@ -231,6 +230,11 @@ final class Publisher {
             }
         }
         return null;
+    }
+
+    private boolean canSend(Subscription subscription) {
+        long shareBytes = context.budget.sendQueueBytes() / Math.max(1, context.routes.getConsumerCount());
+        return subscription.connection.getQueuedBytes() <= Math.min(MAX_QUEUED_BYTES, shareBytes);
     }
 
     private boolean checkRetained(Subscription subscription) {

@@ -46,6 +46,10 @@ final class RouteAnnouncer {
         consumers.removeIf(consumer -> consumer.connection() == connection);
     }
 
+    int getConsumerCount() {
+        return consumers.size();
+    }
+
     boolean isGatewayConnected(int gatewayId) {
         for (int index = 0; index < consumers.size(); index++) {
             if (consumers.get(index).gatewayId() == gatewayId) {

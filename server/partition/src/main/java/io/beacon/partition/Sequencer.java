@@ -37,7 +37,7 @@ final class Sequencer {
     }
 
     boolean hasCapacity() {
-        return entries.getNextSequence() - replica.state.getAppliedSequence() <= context.settings.maxQueuedEntryCount();
+        return replica.canQueueEntries(context.settings.maxQueuedEntryCount() - 1);
     }
 
     /** Copies entries to the queue and gives them their timestamp. */

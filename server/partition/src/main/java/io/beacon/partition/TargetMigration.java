@@ -75,6 +75,11 @@ final class TargetMigration implements ConnectionHandler {
         return sourceEpoch > offer.epoch() || (sourceEpoch == offer.epoch() && migrationId > offer.migrationId());
     }
 
+    /** The book may have grown between the offer and the snapshot. */
+    long getSizeBytes() {
+        return Math.max(sizeBytes, receiver == null ? 0 : receiver.getSizeBytes());
+    }
+
     long getReserveBytes() {
         return accepted || pair.getReplica() != null ? 0 : sizeBytes;
     }

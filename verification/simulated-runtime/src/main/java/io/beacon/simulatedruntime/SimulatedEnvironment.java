@@ -6,6 +6,7 @@ import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Disk;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.PollerList;
+import io.beacon.runtime.Stage;
 import io.beacon.runtime.Worker;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
@@ -87,6 +88,16 @@ final class SimulatedEnvironment implements Environment {
     @Override
     public Worker createWorker(String name) {
         return new SimulatedWorker(this);
+    }
+
+    @Override
+    public Stage createStage(String name, Poller step) {
+        return new SimulatedStage(this, step);
+    }
+
+    @Override
+    public long getDirectMemoryLimitBytes() {
+        return process.getHost().getDirectMemoryLimitBytes();
     }
 
     @Override

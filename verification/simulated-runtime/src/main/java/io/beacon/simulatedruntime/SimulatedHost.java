@@ -18,6 +18,7 @@ public final class SimulatedHost {
     private final SimulatedDisk disk;
     private final List<SimulatedProcess> processes = new ArrayList<>();
     private long clockSkewNanos;
+    private long directMemoryLimitBytes = 16L << 30;
     private boolean powered = true;
 
     SimulatedHost(SimulatedWorld world, String name) {
@@ -57,6 +58,15 @@ public final class SimulatedHost {
      */
     public void losePowerDuringDiskOperation(int skippedOperationCount) {
         disk.runBeforeOperation(skippedOperationCount, this::losePower);
+    }
+
+    /** Applies to each process that starts later. */
+    public void setDirectMemoryLimitBytes(long limitBytes) {
+        directMemoryLimitBytes = limitBytes;
+    }
+
+    long getDirectMemoryLimitBytes() {
+        return directMemoryLimitBytes;
     }
 
     public boolean isPowered() {

@@ -12,6 +12,7 @@ import io.beacon.runtime.Disk;
 import io.beacon.runtime.DiskFile;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.Stage;
 import io.beacon.runtime.TransportTimeouts;
 import io.beacon.runtime.Worker;
 import java.io.IOException;
@@ -27,7 +28,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,6 +72,43 @@ abstract class EnvironmentContract {
         runTask(client, () -> expected.forEach(text -> sendText(clientHandler.connection, text)));
         waitUntil(() -> serverHandler.frames.size() == expected.size());
         assertThat(serverHandler.frames.equals(expected)).isTrue();
+    }
+
+    @Test
+    void shouldPollWhileAStageRunsAndPassItsStateBetweenThreads() {
+        int valueCount = 2_000;
+        OneToOneConcurrentArrayQueue<Integer> queue = new OneToOneConcurrentArrayQueue<>(8);
+        List<Integer> received = new CopyOnWriteArrayList<>();
+        int[] nextValue = {0};
+        // A run ends only after the pollers have emptied the queue several times.
+        Environment.Poller step = () -> {
+            boolean offered = queue.offer(nextValue[0]);
+            nextValue[0] += offered ? 1 : 0;
+            return !offered || nextValue[0] % 50 != 0;
+        };
+        runTask(server, () -> {
+            Stage stage = server.createStage("stage", step);
+            server.addPoller(() -> {
+                if (!stage.isRunning() && nextValue[0] < valueCount && step.poll()) {
+                    stage.start();
+                }
+                queue.drain(received::add);
+                return false;
+            });
+        });
+        waitUntil(() -> received.size() == valueCount);
+        assertThat(received).isEqualTo(IntStream.range(0, valueCount).boxed().toList());
+    }
+
+    @Test
+    void shouldStopAfterAnExceptionInAStage() {
+        IllegalStateException expected = new IllegalStateException("injected");
+        runTask(server, () -> server.createStage("stage", () -> {
+                    throw expected;
+                })
+                .start());
+        waitUntil(() -> getFailure(server) != null);
+        assertThat(getFailure(server)).isSameAs(expected);
     }
 
     @Test

@@ -4,12 +4,15 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.AdminService;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.history.VerificationResult;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.PairFailureDecoder;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.io.UncheckedIOException;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,6 +82,8 @@ public final class Simulation {
 
     /** Runs the seed's load and faults, and then checks recovery and the history. Call it once. */
     public Result runSeed() {
+        world.getNetwork()
+                .addSendObserver((sender, receiver, buffer, offset, length) -> requireNoPairFailure(buffer, offset));
         Throwable violation = null;
         try {
             LOG.info("seed={}, {}", seed, cluster.plan);
@@ -127,6 +132,15 @@ public final class Simulation {
                 throw new Violation("timeout while waiting for " + goal + ": " + problem);
             }
             world.runFor(intervalNanos);
+        }
+    }
+
+    /** A partition survives an exception in one pair, but no seed's load or fault may cause one. */
+    private static void requireNoPairFailure(DirectBuffer buffer, int offset) {
+        if (Messages.getTemplateId(buffer, offset) == PairFailureDecoder.TEMPLATE_ID) {
+            throw new Violation("a partition dropped a pair: "
+                    + Messages.wrapMessage(new PairFailureDecoder(), buffer, offset)
+                            .cause());
         }
     }
 

@@ -1,0 +1,45 @@
+package io.beacon.partition.memory;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether a pair's new orders are refused for lack of memory. A book reuses the records of removed orders but
+ * returns no page, so the limit on its size is converted to one on its resting orders whenever it grows beyond it.
+ */
+public final class GrowthLimit {
+    private static final Logger LOG = LoggerFactory.getLogger(GrowthLimit.class);
+    private static final long NO_LIMIT = Long.MAX_VALUE;
+
+    private final int pairId;
+    private long previousSizeBytes;
+    private long maxOrderCount = NO_LIMIT;
+    private boolean reached;
+
+    public GrowthLimit(int pairId, long sizeBytes) {
+        this.pairId = pairId;
+        previousSizeBytes = sizeBytes;
+    }
+
+    public void recordSize(long sizeBytes, long restingOrderCount, long limitBytes) {
+        if (sizeBytes <= limitBytes) {
+            maxOrderCount = NO_LIMIT;
+        } else if (sizeBytes > previousSizeBytes) {
+            if (maxOrderCount == NO_LIMIT) {
+                LOG.warn(
+                        "the book has reached its share of direct_memory_mebibytes, so new orders are refused: pairId={}, sizeBytes={}, limitBytes={}, restingOrderCount={}",
+                        pairId,
+                        sizeBytes,
+                        limitBytes,
+                        restingOrderCount);
+            }
+            maxOrderCount = Math.min(maxOrderCount, (long) ((double) restingOrderCount * limitBytes / sizeBytes));
+        }
+        previousSizeBytes = sizeBytes;
+        reached = restingOrderCount > maxOrderCount;
+    }
+
+    public boolean isReached() {
+        return reached;
+    }
+}

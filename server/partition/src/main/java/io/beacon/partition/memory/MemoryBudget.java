@@ -1,0 +1,40 @@
+package io.beacon.partition.memory;
+
+import io.beacon.protocol.Records;
+
+/**
+ * Divides a partition's direct memory. A pool never returns memory to another, so each has a fixed share. What the
+ * shares leave is for socket buffers, the journal writers and the queues' free chunks.
+ *
+ * <p>Within a share, a consumer may grow while it is smaller than the free remainder. The largest consumer therefore stops
+ * first, at half of what the others leave, and the smaller ones can still grow. See journal/partition-memory.md.
+ *
+ * @param pageBytes the share of books, session tables, copy-on-write and incoming snapshots
+ * @param entryCount the share of all pairs' entry queues
+ * @param outcomeCount the share of all pairs' retained outcomes
+ * @param sendQueueBytes the share of the outcomes that subscribers' sockets have not accepted
+ */
+public record MemoryBudget(long pageBytes, long entryCount, long outcomeCount, long sendQueueBytes) {
+    private static final int COPY_ON_WRITE_DIVISOR = 4;
+
+    public static MemoryBudget divideLimit(long limitBytes) {
+        long unitBytes = limitBytes / 32;
+        return new MemoryBudget(
+                22 * unitBytes, unitBytes / Records.ENTRY_LENGTH, 3 * unitBytes / Records.OUTCOME_LENGTH, unitBytes);
+    }
+
+    /** Returns the pages that a copy keeps free for the copy-on-write of its snapshots. */
+    public static long computeHeadroomBytes(long sizeBytes) {
+        return sizeBytes / COPY_ON_WRITE_DIVISOR;
+    }
+
+    /** Returns the available memory that a partition needs to accept a copy of sizeBytes. */
+    public static long computeRequiredBytes(long sizeBytes) {
+        return sizeBytes + computeHeadroomBytes(sizeBytes);
+    }
+
+    /** Returns how large one consumer of a share may become. totalUsage includes its ownUsage. */
+    public static long computeConsumerLimit(long share, long totalUsage, long ownUsage) {
+        return Math.max(0, share - (totalUsage - ownUsage)) / 2;
+    }
+}

@@ -1,0 +1,122 @@
+package io.beacon.simulation;
+
+import static io.beacon.simulation.Choices.MILLISECOND;
+import static io.beacon.simulation.Choices.SECOND;
+import static io.beacon.simulation.ScriptedRun.PAIR_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A book that outgrows partitions with a few mebibytes of direct memory. */
+class MemoryLimitTest {
+    private static final int OTHER_PAIR_ID = 2;
+    private static final int ORDER_COUNT = 25_000;
+    private static final long LIMIT_BYTES = 4 << 20;
+
+    private final ScriptedRun run = new ScriptedRun(1, createPlan());
+
+    @Test
+    void shouldRefuseOnlyTheFullPairsOrdersUntilItsCancelsMakeRoom() {
+        restartWithLimit(run.cluster.catalog.getMembers(Role.PARTITION), LIMIT_BYTES);
+        assertThat(run.cluster.findOwner(OTHER_PAIR_ID)).isEqualTo(run.cluster.findOwner(PAIR_ID));
+        fillBook();
+        assertThat(run.trader.getRefusalCount()).isBetween(5_000L, 20_000L);
+        assertThat(isAcknowledged(createOrder(PAIR_ID, 1))).isFalse();
+        for (int index = 0; index < 500; index++) {
+            assertThat(isAcknowledged(createOrder(OTHER_PAIR_ID, index))).isTrue();
+        }
+        assertThat(isAcknowledged(Trader.Command.createWithoutOrder(PAIR_ID, EntryType.MASS_CANCEL, Side.NONE, 0)))
+                .isTrue();
+        run.world.runFor(SECOND);
+        assertThat(isAcknowledged(createOrder(PAIR_ID, 2))).isTrue();
+        run.verifyRecovery();
+    }
+
+    @Test
+    void shouldTakeAFullPairOverOnAPartitionWithTheSameLimit() {
+        restartWithLimit(run.cluster.catalog.getMembers(Role.PARTITION), LIMIT_BYTES);
+        fillBook();
+        Member owner = run.cluster.findOwner(PAIR_ID);
+        run.injectFault(owner, NodeFault.KILL, 10 * SECOND);
+        run.world.runFor(5 * SECOND);
+        assertThat(run.cluster.findOwner(PAIR_ID)).isNotNull().isNotEqualTo(owner);
+        assertThat(isAcknowledged(Trader.Command.createWithoutOrder(PAIR_ID, EntryType.CANCEL, Side.NONE, 1_000_001)))
+                .isTrue();
+        run.verifyRecovery();
+    }
+
+    @Test
+    void shouldNotMigrateToATargetOnWhichThePairDoesNotFit() {
+        restartWithLimit(List.of(run.target), LIMIT_BYTES / 2);
+        fillBook();
+        MigrationRecord migration = run.cluster.callAdmin(admin -> admin.migratePair(PAIR_ID, run.target.index()));
+        if (migration != null) {
+            assertThat(run.waitUntilFinished(migration.migrationId()).progress().abortReason())
+                    .isEqualTo("TARGET_REFUSED");
+        }
+        assertThat(run.cluster.findOwner(PAIR_ID)).isEqualTo(run.source);
+        restartWithLimit(List.of(run.target), 16 * LIMIT_BYTES);
+        run.verifyRecovery();
+    }
+
+    private void restartWithLimit(List<Member> partitions, long limitBytes) {
+        for (Member partition : partitions) {
+            run.world.getHost(partition.host()).setDirectMemoryLimitBytes(limitBytes);
+            run.cluster.getProcess(partition).kill();
+            run.cluster.startMember(partition);
+        }
+        run.world.runFor(3 * SECOND);
+        run.simulation.waitUntilReady();
+    }
+
+    private void fillBook() {
+        for (int count = 0; count < ORDER_COUNT; count += 100) {
+            run.sendOrders(100);
+            run.world.runFor(5 * MILLISECOND);
+        }
+        run.world.runFor(100 * MILLISECOND);
+    }
+
+    private boolean isAcknowledged(Trader.Command command) {
+        Trader trader = run.trader;
+        long ackCount = trader.getAckCount();
+        long resultCount = ackCount + trader.getRefusalCount();
+        trader.sendCommand(command);
+        assertThat(run.world.runUntil(() -> trader.getAckCount() + trader.getRefusalCount() > resultCount, SECOND))
+                .isTrue();
+        return trader.getAckCount() > ackCount;
+    }
+
+    private static Trader.Command createOrder(int pairId, int index) {
+        return new Trader.Command(
+                pairId,
+                EntryType.NEW_ORDER,
+                Side.BUY,
+                OrderType.GOOD_TILL_CANCELLED,
+                SelfTradePrevention.CANCEL_TAKER,
+                5_000_000 + index,
+                1,
+                1,
+                0);
+    }
+
+    private static ClusterPlan createPlan() {
+        Catalog fixed = ClusterPlan.createFixed().catalog();
+        List<PairDefinition> pairs = new ArrayList<>(fixed.pairs());
+        pairs.add(PairDefinition.createDefault(OTHER_PAIR_ID, "PAIR-2", 0, 0));
+        return TestPlans.createPlan(
+                new Catalog(0, fixed.members(), pairs, 1, List.of(), List.of()),
+                "partition: {checkpoint_entry_count: 5000}");
+    }
+}
