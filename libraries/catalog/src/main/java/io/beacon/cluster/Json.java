@@ -3,20 +3,25 @@ package io.beacon.cluster;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.cfg.MapperBuilder;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.type.LogicalType;
 
 /**
  * Converts records to and from JSON with snake_case keys. Only record components are written. Unknown keys are ignored,
  * so that nodes of adjacent releases can exchange documents. Thread safe.
  */
 public final class Json {
-    private static final ObjectMapper MAPPER = JsonMapper.builder()
+    private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .visibility(PropertyAccessor.GETTER, Visibility.NONE)
             .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
@@ -24,8 +29,29 @@ public final class Json {
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .enable(StreamWriteFeature.WRITE_BIGDECIMAL_AS_PLAIN)
             .build();
+    private static final JsonMapper STRICT_MAPPER =
+            enableStrictReading(MAPPER.rebuild()).build();
 
     private Json() {}
+
+    /** Disables the conversions of Jackson that can change what the author of a document meant. */
+    static <B extends MapperBuilder<?, B>> B enableStrictReading(B builder) {
+        return builder.enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+                .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+                .withCoercionConfigDefaults(config -> config.setAcceptBlankAsEmpty(true)
+                        .setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
+                .withCoercionConfig(
+                        LogicalType.Boolean,
+                        config -> config.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail))
+                // The text of a number is not preserved: in YAML, 2024_01 would become "202401".
+                .withCoercionConfig(LogicalType.Textual, config -> config.setCoercion(
+                                CoercionInputShape.Boolean, CoercionAction.Fail)
+                        .setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                        .setCoercion(CoercionInputShape.Float, CoercionAction.Fail));
+    }
 
     public static String formatJson(Object value) {
         return writeValue(MAPPER.writer(), value);
@@ -40,15 +66,9 @@ public final class Json {
         return readValue(MAPPER.readerFor(type), json, type);
     }
 
-    /** Also rejects unknown keys and trailing text, for input that a person wrote. */
+    /** For input that a person wrote: also rejects unknown or repeated keys, trailing text, and values such as 2 for true. */
     public static <T> T parseStrictJson(String json, Class<T> type) {
-        ObjectReader reader = MAPPER.readerFor(type)
-                .withFeatures(
-                        DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
-                        DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
-                        DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
-                .without(DeserializationFeature.ACCEPT_FLOAT_AS_INT);
-        return readValue(reader, json, type);
+        return readValue(STRICT_MAPPER.readerFor(type), json, type);
     }
 
     private static <T> T readValue(ObjectReader reader, String json, Class<T> type) {
@@ -56,8 +76,12 @@ public final class Json {
         try {
             value = reader.readValue(json);
         } catch (JsonProcessingException e) {
+            String key = e instanceof JsonMappingException mapping
+                            && !mapping.getPath().isEmpty()
+                    ? mapping.getPath().get(0).getFieldName() + ": "
+                    : "";
             throw new IllegalArgumentException(
-                    "invalid JSON for " + type.getSimpleName() + ": " + e.getOriginalMessage(), e);
+                    "invalid JSON for " + type.getSimpleName() + ": " + key + e.getOriginalMessage(), e);
         }
         if (value == null) {
             throw new IllegalArgumentException("invalid JSON for " + type.getSimpleName() + ": the document is null");

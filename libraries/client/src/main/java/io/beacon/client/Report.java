@@ -1,12 +1,18 @@
 package io.beacon.client;
 
+import io.beacon.protocol.codec.ConfigurationEntryDecoder;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Placement;
 import io.beacon.protocol.codec.Side;
+import io.beacon.protocol.codec.StatusEntryDecoder;
+import java.math.BigDecimal;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable copy of an outcome, whose fields docs/matching-rules.md defines. Prices are in ticks and quantities in
@@ -15,6 +21,7 @@ import io.beacon.protocol.codec.Side;
  * @param partitionId the partition that emitted the outcome, in epoch
  * @param sequence the position in the pair's outcome stream
  * @param entrySequence the position of the causing command in the pair's journal
+ * @param pairEvent the content of an entry about the whole pair, whose session and order fields are 0 or NONE
  */
 public record Report(
         int pairId,
@@ -38,9 +45,15 @@ public record Report(
         long price,
         long quantity,
         long remainingQuantity,
-        long filledQuantity) {
+        long filledQuantity,
+        @Nullable PairEvent pairEvent) {
+    private static final OutcomeDecoder EMPTY_OUTCOME =
+            new OutcomeDecoder().wrap(new UnsafeBuffer(new byte[OutcomeDecoder.ENCODED_LENGTH]), 0);
 
     static Report copyOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome) {
+        PairEvent pairEvent = decodePairEvent(outcome);
+        // A pair event occupies the bytes of the session and order fields.
+        OutcomeDecoder fields = pairEvent == null ? outcome : EMPTY_OUTCOME;
         return new Report(
                 pairId,
                 partitionId,
@@ -51,19 +64,50 @@ public record Report(
                 outcome.outcomeType(),
                 outcome.reason(),
                 outcome.entryType(),
-                outcome.sessionId(),
-                outcome.accountId(),
-                outcome.requestSequence(),
-                outcome.orderId(),
-                outcome.clientOrderId(),
-                outcome.relatedId(),
-                outcome.side(),
-                outcome.orderType(),
-                outcome.placement(),
-                outcome.price(),
-                outcome.quantity(),
-                outcome.remainingQuantity(),
-                outcome.filledQuantity());
+                fields.sessionId(),
+                fields.accountId(),
+                fields.requestSequence(),
+                fields.orderId(),
+                fields.clientOrderId(),
+                fields.relatedId(),
+                fields.side(),
+                fields.orderType(),
+                fields.placement(),
+                fields.price(),
+                fields.quantity(),
+                fields.remainingQuantity(),
+                fields.filledQuantity(),
+                pairEvent);
+    }
+
+    private static @Nullable PairEvent decodePairEvent(OutcomeDecoder outcome) {
+        if (outcome.outcomeType() != OutcomeType.CONTROL) {
+            return null;
+        }
+        return switch (outcome.entryType()) {
+            case TRADING_STATUS ->
+                new PairEvent.StatusChange(new StatusEntryDecoder()
+                        .wrap(outcome.buffer(), outcome.offset())
+                        .tradingStatus());
+            case EPOCH_START, SEAL -> {
+                EpochEntryDecoder entry = new EpochEntryDecoder().wrap(outcome.buffer(), outcome.offset());
+                yield new PairEvent.OwnerChange(entry.epoch(), entry.partitionId());
+            }
+            case PAIR_CONFIGURATION -> {
+                ConfigurationEntryDecoder entry =
+                        new ConfigurationEntryDecoder().wrap(outcome.buffer(), outcome.offset());
+                yield new PairEvent.Configuration(
+                        entry.rulesVersion(),
+                        BigDecimal.valueOf(entry.tickUnscaledValue(), entry.tickScale()),
+                        BigDecimal.valueOf(entry.lotUnscaledValue(), entry.lotScale()),
+                        entry.maxPrice(),
+                        entry.minQuantity(),
+                        entry.maxQuantity(),
+                        entry.maxAccountOrderCount(),
+                        entry.maxRestingOrderCount());
+            }
+            default -> null;
+        };
     }
 
     /** Returns whether this is the ack of a command that took effect. */

@@ -149,6 +149,7 @@ final class AdminServer implements AutoCloseable {
         }
         String body = request.content().toString(UTF_8);
         return CompletableFuture.completedFuture(admin)
+                .whenComplete((service, failure) -> UnusedParameters.checkRequest(method, request.uri(), body))
                 .thenComposeAsync(service -> AdminRoutes.routeRequest(service, method, path, body), environmentThread);
     }
 

@@ -124,6 +124,10 @@ class CoordinatorServerTest {
                 .contains("enabled");
         assertThat(sendRequest("POST", "/v1/pairs/0/migrate", token, "{\"target\":1}"))
                 .startsWith("400");
+        assertThat(sendRequest("POST", "/v1/pairs/0/migrate?target_partition_id=1", token, ""))
+                .startsWith("400");
+        assertThat(sendRequest("POST", "/v1/accounts/1/enable", token, "{\"pair_id\":1}"))
+                .startsWith("400");
         assertThat(sendRequest("POST", "/v1/pairs/0/migrate", token, "")).startsWith("409");
         assertThat(client.getStatus().policyEnabled()).isTrue();
         assertThatExceptionOfType(AdminException.class)

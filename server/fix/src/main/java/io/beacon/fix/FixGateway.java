@@ -1,5 +1,7 @@
 package io.beacon.fix;
 
+import static java.util.Objects.requireNonNull;
+
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
@@ -14,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.Password;
+import quickfix.field.TestMessageIndicator;
 
 /**
  * One FIX thread of a gateway process. At its first valid Logon it starts a gateway shard of its own, so FIX sessions
@@ -127,6 +130,11 @@ public final class FixGateway {
                     throw new LogonException("PROTOCOL_ERROR retryable=false: tag " + tag + " must be Y or N", true);
                 }
             }
+            if (logon.getValue(TestMessageIndicator.FIELD).equals("Y")) {
+                throw new LogonException(
+                        "PROTOCOL_ERROR retryable=false: TestMessageIndicator (464) must be N; every order is executed",
+                        true);
+            }
             return identity.sessionId();
         }
 
@@ -138,7 +146,9 @@ public final class FixGateway {
         @Override
         public FixApplication createApplication(FixSession session, InboundMessage logon) {
             Backend started = getOrStartBackend();
-            return new TradingSession(session, logon, started.node(), started.pairs(), context.settings());
+            int accountId = requireNonNull(context.apiKeys().authenticateKey(logon.getValue(Password.FIELD)))
+                    .accountId();
+            return new TradingSession(session, accountId, logon, started.node(), started.pairs(), context.settings());
         }
     }
 }

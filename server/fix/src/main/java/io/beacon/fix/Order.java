@@ -10,6 +10,8 @@ import quickfix.field.OrdStatus;
 
 /** An order of the session, as its outcomes so far describe it. Prices are in ticks and quantities in lots. */
 final class Order {
+    static final String NO_ORDER_ID = "NONE";
+
     /** Unique in the session. Log records refer to the order by it. */
     final long number;
 
@@ -66,6 +68,11 @@ final class Order {
                 .writeByte(orderType.value());
         record.writeLong(price).writeLong(quantity).writeLong(filledQuantity);
         record.writeArray(observedNotional.toByteArray()).writeLong(observedQuantity);
+    }
+
+    /** Returns the value of OrderID (37). */
+    String formatOrderId() {
+        return orderId == 0 ? NO_ORDER_ID : pairId + "-" + orderId;
     }
 
     boolean isClosed() {

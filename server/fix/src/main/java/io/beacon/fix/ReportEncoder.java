@@ -48,8 +48,6 @@ import quickfix.field.TransactTime;
 
 /** Builds the answers to requests and the reports about orders. Each is valid under the standard FIX 4.4 dictionary. */
 final class ReportEncoder implements TradingState.Listener {
-    private static final String NO_ORDER_ID = "NONE";
-
     private final FixSession session;
     private final PairIndex pairs;
     private final TradingState state;
@@ -174,7 +172,7 @@ final class ReportEncoder implements TradingState.Listener {
     private static Message createCancelReject(Request request, Failure failure) {
         Order order = request.order;
         Message reject = QuickFixSessions.createMessage(MsgType.ORDER_CANCEL_REJECT);
-        reject.setString(OrderID.FIELD, order == null ? NO_ORDER_ID : formatOrderId(order));
+        reject.setString(OrderID.FIELD, order == null ? Order.NO_ORDER_ID : order.formatOrderId());
         reject.setString(ClOrdID.FIELD, request.clOrdId);
         reject.setString(OrigClOrdID.FIELD, request.origClOrdId);
         reject.setChar(OrdStatus.FIELD, order == null ? OrdStatus.REJECTED : order.status);
@@ -207,7 +205,7 @@ final class ReportEncoder implements TradingState.Listener {
 
     private Message createOrderReport(Order order, char execType, String execId) {
         DecimalPair pair = pairs.getPair(order.pairId);
-        Message report = createExecutionReport(formatOrderId(order), execId, execType, order.status, order.clOrdId);
+        Message report = createExecutionReport(order.formatOrderId(), execId, execType, order.status, order.clOrdId);
         report.setString(Symbol.FIELD, pair.getSymbol());
         report.setChar(Side.FIELD, order.side == io.beacon.protocol.codec.Side.BUY ? Side.BUY : Side.SELL);
         report.setChar(OrdType.FIELD, order.orderType == OrderType.MARKET ? OrdType.MARKET : OrdType.LIMIT);
@@ -233,7 +231,8 @@ final class ReportEncoder implements TradingState.Listener {
     }
 
     private static Message createRejection(Request request, char execType, String execId) {
-        Message report = createExecutionReport(NO_ORDER_ID, execId, execType, OrdStatus.REJECTED, request.clOrdId);
+        Message report =
+                createExecutionReport(Order.NO_ORDER_ID, execId, execType, OrdStatus.REJECTED, request.clOrdId);
         report.setString(Symbol.FIELD, request.symbol.isEmpty() ? "[N/A]" : request.symbol);
         report.setString(Side.FIELD, request.sideText);
         report.setString(LeavesQty.FIELD, "0");
@@ -266,10 +265,6 @@ final class ReportEncoder implements TradingState.Listener {
                     default -> ExecType.NEW;
                 };
         };
-    }
-
-    private static String formatOrderId(Order order) {
-        return order.orderId == 0 ? NO_ORDER_ID : order.pairId + "-" + order.orderId;
     }
 
     private String createAnswerId() {

@@ -7,31 +7,25 @@ import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import quickfix.Field;
 import quickfix.UnsupportedMessageType;
-import quickfix.field.CashOrderQty;
 import quickfix.field.ClOrdID;
-import quickfix.field.DiscretionInst;
-import quickfix.field.EffectiveTime;
+import quickfix.field.DeliverToCompID;
 import quickfix.field.ExecInst;
-import quickfix.field.ExpireDate;
-import quickfix.field.ExpireTime;
 import quickfix.field.MassCancelRequestType;
-import quickfix.field.MaxFloor;
-import quickfix.field.MaxShow;
-import quickfix.field.MinQty;
 import quickfix.field.OrdStatusReqID;
 import quickfix.field.OrdType;
-import quickfix.field.OrderPercent;
+import quickfix.field.OrderID;
 import quickfix.field.OrderQty;
 import quickfix.field.OrigClOrdID;
-import quickfix.field.PegOffsetValue;
 import quickfix.field.PossDupFlag;
 import quickfix.field.PossResend;
 import quickfix.field.Price;
-import quickfix.field.StopPx;
 import quickfix.field.Symbol;
-import quickfix.field.TargetStrategy;
 import quickfix.field.TimeInForce;
 
 /** Turns application messages that passed the dictionary's validation into requests. It changes no state. */
@@ -49,32 +43,32 @@ final class RequestParser {
 
     private static final int MAX_ID_LENGTH = 64;
 
-    /** Each changes how an order executes, so ignoring it would trade what the client did not ask for. */
-    private static final int[] UNSUPPORTED_TAGS = {
-        StopPx.FIELD,
-        MinQty.FIELD,
-        MaxFloor.FIELD,
-        MaxShow.FIELD,
-        ExpireTime.FIELD,
-        ExpireDate.FIELD,
-        EffectiveTime.FIELD,
-        CashOrderQty.FIELD,
-        OrderPercent.FIELD,
-        PegOffsetValue.FIELD,
-        DiscretionInst.FIELD,
-        TargetStrategy.FIELD
-    };
+    /** The dictionary determines which of these a message type can have. */
+    private static final Set<Integer> INTERPRETED_TAGS = Set.of(
+            ClOrdID.FIELD,
+            ExecInst.FIELD,
+            MassCancelRequestType.FIELD,
+            OrderID.FIELD,
+            OrderQty.FIELD,
+            OrdType.FIELD,
+            OrigClOrdID.FIELD,
+            Price.FIELD,
+            quickfix.field.Side.FIELD,
+            Symbol.FIELD,
+            TimeInForce.FIELD);
 
     private final int sessionId;
     private final PairIndex pairs;
     private final FixSettings settings;
     private final TradingState state;
+    private final IgnoredFields ignoredFields;
 
-    RequestParser(int sessionId, PairIndex pairs, FixSettings settings, TradingState state) {
+    RequestParser(int sessionId, int accountId, PairIndex pairs, FixSettings settings, TradingState state) {
         this.sessionId = sessionId;
         this.pairs = pairs;
         this.settings = settings;
         this.state = state;
+        ignoredFields = new IgnoredFields(accountId, settings.compId());
     }
 
     /** Returns one request, or for a mass cancel of all orders one per pair. */
@@ -82,11 +76,13 @@ final class RequestParser {
         Request request = createRequest(message);
         try {
             if (request.type == Request.STATUS) {
+                checkOrderId(state.orders.findById(request.clOrdId), message);
                 request.statusRequested = true;
             } else if (checkClOrdId(request, message)) {
+                checkIgnoredFields(request, message);
                 switch (request.type) {
                     case Request.NEW_ORDER -> parseNewOrder(request, message);
-                    case Request.CANCEL -> parseTarget(request);
+                    case Request.CANCEL -> parseTarget(request, message);
                     case Request.REPLACE -> parseReplace(request, message);
                     default -> {
                         return parseMassCancel(request, message);
@@ -168,7 +164,7 @@ final class RequestParser {
     }
 
     private void parseReplace(Request request, InboundMessage message) throws InvalidRequestException {
-        Order order = parseTarget(request);
+        Order order = parseTarget(request, message);
         OrderType orderType = parseOrderType(message);
         // ExecInst need not be repeated.
         if (orderType != OrderType.GOOD_TILL_CANCELLED && orderType != order.orderType) {
@@ -178,16 +174,52 @@ final class RequestParser {
         parsePriceAndQuantity(request, message);
     }
 
-    private Order parseTarget(Request request) throws InvalidRequestException {
+    private Order parseTarget(Request request, InboundMessage message) throws InvalidRequestException {
         Order order = state.orders.findById(request.origClOrdId);
         if (order == null || order.isClosed() || order.pairId == 0) {
             throw new InvalidRequestException(Failure.UNKNOWN_ORDER, "OrigClOrdID (41) names no open order");
         }
         if (parseSymbol(request).getPairId() != order.pairId || parseSide(request) != order.side) {
-            throw new InvalidRequestException("ORDER_MISMATCH", "Symbol (55) or Side (54) differs from the order's");
+            throw new InvalidRequestException(
+                    Failure.ORDER_MISMATCH, "Symbol (55) or Side (54) differs from the order's");
         }
+        checkOrderId(order, message);
         request.clientOrderId = order.clientOrderId;
         return order;
+    }
+
+    private static void checkOrderId(@Nullable Order order, InboundMessage message) throws InvalidRequestException {
+        String orderId = message.getValue(OrderID.FIELD);
+        if (order != null
+                && !orderId.isEmpty()
+                && !orderId.equals(Order.NO_ORDER_ID)
+                && !orderId.equals(order.formatOrderId())) {
+            throw new InvalidRequestException(
+                    Failure.ORDER_MISMATCH, "OrderID (37) differs from the order's, " + order.formatOrderId());
+        }
+    }
+
+    private void checkIgnoredFields(Request request, InboundMessage message) throws InvalidRequestException {
+        for (Iterator<Field<?>> fields = message.iterator(); fields.hasNext(); ) {
+            int tag = fields.next().getTag();
+            if (!INTERPRETED_TAGS.contains(tag)) {
+                checkIgnoredField(tag, message.getValue(tag), request);
+            }
+        }
+        if (message.getHeader().isSetField(DeliverToCompID.FIELD)) {
+            checkIgnoredField(DeliverToCompID.FIELD, message.getHeaderValue(DeliverToCompID.FIELD), request);
+        }
+    }
+
+    private void checkIgnoredField(int tag, String value, Request request) throws InvalidRequestException {
+        String violation = ignoredFields.findViolation(tag, value, request.symbol);
+        if (violation != null) {
+            throw new InvalidRequestException(Failure.UNSUPPORTED_VALUE, formatField(tag) + " " + violation);
+        }
+    }
+
+    private static String formatField(int tag) {
+        return QuickFixSessions.getDictionary().getFieldName(tag) + " (" + tag + ")";
     }
 
     private List<Request> parseMassCancel(Request request, InboundMessage message)
@@ -216,13 +248,6 @@ final class RequestParser {
 
     private void parsePriceAndQuantity(Request request, InboundMessage message) throws InvalidRequestException {
         DecimalPair pair = parseSymbol(request);
-        for (int tag : UNSUPPORTED_TAGS) {
-            if (message.isSetField(tag)) {
-                throw new InvalidRequestException(
-                        Failure.UNSUPPORTED_VALUE,
-                        QuickFixSessions.getDictionary().getFieldName(tag) + " (" + tag + ") is not supported");
-            }
-        }
         request.quantity = parseDecimal(message, OrderQty.FIELD, pair.lot(), Failure.INVALID_QUANTITY);
         // The matcher rejects a market order with a price other than 0.
         if (request.orderType != OrderType.MARKET || message.isSetField(Price.FIELD)) {
@@ -246,9 +271,7 @@ final class RequestParser {
             return unit.parseCount(text);
         } catch (DecimalUnit.InvalidDecimalException e) {
             throw new InvalidRequestException(
-                    code,
-                    QuickFixSessions.getDictionary().getFieldName(tag) + " (" + tag + ") "
-                            + (text.isEmpty() ? "is missing" : e.getMessage()));
+                    code, formatField(tag) + " " + (text.isEmpty() ? "is missing" : e.getMessage()));
         }
     }
 

@@ -49,13 +49,19 @@ final class TradingSession implements FixApplication, SessionTransport {
     /** Commands of this login that the core has and has not answered. */
     private int submittedCount;
 
-    TradingSession(FixSession session, InboundMessage logon, GatewayNode node, PairIndex pairs, FixSettings settings) {
+    TradingSession(
+            FixSession session,
+            int accountId,
+            InboundMessage logon,
+            GatewayNode node,
+            PairIndex pairs,
+            FixSettings settings) {
         this.session = session;
         this.node = node;
         apiKey = logon.getValue(Password.FIELD);
         cancelOnDisconnect = logon.getValue(CustomTags.CANCEL_ON_DISCONNECT).equals("Y");
         state = new TradingState(settings.retainedIdCount());
-        parser = new RequestParser(session.getSessionId(), pairs, settings, state);
+        parser = new RequestParser(session.getSessionId(), accountId, pairs, settings, state);
         reports = new ReportEncoder(
                 session,
                 pairs,

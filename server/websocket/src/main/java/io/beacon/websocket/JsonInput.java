@@ -129,15 +129,22 @@ final class JsonInput {
         if (value < 0) {
             throw createInvalidValueError(
                     field,
-                    "must be a string of digits up to " + Long.MAX_VALUE + ", or an integer from 0 to "
-                            + MAX_SAFE_INTEGER);
+                    "must be a string of digits up to " + Long.MAX_VALUE
+                            + " without a leading zero, or an integer from 0 to " + MAX_SAFE_INTEGER);
         }
         return value;
     }
 
-    /** Returns 0 if the field is absent. */
+    /** Returns 0 if the field is absent. An explicit 0 is invalid, because the matcher would read it as absent. */
     long getOptionalIdentifier(Field field) throws MessageException {
-        return hasField(field) ? getIdentifier(field) : 0;
+        if (!hasField(field)) {
+            return 0;
+        }
+        long value = getIdentifier(field);
+        if (value == 0) {
+            throw createInvalidValueError(field, "must be positive or absent");
+        }
+        return value;
     }
 
     /** Returns a decimal string as a number of units. A JSON number may have been rounded by its sender. */
@@ -222,9 +229,12 @@ final class JsonInput {
         return value < 0 || value > MAX_SAFE_INTEGER ? -1 : value;
     }
 
-    /** Returns -1 unless text has only ASCII digits and fits a long. */
+    /** Returns -1 unless text is a non-negative long, spelled as a report will spell it. */
     private static long parseDigits(String text) {
-        long value = text.isEmpty() ? -1 : 0;
+        if (text.isEmpty() || (text.length() > 1 && text.charAt(0) == '0')) {
+            return -1;
+        }
+        long value = 0;
         for (int index = 0; index < text.length(); index++) {
             int digit = text.charAt(index) - '0';
             if (digit < 0 || digit > 9 || value > (Long.MAX_VALUE - digit) / 10) {

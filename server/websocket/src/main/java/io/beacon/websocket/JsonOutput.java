@@ -96,6 +96,11 @@ final class JsonOutput {
         return writeName(field).runStep(() -> generator.writeRawUTF8String(digits, 0, length));
     }
 
+    /** Writes nothing if value is 0. */
+    JsonOutput writeOptionalIdentifier(Field field, long value) {
+        return value == 0 ? this : writeIdentifier(field, value);
+    }
+
     JsonOutput writeCursor(String symbol, long sequence) {
         return runStep(() -> generator.writeNumberField(symbol, sequence));
     }

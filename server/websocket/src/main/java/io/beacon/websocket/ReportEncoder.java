@@ -47,9 +47,9 @@ final class ReportEncoder {
         } else if (outcome.reason() != OutcomeReason.NONE) {
             output.writeLabel(Field.REASON, Labels.OUTCOME_REASONS.getLabel(outcome.reasonRaw()));
         }
-        writeOptionalIdentifier(Field.ORDER_ID, outcome.orderId());
-        writeOptionalIdentifier(Field.CLIENT_ORDER_ID, outcome.clientOrderId());
-        writeOptionalIdentifier(getRelatedIdField(type), outcome.relatedId());
+        output.writeOptionalIdentifier(Field.ORDER_ID, outcome.orderId());
+        output.writeOptionalIdentifier(Field.CLIENT_ORDER_ID, outcome.clientOrderId());
+        output.writeOptionalIdentifier(getRelatedIdField(type), outcome.relatedId());
         writeOrderFields(pair, type, ack);
         if (outcome.cancelOnDisconnectRaw() != 0) {
             output.writeBoolean(Field.CANCEL_ON_DISCONNECT, true);
@@ -109,12 +109,6 @@ final class ReportEncoder {
             output.writeString(Field.REMAINING_QUANTITY, pair.lot().formatCount(outcome.remainingQuantity()))
                     .writeString(Field.FILLED_QUANTITY, pair.lot().formatCount(outcome.filledQuantity()))
                     .writeBoolean(Field.RESTING, outcome.placement() == Placement.RESTING);
-        }
-    }
-
-    private void writeOptionalIdentifier(Field field, long value) {
-        if (value != 0) {
-            output.writeIdentifier(field, value);
         }
     }
 

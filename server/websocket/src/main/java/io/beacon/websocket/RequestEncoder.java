@@ -70,7 +70,7 @@ final class RequestEncoder {
             case ListOrdersDecoder.TEMPLATE_ID -> {
                 Messages.wrapMessage(listOrders, frame, 0);
                 beginCommand("list_orders", listOrders.requestSequence(), listOrders.pairId());
-                output.writeIdentifier(Field.CLIENT_ORDER_ID, listOrders.clientOrderId());
+                output.writeOptionalIdentifier(Field.CLIENT_ORDER_ID, listOrders.clientOrderId());
             }
             default -> throw new IllegalArgumentException("templateId=" + templateId + " is not a command");
         }
@@ -99,7 +99,7 @@ final class RequestEncoder {
     private void writeReplace(ReplaceOrderDecoder order) {
         DecimalPair pair = beginCommand("replace", order.requestSequence(), order.pairId());
         output.writeIdentifier(Field.CLIENT_ORDER_ID, order.clientOrderId())
-                .writeIdentifier(Field.NEW_CLIENT_ORDER_ID, order.newClientOrderId())
+                .writeOptionalIdentifier(Field.NEW_CLIENT_ORDER_ID, order.newClientOrderId())
                 .writeString(Field.PRICE, pair.tick().formatCount(order.price()))
                 .writeString(Field.QUANTITY, pair.lot().formatCount(order.quantity()));
     }

@@ -69,6 +69,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
                 case "unsubscribe" -> changeSubscription(false);
                 case "heartbeat" -> output.beginMessage("heartbeat").sendMessage(stream);
                 case "list_pairs" -> {
+                    input.requireOnlyFields(Field.TYPE.bit);
                     checkLimits(pairListLimiter, MAX_PAIR_LISTS_PER_SECOND);
                     PairMessages.sendPairList(output, stream, server.pairs, server::isPairServed);
                 }

@@ -167,6 +167,7 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
         if (!session.isAuthenticated()) {
             throw new MessageException(ErrorCode.PROTOCOL_ERROR, null, "list_pairs before login");
         }
+        input.requireOnlyFields(Field.TYPE.bit);
         if (!pairListLimiter.tryAcquirePermit(adapter.environment.getMonotonicNanos())) {
             throw new MessageException(
                     ErrorCode.RATE_LIMIT, null, "more than " + MAX_PAIR_LISTS_PER_SECOND + " list_pairs per second");

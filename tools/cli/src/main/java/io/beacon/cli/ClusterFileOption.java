@@ -23,6 +23,10 @@ final class ClusterFileOption {
         if (file != null) {
             return ClusterFile.readFile(file);
         }
+        if (!Files.exists(DEFAULT_FILE) && Files.exists(Path.of("cluster.yml"))) {
+            throw new IllegalArgumentException(
+                    "cluster.yml is not read by default; rename it to cluster.yaml, or pass --cluster");
+        }
         Path home = Path.of(System.getProperty("beacon.home", ""));
         return ClusterFile.readFile(Files.exists(DEFAULT_FILE) ? DEFAULT_FILE : home.resolve(DEFAULT_FILE));
     }

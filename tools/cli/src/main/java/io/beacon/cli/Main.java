@@ -3,6 +3,7 @@ package io.beacon.cli;
 import io.beacon.coordinator.admin.AdminException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 
@@ -30,6 +31,9 @@ public final class Main {
 
     public static CommandLine createCommandLine(Object rootCommand) {
         return new CommandLine(rootCommand)
+                .registerConverter(Path.class, StrictConverters::parsePath)
+                .registerConverter(double.class, StrictConverters::parseDecimal)
+                .registerConverter(Double.class, StrictConverters::parseDecimal)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((exception, command, parseResult) -> reportFailure(exception, command));
     }

@@ -46,6 +46,7 @@ public final class Distribution {
                 key + "min must be from 0 to max: min=" + min + ", max=" + max);
         if (type == Type.UNIFORM) {
             requireCondition(max != NO_MAX, key + "max is required for the type uniform");
+            requireCondition(median == 0, key + "median has no effect with the type uniform");
         } else {
             requireCondition(median > 0, key + "median must be positive, but is " + median);
             requireRange(key + "sigma", sigma, 0, 20);

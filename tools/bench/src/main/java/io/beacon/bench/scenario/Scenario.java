@@ -51,6 +51,7 @@ public final class Scenario {
         Scenario scenario = YamlFiles.convertNode(content, Scenario.class, sourceName);
         try {
             scenario.validateValues();
+            UnusedKeys.checkScenario(content, scenario);
         } catch (IllegalArgumentException e) {
             throw new ConfigurationException(sourceName, "", String.valueOf(e.getMessage()));
         }
