@@ -1,0 +1,175 @@
+package io.beacon.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
+import io.beacon.journal.JournalNode;
+import io.beacon.journal.JournalSettings;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.FollowPairEncoder;
+import io.beacon.protocol.codec.MigratePairEncoder;
+import io.beacon.protocol.codec.MigrationPhase;
+import io.beacon.protocol.codec.PartitionLoadDecoder;
+import io.beacon.protocol.codec.ReleasePairEncoder;
+import io.beacon.protocol.codec.TakeOverPairEncoder;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.ConnectionHandler;
+import io.beacon.runtime.ConnectionKind;
+import io.beacon.simulatedruntime.SimulatedProcess;
+import io.beacon.simulatedruntime.SimulatedWorld;
+import io.beacon.snapshot.CheckpointServer;
+import io.beacon.snapshot.CheckpointSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** Runs three journal replicas and two partitions, sends the partitions requests, and records the roles that they report. */
+final class ScriptedCoordinator implements ConnectionHandler {
+    static final int PAIR_ID = 1;
+    static final String ABSENT = "ABSENT";
+
+    private static final int PARTITION_COUNT = 2;
+    private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final SimulatedWorld world = new SimulatedWorld(1);
+    private MessageBuffer message = new MessageBuffer();
+    private final List<SimulatedProcess> journals = new ArrayList<>();
+    private final List<SimulatedProcess> partitions = new ArrayList<>();
+    private final List<List<String>> roleHistories = new ArrayList<>();
+    private final Connection[] connections = new Connection[PARTITION_COUNT];
+    private final long[] epochs = new long[PARTITION_COUNT];
+    private Consumer<MigrationPhase> phaseListener = phase -> {};
+    private long lastMigrationId;
+
+    ScriptedCoordinator() {
+        List<Member> members = new ArrayList<>();
+        addMembers(members, Role.COORDINATOR, 1);
+        addMembers(members, Role.JOURNAL, Catalog.JOURNAL_GROUP_SIZE);
+        addMembers(members, Role.PARTITION, PARTITION_COUNT);
+        Catalog catalog = new Catalog(
+                0, members, List.of(PairDefinition.createDefault(PAIR_ID, "PAIR-1", 0, 0)), 0, List.of(), List.of());
+        world.startProcess(
+                members.get(0).host(),
+                environment ->
+                        environment.listen(members.get(0).getInternalAddress(), ConnectionKind.INTERNAL, () -> this));
+        for (Member member : catalog.getMembers(Role.JOURNAL)) {
+            journals.add(world.startProcess(member.host(), environment -> {
+                new JournalNode(environment, catalog, member, JournalSettings.createSmall()).start();
+                new CheckpointServer(environment, member, CheckpointSettings.createDefault()).start();
+            }));
+        }
+        PartitionSettings settings = PartitionSettings.createDefault().createWarmUpSettings();
+        MigrationObserver observer = (pairId, phase, sourceId, targetId) -> phaseListener.accept(phase);
+        for (Member member : catalog.getMembers(Role.PARTITION)) {
+            roleHistories.add(new ArrayList<>(List.of(ABSENT)));
+            partitions.add(world.startProcess(
+                    member.host(),
+                    environment -> new PartitionNode(environment, catalog, member, settings, observer).start()));
+        }
+        runUntilSettled();
+    }
+
+    void takeOverPair(int partitionId, long observedEpoch) {
+        beginMessage(new TakeOverPairEncoder()).pairId(PAIR_ID).observedEpoch(observedEpoch);
+        sendRequest(partitionId);
+    }
+
+    void followPair(int partitionId) {
+        sendFollowRequest(partitionId);
+        runUntilSettled();
+    }
+
+    /** Does not advance the simulated time, so a callback may call it. */
+    void sendFollowRequest(int partitionId) {
+        beginMessage(new FollowPairEncoder()).pairId(PAIR_ID);
+        connections[partitionId].send(message.getBuffer(), message.getLength());
+    }
+
+    void releasePair(int partitionId, long observedEpoch) {
+        beginMessage(new ReleasePairEncoder()).pairId(PAIR_ID).observedEpoch(observedEpoch);
+        sendRequest(partitionId);
+    }
+
+    void migratePair(int sourceId, long epoch) {
+        beginMessage(new MigratePairEncoder())
+                .migrationId(++lastMigrationId)
+                .pairId(PAIR_ID)
+                .epoch(epoch)
+                .targetPartitionId(1 - sourceId);
+        sendRequest(sourceId);
+    }
+
+    void runAtPhase(MigrationPhase expectedPhase, Runnable action) {
+        phaseListener = phase -> {
+            if (phase == expectedPhase) {
+                action.run();
+            }
+        };
+    }
+
+    void runUntilSettled() {
+        world.runFor(SETTLING_NANOS);
+    }
+
+    List<SimulatedProcess> getJournals() {
+        return journals;
+    }
+
+    SimulatedProcess getPartition(int partitionId) {
+        return partitions.get(partitionId);
+    }
+
+    long getEpoch(int partitionId) {
+        return epochs[partitionId];
+    }
+
+    /** Returns the role at the previous call, and each role that was reported since. */
+    List<String> takeRoles(int partitionId) {
+        List<String> roles = roleHistories.get(partitionId);
+        roleHistories.set(partitionId, new ArrayList<>(roles.subList(roles.size() - 1, roles.size())));
+        return roles;
+    }
+
+    @Override
+    public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+        if (Messages.getTemplateId(buffer, offset) != PartitionLoadDecoder.TEMPLATE_ID) {
+            return;
+        }
+        PartitionLoadDecoder load = Messages.wrapMessage(new PartitionLoadDecoder(), buffer, offset);
+        connections[load.partitionId()] = connection;
+        String role = ABSENT;
+        for (PartitionLoadDecoder.PairsDecoder pair : load.pairs()) {
+            role = pair.role().name();
+            epochs[load.partitionId()] = pair.epoch();
+        }
+        List<String> roles = roleHistories.get(load.partitionId());
+        if (!roles.get(roles.size() - 1).equals(role)) {
+            roles.add(role);
+        }
+    }
+
+    /** A new buffer leaves every field that is not set at 0. */
+    private <T extends MessageEncoderFlyweight> T beginMessage(T encoder) {
+        message = new MessageBuffer();
+        return message.beginMessage(encoder);
+    }
+
+    private void sendRequest(int partitionId) {
+        assertThat(connections[partitionId].isOpen()).isTrue();
+        connections[partitionId].send(message.getBuffer(), message.getLength());
+        runUntilSettled();
+    }
+
+    private static void addMembers(List<Member> members, Role role, int memberCount) {
+        for (int index = 0; index < memberCount; index++) {
+            members.add(new Member(role, index, role.getLabel() + "-" + index, 7000, false));
+        }
+    }
+}
