@@ -11,7 +11,7 @@ tests:
       - {expr: 'count(ALERTS{alertname="BeaconPairUnavailable", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
   - interval: 5s
     input_series:
-      - {series: 'beacon_cluster_journal_ready_replicas{journal_group="0"}', values: 3x11 1x480}
+      - {series: 'beacon_cluster_journal_voting_replicas{journal_group="0"}', values: 3x11 1x480}
     promql_expr_test:
       - {expr: 'ALERTS{alertname="BeaconJournalQuorumLost"}', eval_time: 55s, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="BeaconJournalQuorumLost", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}

@@ -9,11 +9,11 @@ groups:
         annotations:
           summary: "{{ $labels.pair }} accepts no orders; beacon status gives the reason."
       - alert: BeaconJournalQuorumLost
-        expr: max by (journal_group) (beacon_cluster_journal_ready_replicas) < 2
+        expr: max by (journal_group) (beacon_cluster_journal_voting_replicas) < 2
         for: 10s
         labels: {severity: page}
         annotations:
-          summary: "Journal group {{ $labels.journal_group }} has fewer than 2 ready replicas."
+          summary: "Journal group {{ $labels.journal_group }} has fewer than 2 voting replicas."
       - alert: BeaconNoLeader
         expr: absent(beacon_coordinator_leader == 1)
         for: 15s
@@ -44,11 +44,11 @@ groups:
         annotations:
           summary: "The data disk of {{ $labels.instance }} is more than 90% full."
       - alert: BeaconJournalReplicaDown
-        expr: max by (journal_group) (beacon_cluster_journal_ready_replicas) == 2
+        expr: max by (journal_group) (beacon_cluster_journal_ready_replicas) < 3
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "Journal group {{ $labels.journal_group }} stops if it loses another replica."
+          summary: "Journal group {{ $labels.journal_group }} has reduced redundancy; beacon status gives the reason."
       - alert: BeaconJournalSyncSlow
         expr: rate(beacon_journal_sync_seconds_total[1m]) / rate(beacon_journal_syncs_total[1m]) > 0.01
         for: 2m

@@ -159,7 +159,7 @@
     <field name="maxOutcomeCount" id="6" type="int32"/>
   </sbe:message>
 
-  <!-- Any node to each coordinator. detail gives the reason while the node is not ready. -->
+  <!-- Any node to each coordinator. detail gives the reason while the node is not ready, or is ready but degraded. -->
   <sbe:message name="NodeHeartbeat" id="120">
     <field name="role" id="1" type="uint8"/>
     <field name="memberIndex" id="2" type="int32"/>

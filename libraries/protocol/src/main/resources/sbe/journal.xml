@@ -154,6 +154,35 @@
     <field name="incarnationVector" id="1" type="int64"/>
   </sbe:message>
 
+  <!-- Replica to peer, periodically. reachedByThirdReplica: the sender receives this message from its other peer. -->
+  <sbe:message name="JournalCompare" id="223">
+    <field name="memberIndex" id="1" type="int32"/>
+    <field name="maxLogCount" id="2" type="int32"/>
+    <field name="reachedByThirdReplica" id="3" type="BooleanType"/>
+  </sbe:message>
+
+  <!-- Peer to replica: its connected writers, and the logs that changed since it last listed them on this connection.
+       complete means that no such log is left. -->
+  <sbe:message name="JournalComparison" id="224">
+    <field name="complete" id="1" type="BooleanType"/>
+    <group name="writers" id="2" dimensionType="groupSizeEncoding">
+      <field name="partitionId" id="3" type="int32"/>
+    </group>
+    <group name="logs" id="4" dimensionType="groupSizeEncoding">
+      <field name="pairId" id="5" type="int32"/>
+      <field name="partitionId" id="6" type="int32"/>
+      <field name="promisedEpoch" id="7" type="int64"/>
+      <field name="ownerId" id="8" type="int64"/>
+      <field name="committedSequence" id="9" type="int64"/>
+      <field name="committedEpoch" id="10" type="int64"/>
+    </group>
+  </sbe:message>
+
+  <!-- Writer to replica, once per connection. partitionId is negative if the writer is no partition. -->
+  <sbe:message name="JournalWriterHello" id="225">
+    <field name="partitionId" id="1" type="int32"/>
+  </sbe:message>
+
   <!-- Operator to learner: finish the current recovery without the journal member memberIndex. A learner whose own
        disk was empty or damaged refuses unless acceptDataLoss is set. -->
   <sbe:message name="JournalDeclareLost" id="230">

@@ -92,10 +92,11 @@ public final class CoordinatorClient {
                 .incarnation(incarnation)
                 .catalogVersion(catalog.version())
                 .ready(notReadyReason == null ? BooleanType.TRUE : BooleanType.FALSE);
-        if (notReadyReason == null) {
+        String detail = notReadyReason == null ? listener.getDegradedReason() : notReadyReason;
+        if (detail == null) {
             heartbeat.putDetail(NO_DETAIL, 0, 0);
         } else {
-            heartbeat.detail(notReadyReason);
+            heartbeat.detail(detail);
         }
         broadcast(message.getBuffer(), message.getLength());
         listener.onHeartbeat();

@@ -9,5 +9,10 @@ public interface MetricSource {
         return null;
     }
 
+    /** Returns why a node that does its job leaves the cluster with less redundancy than it should have, or null. */
+    default @Nullable String getDegradedReason() {
+        return null;
+    }
+
     default void collectMetrics(MetricSink sink) {}
 }

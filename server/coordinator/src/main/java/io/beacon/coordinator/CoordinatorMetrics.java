@@ -25,6 +25,8 @@ final class CoordinatorMetrics {
             createGauge("cluster_partition_utilization", "The estimated used fraction of capacity.", "partition");
     private static final Metric JOURNAL_REPLICAS =
             createGauge("cluster_journal_ready_replicas", "Ready replicas of 3.", "journal_group");
+    private static final Metric JOURNAL_VOTERS =
+            createGauge("cluster_journal_voting_replicas", "Ready or degraded replicas of 3.", "journal_group");
     private static final Metric AVAILABLE = createGauge("pair_available", "1 if an owner can commit.", "pair");
     private static final Metric PAIR_INFO = createGauge(
             "pair_info", "Always 1; the labels give the placement.", "pair", "pair_id", "partition", "trading_status");
@@ -60,7 +62,9 @@ final class CoordinatorMetrics {
         for (ClusterStatus.NodeStatus node : status.nodes()) {
             sink.addValue(MEMBER_READY, node.ready() ? 1 : 0, node.name());
             if (node.role().equals(Role.JOURNAL.getLabel())) {
-                sink.addValue(JOURNAL_REPLICAS, node.ready() ? 1 : 0, node.index() / Catalog.JOURNAL_GROUP_SIZE);
+                int group = node.index() / Catalog.JOURNAL_GROUP_SIZE;
+                sink.addValue(JOURNAL_REPLICAS, node.ready() ? 1 : 0, group);
+                sink.addValue(JOURNAL_VOTERS, node.ready() || node.degraded() ? 1 : 0, group);
             }
         }
         for (ClusterStatus.PartitionStatus partition : status.partitions()) {

@@ -85,6 +85,7 @@ final class NodeConnections {
         private long catalogVersion;
         private long sentCatalogVersion;
         private @Nullable String notReadyReason;
+        private @Nullable String degradedReason;
         private boolean unknownMemberLogged;
         private long pingNanos = RunClock.NEVER;
         private boolean pingOutstanding;
@@ -169,7 +170,9 @@ final class NodeConnections {
             openConnection = connection;
             incarnation = message.incarnation();
             catalogVersion = message.catalogVersion();
-            notReadyReason = message.ready() == BooleanType.TRUE ? null : message.detail();
+            String detail = message.detail();
+            notReadyReason = message.ready() == BooleanType.TRUE ? null : detail;
+            degradedReason = notReadyReason != null || detail.isEmpty() ? null : detail;
             if (catalogVersion > context.view.getCatalog().version()
                     && context.clock.hasElapsed(catalogRequestNanos, CATALOG_REQUEST_INTERVAL_MILLIS)) {
                 // A node answers an older catalog with its own.
@@ -220,6 +223,7 @@ final class NodeConnections {
                 sender.connectedNanos = context.clock.getNanos();
             }
             sender.catalogVersion = catalogVersion;
+            sender.degradedReason = degradedReason;
             String reason = notReadyReason;
             if (sender.member.role() == Role.GATEWAY) {
                 for (Handler shard : getHandlers(sender)) {

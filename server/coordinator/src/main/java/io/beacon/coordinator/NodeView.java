@@ -27,6 +27,10 @@ class NodeView {
     @Nullable
     String notReadyReason;
 
+    /** Only reported: a degraded node does its job. */
+    @Nullable
+    String degradedReason;
+
     NodeView(Member member) {
         this.member = member;
     }

@@ -113,7 +113,9 @@ final class StatusBuilder {
     }
 
     private NodeStatus buildNode(NodeView node) {
-        String reason = failures.getUnavailableReason(node);
+        String unavailableReason = failures.getUnavailableReason(node);
+        boolean degraded = unavailableReason == null && node.degradedReason != null;
+        String reason = degraded ? node.degradedReason : unavailableReason;
         return new NodeStatus(
                 node.member.getName(),
                 node.member.role().getLabel(),
@@ -121,6 +123,7 @@ final class StatusBuilder {
                 node.member.getInternalAddress().toString(),
                 node.connection != null,
                 reason == null,
+                degraded,
                 reason);
     }
 

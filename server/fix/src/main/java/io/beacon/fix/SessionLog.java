@@ -78,7 +78,8 @@ final class SessionLog implements LogWriter.Listener {
                     lastSequence,
                     () -> readEntries(checkpointSequence, lastSequence, new TransactionDecoder(handler), onRecovered));
         };
-        writer = journal.takeOver(logId, 0, gatewayIndex, incarnation, this);
+        // A negative partitionId marks a writer that is no partition.
+        writer = journal.takeOver(logId, 0, -2 - gatewayIndex, incarnation, this);
     }
 
     /** Returns the buffer to which the caller writes the record's fields before any other call. */

@@ -48,6 +48,7 @@ final class ArchiveRepair {
     private @Nullable ReaderChannel readers;
     private @Nullable Range awaitedRange;
     private long scrubbedId;
+    private long damagedId;
     private boolean busy;
 
     /** onReplaced receives the segmentId of each rewritten file. */
@@ -75,6 +76,13 @@ final class ArchiveRepair {
         });
     }
 
+    @Nullable
+    String getDegradedReason() {
+        return damagedId == 0
+                ? jobs.getFailureMessage()
+                : JournalFiles.getArchivePath(damagedId) + " is damaged, and not yet rewritten from the peers";
+    }
+
     void reportDamage(long segmentId) {
         suspectIds.add(segmentId);
     }
@@ -96,6 +104,7 @@ final class ArchiveRepair {
         };
         jobs.startJob(job, () -> true, () -> {
             Plan plan = result.get();
+            damagedId = plan == null ? 0 : segmentId;
             if (plan == null) {
                 suspectIds.remove(segmentId);
                 busy = false;

@@ -72,6 +72,12 @@ final class CatchUp {
         copy.onComplete = onComplete;
     }
 
+    /** Returns whether the pair has a copy whose target some peer may still hold. */
+    boolean isCopying(int pairId) {
+        Copy copy = copiesByPairId.get(pairId);
+        return copy != null && copy.failureCount < peers.getLinkCount();
+    }
+
     void cancelCopy(int pairId) {
         Copy copy = copiesByPairId.remove(pairId);
         if (copy != null) {

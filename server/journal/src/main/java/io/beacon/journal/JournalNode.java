@@ -35,6 +35,11 @@ public final class JournalNode {
             }
 
             @Override
+            public @Nullable String getDegradedReason() {
+                return JournalNode.this.getDegradedReason();
+            }
+
+            @Override
             public void collectMetrics(MetricSink sink) {
                 if (replica != null) {
                     replica.collectMetrics(sink);
@@ -54,6 +59,11 @@ public final class JournalNode {
         loadJobs.startJob(loadJob, () -> true, () -> {
             replica = new Replica(environment, member, group, settings, files, Objects.requireNonNull(loaded.get()));
         });
+    }
+
+    /** Returns why this replica, even if it votes, could not stand in for a peer, or null if it could. */
+    public @Nullable String getDegradedReason() {
+        return replica == null ? null : replica.getDegradedReason();
     }
 
     /** Returns why this replica does not acknowledge appends, or null if it does. */

@@ -10,6 +10,7 @@ import io.beacon.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +30,8 @@ final class JournalStorage {
             Metric.createCounter("journal_sync_seconds", "Time during which a batch was being written or synced.");
     private static final Metric UNARCHIVED =
             Metric.createGauge("journal_unarchived_bytes", "Log data that is not in an archive file yet.");
+
+    private static final long STALLED_SYNC_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Environment environment;
     private final JournalFiles files;
@@ -129,8 +132,23 @@ final class JournalStorage {
         if (writeFailureMessage != null || (segment != null && hasCapacity())) {
             return writeFailureMessage;
         }
+        return getBackgroundFailureMessage();
+    }
+
+    private @Nullable String getBackgroundFailureMessage() {
         String archiveFailure = archiveJobs.getFailureMessage();
         return archiveFailure != null ? archiveFailure : preparer.getFailureMessage();
+    }
+
+    /** Returns a disk problem that delays acknowledgements or will prevent them, or null. */
+    @Nullable
+    String getDegradedReason() {
+        long syncNanos = writing ? environment.getMonotonicNanos() - syncStartNanos : 0;
+        if (syncNanos >= STALLED_SYNC_NANOS) {
+            return "a sync has not returned for " + TimeUnit.NANOSECONDS.toMillis(syncNanos) + " ms";
+        }
+        String failure = getBackgroundFailureMessage();
+        return failure == null ? null : "cannot archive or prepare a segment: " + failure;
     }
 
     /** Returns whether more entries may be stored. */

@@ -11,6 +11,8 @@ import org.agrona.DirectBuffer;
  */
 final class PairLog {
     private final int pairId;
+    private final ReplicaState state;
+    private final int index;
     private final RecordQueue entries;
     private final EpochHistory epochHistory = new EpochHistory();
     private Promise promise = Promise.NONE;
@@ -18,9 +20,12 @@ final class PairLog {
     /** The last entry that was assigned to an archive file, which may still be unwritten. */
     private long assignedSequence;
 
-    PairLog(int pairId, RecordQueue.ChunkPool pool) {
+    /** index is the log's position in the state's list. */
+    PairLog(int pairId, ReplicaState state, int index) {
         this.pairId = pairId;
-        entries = new RecordQueue(pool, 1);
+        this.state = state;
+        this.index = index;
+        entries = new RecordQueue(state.getPool(), 1);
     }
 
     int getPairId() {
@@ -66,7 +71,10 @@ final class PairLog {
 
     /** The caller has established that this log's entry at sequence is the committed one. */
     void advanceCommit(long sequence) {
-        committedSequence = Math.max(committedSequence, sequence);
+        if (sequence > committedSequence) {
+            committedSequence = sequence;
+            state.markChanged(index);
+        }
     }
 
     /** Returns how many leading entries of a batch this log already holds. It must hold the predecessor. */

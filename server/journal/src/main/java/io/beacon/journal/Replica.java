@@ -7,6 +7,8 @@ import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.JournalAppendDecoder;
 import io.beacon.protocol.codec.JournalAppendProbeDecoder;
 import io.beacon.protocol.codec.JournalCommitNoticeDecoder;
+import io.beacon.protocol.codec.JournalCompareDecoder;
+import io.beacon.protocol.codec.JournalComparisonDecoder;
 import io.beacon.protocol.codec.JournalDeclareLostDecoder;
 import io.beacon.protocol.codec.JournalDeclareLostResultEncoder;
 import io.beacon.protocol.codec.JournalFenceDecoder;
@@ -16,13 +18,16 @@ import io.beacon.protocol.codec.JournalRecoverDecoder;
 import io.beacon.protocol.codec.JournalRecoveryStateDecoder;
 import io.beacon.protocol.codec.JournalVectorUpdateDecoder;
 import io.beacon.protocol.codec.JournalVectorUpdateEncoder;
+import io.beacon.protocol.codec.JournalWriterHelloDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.MetricSink;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +46,7 @@ final class Replica {
     private final Acceptor acceptor;
     private final ReadServer readServer;
     private final ArchiveRepair repair;
+    private final PeerComparison comparison;
     private final MessageBuffer message = new MessageBuffer();
     private final JournalAppendDecoder appendDecoder = new JournalAppendDecoder();
     private final JournalCommitNoticeDecoder noticeDecoder = new JournalCommitNoticeDecoder();
@@ -64,6 +70,7 @@ final class Replica {
         readServer =
                 new ReadServer(environment, storage, settings, files, recovery::isRecovered, this::onDamagedArchive);
         repair = new ArchiveRepair(environment, files, settings, storage, group, peers, readServer::onArchiveReplaced);
+        comparison = new PeerComparison(environment, self, peerMembers, storage, peers, catchUp, recovery::isRecovered);
         environment.addPoller(this::pollWork);
         environment.scheduleRepeating(TIMER_NANOS, this::onTimer);
         environment.listen(self.getInternalAddress(), ConnectionKind.INTERNAL, RequestHandler::new);
@@ -73,6 +80,15 @@ final class Replica {
     String getNotReadyReason() {
         String failure = storage.getFailureMessage();
         return failure != null ? "cannot write the journal: " + failure : recovery.getNotReadyReason();
+    }
+
+    @Nullable
+    String getDegradedReason() {
+        return Stream.of(storage.getDegradedReason(), comparison.getDegradedReason(), repair.getDegradedReason())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .map(reason -> "reduced redundancy: " + reason)
+                .orElse(null);
     }
 
     void collectMetrics(MetricSink sink) {
@@ -98,6 +114,7 @@ final class Replica {
         recovery.onTimer();
         readServer.onTimer();
         repair.onTimer();
+        comparison.onTimer();
     }
 
     private void onDamagedArchive(long segmentId) {
@@ -145,6 +162,11 @@ final class Replica {
         private DurableReplies.@Nullable Outbox outbox;
 
         @Override
+        public void onClose(Connection connection) {
+            comparison.onConnectionClosed(connection);
+        }
+
+        @Override
         public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
             if (outbox == null) {
                 outbox = new DurableReplies.Outbox(connection);
@@ -172,6 +194,13 @@ final class Replica {
                 case JournalVectorUpdateDecoder.TEMPLATE_ID ->
                     mergeVector(Messages.wrapMessage(new JournalVectorUpdateDecoder(), buffer, offset)
                             .incarnationVector());
+                case JournalCompareDecoder.TEMPLATE_ID ->
+                    comparison.onRequest(connection, Messages.wrapMessage(new JournalCompareDecoder(), buffer, offset));
+                case JournalWriterHelloDecoder.TEMPLATE_ID ->
+                    comparison.onWriterHello(
+                            connection,
+                            Messages.wrapMessage(new JournalWriterHelloDecoder(), buffer, offset)
+                                    .partitionId());
                 case JournalDeclareLostDecoder.TEMPLATE_ID ->
                     onDeclareLost(connection, Messages.wrapMessage(new JournalDeclareLostDecoder(), buffer, offset));
                 default -> {
@@ -189,6 +218,7 @@ final class Replica {
                 broadcastVector();
             }
             recovery.onLinkChange(peerIndex);
+            comparison.onLinkChange(peerIndex);
         }
 
         @Override
@@ -205,6 +235,8 @@ final class Replica {
                         Messages.wrapMessage(new JournalRecoveryStateDecoder(), buffer, offset);
                 mergeVector(answer.incarnationVector());
                 recovery.onAnswer(peerIndex, answer);
+            } else if (templateId == JournalComparisonDecoder.TEMPLATE_ID) {
+                comparison.onResponse(peerIndex, Messages.wrapMessage(new JournalComparisonDecoder(), buffer, offset));
             }
         }
     }

@@ -11,6 +11,7 @@ final class ReplicaState {
     private final RecordQueue.ChunkPool pool;
     private final Int2ObjectHashMap<PairLog> logsByPairId = new Int2ObjectHashMap<>();
     private final List<PairLog> logs = new ArrayList<>();
+    private final List<ChangedLogs> trackers = new ArrayList<>();
     private long incarnationVector;
 
     ReplicaState(int memoryChunkShift) {
@@ -21,11 +22,27 @@ final class ReplicaState {
     PairLog getLog(int pairId) {
         PairLog log = logsByPairId.get(pairId);
         if (log == null) {
-            log = new PairLog(pairId, pool);
+            log = new PairLog(pairId, this, logs.size());
             logsByPairId.put(pairId, log);
             logs.add(log);
         }
         return log;
+    }
+
+    ChangedLogs startTracking() {
+        ChangedLogs tracker = new ChangedLogs(logs);
+        trackers.add(tracker);
+        return tracker;
+    }
+
+    void stopTracking(ChangedLogs tracker) {
+        trackers.remove(tracker);
+    }
+
+    void markChanged(int logIndex) {
+        for (int index = 0; index < trackers.size(); index++) {
+            trackers.get(index).addLog(logIndex);
+        }
     }
 
     RecordQueue.ChunkPool getPool() {

@@ -15,6 +15,7 @@ import io.beacon.protocol.codec.JournalAppendRefusedDecoder;
 import io.beacon.protocol.codec.JournalFenceGrantedDecoder;
 import io.beacon.protocol.codec.JournalPromiseConflictDecoder;
 import io.beacon.protocol.codec.JournalReadEncoder;
+import io.beacon.protocol.codec.JournalWriterHelloEncoder;
 import io.beacon.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +59,9 @@ final class WriterChannel implements ReplicaLinks.Listener {
     private final List<IntHashSet> acceptedPairIds = new ArrayList<>();
 
     private final Runnable noticeTask = this::sendCommitNotices;
+
+    /** Empty until the first writer starts. */
+    private final MessageBuffer hello = new MessageBuffer();
 
     WriterChannel(Environment environment, List<Member> replicas, JournalClientSettings settings) {
         this.environment = environment;
@@ -136,6 +140,10 @@ final class WriterChannel implements ReplicaLinks.Listener {
 
     /** The incarnation alone would let a second writer of one process reuse the epoch of a closed one. */
     Promise createPromise(long epoch, int partitionId, long incarnation) {
+        if (hello.getLength() == 0) {
+            hello.beginMessage(new JournalWriterHelloEncoder()).partitionId(partitionId);
+            links.broadcastMessage(hello);
+        }
         return new Promise(epoch, (incarnation ^ environment.getRandom().nextLong()) | Long.MIN_VALUE, partitionId);
     }
 
@@ -162,6 +170,9 @@ final class WriterChannel implements ReplicaLinks.Listener {
 
     @Override
     public void onLinkChange(int replicaIndex) {
+        if (hello.getLength() > 0) {
+            links.sendMessage(replicaIndex, hello);
+        }
         acceptedPairIds.get(replicaIndex).clear();
         awaitingAnswer[replicaIndex] = false;
         copyEndpoints().forEach(endpoint -> endpoint.onLinkChange(replicaIndex));

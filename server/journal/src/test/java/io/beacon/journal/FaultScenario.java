@@ -251,6 +251,7 @@ final class FaultScenario {
             group.waitUntil("the reader reaches the end", () -> reader.nextSequence > writer.committedSequence);
         }
         group.waitUntil("old writers are fenced", () -> writers.stream().allMatch(writer -> writer.fenced));
+        group.waitUntilRedundant();
         int servingReplica = pickReplica();
         for (int index = 0; index < 3; index++) {
             if (index != servingReplica) {

@@ -71,9 +71,13 @@ final class SimulatedGroup {
     }
 
     void startReplica(int replicaIndex) {
+        startReplica(catalog.members().get(replicaIndex));
+    }
+
+    void startReplica(Member member) {
+        int replicaIndex = member.index();
         processes[replicaIndex] = world.startProcess(getHostName(replicaIndex), environment -> {
-            nodes[replicaIndex] =
-                    new JournalNode(environment, catalog, catalog.members().get(replicaIndex), settings);
+            nodes[replicaIndex] = new JournalNode(environment, catalog, member, settings);
             nodes[replicaIndex].start();
         });
     }
@@ -103,6 +107,15 @@ final class SimulatedGroup {
         return getNotReadyReason(replicaIndex) == null;
     }
 
+    String getDegradedReason(int replicaIndex) {
+        return nodes[replicaIndex].getDegradedReason();
+    }
+
+    void waitUntilRedundant() {
+        waitUntil("no replica is degraded", () -> IntStream.range(0, 3)
+                .allMatch(index -> isReady(index) && getDegradedReason(index) == null));
+    }
+
     void waitUntilReady() {
         waitUntil("all replicas are ready", () -> isReady(0) && isReady(1) && isReady(2));
     }
@@ -111,7 +124,7 @@ final class SimulatedGroup {
         assertThat(world.runUntil(condition, 30 * SECOND))
                 .as(() -> description + "; notReadyReasons="
                         + IntStream.range(0, 3)
-                                .mapToObj(this::getNotReadyReason)
+                                .mapToObj(index -> isReady(index) ? getDegradedReason(index) : getNotReadyReason(index))
                                 .toList())
                 .isTrue();
     }

@@ -28,6 +28,7 @@ final class MetricSample implements MetricSink {
     void readSources(List<MetricSource> sources) {
         for (MetricSource source : sources) {
             notReadyReason = notReadyReason == null ? source.getNotReadyReason() : notReadyReason;
+            notReadyReason = notReadyReason == null ? source.getDegradedReason() : notReadyReason;
             source.collectMetrics(this);
         }
     }

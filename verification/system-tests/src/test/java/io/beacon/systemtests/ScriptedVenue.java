@@ -120,7 +120,7 @@ final class ScriptedVenue implements AutoCloseable {
             String name = role + "-" + index;
             boolean ready = !name.equals("journal-19");
             nodes.add(new NodeStatus(
-                    name, role, index, name + ".example:10000", true, ready, ready ? null : operatorText));
+                    name, role, index, name + ".example:10000", true, ready, false, ready ? null : operatorText));
         }
     }
 

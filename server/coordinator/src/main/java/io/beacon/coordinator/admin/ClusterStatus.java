@@ -25,7 +25,7 @@ public record ClusterStatus(
         List<PairStatus> pairs,
         List<MigrationRecord> activeMigrations) {
 
-    /** unavailableReason is null if the node is ready. */
+    /** unavailableReason is null if the node is ready. A degraded node serves, but lacks redundancy and is not ready. */
     public record NodeStatus(
             String name,
             String role,
@@ -33,6 +33,7 @@ public record ClusterStatus(
             String address,
             boolean connected,
             boolean ready,
+            boolean degraded,
             @Nullable String unavailableReason) {}
 
     /**

@@ -51,15 +51,16 @@ export function renderNodes({ status, commitStallMicros }) {
   const listNodes = (role) => status.nodes.filter((node) => node.role === role);
   const groups = commitStallMicros.map((stallMicros, group) => {
     const replicas = listNodes("journal").filter((node) => Math.floor(node.index / JOURNAL_GROUP_SIZE) === group);
-    return { group, stallMicros, replicas, readyCount: replicas.filter((node) => node.ready).length };
+    const hasQuorum = replicas.filter((node) => node.ready || node.degraded).length >= 2;
+    return { group, stallMicros, replicas, hasQuorum, readyCount: replicas.filter((node) => node.ready).length };
   }).sort((first, second) => first.readyCount - second.readyCount);
   return [
     createElement("h2", {}, "Journal"),
-    createElement("div", { class: "journal-groups" }, groups.map(({ group, stallMicros, replicas, readyCount }) =>
+    createElement("div", { class: "journal-groups" }, groups.map(({ group, stallMicros, replicas, hasQuorum, readyCount }) =>
       createElement("div", { class: "node-row" },
         createElement("span", {}, `Group ${group}`),
         createElement("span", { class: "muted" }, "commit wait ", createLatency(stallMicros)),
-        createBadge(["bad", "bad", "warn", "good"][readyCount], readyCount < 2 ? "no quorum" : `${readyCount} of 3`),
+        hasQuorum ? createBadge(readyCount === 3 ? "good" : "warn", `${readyCount} of 3`) : createBadge("bad", "no quorum"),
         replicas.filter((node) => !node.ready).map((node) => createBadge("bad", node.name, node.unavailable_reason))))),
     createElement("h2", {}, "Nodes ready"),
     ["gateway", "partition", "feed", "coordinator"].map((role) => {

@@ -1,0 +1,35 @@
+package io.beacon.journal;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** The logs of a {@link ReplicaState} that have changed since one consumer last removed them. At first, all have. */
+final class ChangedLogs {
+    private final List<PairLog> logs;
+    private final BitSet changedIndexes = new BitSet();
+    private int nextIndex;
+
+    ChangedLogs(List<PairLog> logs) {
+        this.logs = logs;
+        changedIndexes.set(0, logs.size());
+    }
+
+    void addLog(int logIndex) {
+        changedIndexes.set(logIndex);
+    }
+
+    /** Removes up to maxCount logs in round-robin order, so that busy logs cannot starve the others. */
+    List<PairLog> removeLogs(int maxCount) {
+        List<PairLog> removed = new ArrayList<>();
+        while (removed.size() < maxCount && !changedIndexes.isEmpty()) {
+            int index = changedIndexes.nextSetBit(nextIndex);
+            nextIndex = index + 1;
+            if (index >= 0) {
+                changedIndexes.clear(index);
+                removed.add(logs.get(index));
+            }
+        }
+        return removed;
+    }
+}
