@@ -1,6 +1,5 @@
 package io.beacon.systemtests;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.File;
 import java.io.IOException;
@@ -26,7 +25,7 @@ final class Browser implements AutoCloseable {
     Browser() {
         File browser = findExecutable("chromium");
         File chromeDriver = findExecutable("chromedriver");
-        assumeTrue(browser != null && chromeDriver != null, "chromium and chromedriver must be on PATH");
+        Prerequisites.requireProgram(browser != null && chromeDriver != null, "chromium and chromedriver must be on PATH");
         ChromeOptions options = new ChromeOptions()
                 .setBinary(browser)
                 .addArguments(

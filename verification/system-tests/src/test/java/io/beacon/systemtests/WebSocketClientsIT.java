@@ -3,7 +3,6 @@ package io.beacon.systemtests;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -54,11 +53,11 @@ class WebSocketClientsIT {
 
     @Test
     void shouldRunTheNodeExample() throws Exception {
-        assumeTrue(
+        Prerequisites.requireProgram(
                 Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
                         .anyMatch(entry -> Files.isExecutable(Path.of(entry, "node"))),
                 "Node.js is not installed");
-        assumeTrue(
+        Prerequisites.requireProgram(
                 Files.isDirectory(EXAMPLE_DIRECTORY.resolve("node_modules/ws")),
                 "the ws package is not installed: run npm --prefix examples/node ci");
         ProcessBuilder builder = new ProcessBuilder("node", "trade.js", getUrl(Role.GATEWAY))
