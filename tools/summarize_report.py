@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 
 # Above this count, migrations and faults are aggregated instead of listed.
 MAX_LISTED_COUNT = 8
+REVERSAL_SECONDS = 5
 
 
 def format_number(value):
@@ -37,15 +38,25 @@ def print_migrations(migrations):
     if len(migrations) > MAX_LISTED_COUNT:
         completed = [migration for migration in migrations if migration["completed"]]
         print("migrations:", dict(Counter(migration["abort_reason"] for migration in migrations)), "median/max",
-              *(f"{key}={format_range(completed, key)}" for key in ("detection_ms", "duration_ms", "cutover_p99_ms")))
+              *(f"{key}={format_range(completed, key)}" for key in ("detection_ms", "duration_ms", "cutover_p99_ms",
+                                                                  "cutover_answer_p99_ms")))
     elif migrations:
-        print("migration: second, orders, intake/s, detection, duration, pause, cutover p99, first answer p99 (ms)")
+        print("migration: second, orders, intake/s, since the surge, detection, duration, pause, cutover p99,",
+              "first response p99 (ms)")
         for migration in migrations:
             print(format_fields(migration, "pair", "start_seconds", "resting_order_count", "intake_per_second",
-                                "detection_ms", "duration_ms", "snapshot_max_pause_ms", "cutover_p99_ms",
-                                "cutover_answer_p99_ms"),
+                                "surge_to_migration_ms", "detection_ms", "duration_ms", "snapshot_max_pause_ms",
+                                "cutover_p99_ms", "cutover_answer_p99_ms"),
                   *(flag for flag in ("throttled", "target_was_standby") if migration[flag]),
                   "" if migration["completed"] else "aborted: " + migration["abort_reason"])
+
+
+def count_reversed_migrations(migrations):
+    completed = [migration for migration in migrations if migration["completed"]]
+    return sum(
+        any(later["pair"] == first["pair"] and later["target_partition"] == first["source_partition"]
+            and 0 < later["start_seconds"] - first["start_seconds"] < REVERSAL_SECONDS for later in completed)
+        for first in completed)
 
 
 def print_faults(faults):
@@ -73,7 +84,12 @@ def print_report(report):
     print_migrations(report["migrations"])
     print_faults(report["faults"])
     print("generator utilization, send lag p99, worst window:",
-          format_fields(report["generator"], "utilization", "send_lag_p99_ms", "send_lag_worst_window_p99_ms"))
+          format_fields(report["generator"], "utilization", "send_lag_p99_ms", "send_lag_worst_window_p99_ms"),
+          "BOTTLENECK" if report["generator"].get("bottleneck") else "")
+    core_counts = [sum(role["cpu_cores"] for role in sample["roles"].values()) for sample in report["resources"]]
+    print(f"reversed_migrations={count_reversed_migrations(report['migrations'])}",
+          f"median_node_cores={statistics.median(core_counts or [0]):.1f}",
+          f"steal_fraction={format_number(report['machine'].get('steal_fraction'))}")
 
 
 if __name__ == "__main__":

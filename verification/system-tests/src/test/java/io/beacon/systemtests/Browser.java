@@ -1,6 +1,5 @@
 package io.beacon.systemtests;
 
-
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,7 +24,8 @@ final class Browser implements AutoCloseable {
     Browser() {
         File browser = findExecutable("chromium");
         File chromeDriver = findExecutable("chromedriver");
-        Prerequisites.requireProgram(browser != null && chromeDriver != null, "chromium and chromedriver must be on PATH");
+        Prerequisites.requireProgram(
+                browser != null && chromeDriver != null, "chromium and chromedriver must be on PATH");
         ChromeOptions options = new ChromeOptions()
                 .setBinary(browser)
                 .addArguments(

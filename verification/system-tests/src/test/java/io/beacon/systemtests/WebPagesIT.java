@@ -77,7 +77,9 @@ class WebPagesIT {
         Path json = Files.writeString(
                 directory.resolve("report.json"), """
                 {"scenario": "MARKUP", "seed": 1, "scale": 1, "duration_seconds": 3, "violation_count": 2,
-                 "unresolved_command_count": 0, "topology": {}, "machine": {}, "generator": {},
+                 "unresolved_command_count": 0, "topology": {}, "machine": {"steal_fraction": 0.25},
+                 "generator": {"bottleneck": true},
+                 "cutover_bound": {"bound_ms": 50, "met": false, "measured_count": 1, "missed_count": 1},
                  "populations": {"hot": LATENCIES}, "overall": LATENCIES, "events": [],
                  "migrations": [{"pair": "A", "completed": true, "start_seconds": 1, "explanation": "MARKUP",
                    "phase_start_ms": {"prepare": 0, "snapshot": 5, "catch_up": 300, "cutover": 600, "end": 604}}],
@@ -95,6 +97,8 @@ class WebPagesIT {
             assertThat(browser.getText("header")).contains(MARKUP);
             assertThat(browser.getText("main")).contains(MARKUP, "never accepted", "kill partition-1");
             assertThat(browser.countElements("img, b")).isZero();
+            assertThat(browser.getText("main"))
+                    .contains("Missed in 1 of 1", "The generator was the limit", "Steal time 25.0%");
             assertThat(browser.countElements("svg[role=img]")).isEqualTo(3);
             assertThat(browser.countElements(".phase-bar rect")).isEqualTo(4);
             assertThat(browser.countElements("svg .band")).isEqualTo(3 * 4);

@@ -42,6 +42,10 @@ final class MigrationMeasurement {
         }
     }
 
+    int getPairId() {
+        return record.pairId();
+    }
+
     RunPeriods.MigrationSpan getSpan() {
         double endSeconds = record.isFinished()
                 ? run.convertToSeconds(record.progress().endEpochNanos())
@@ -50,7 +54,7 @@ final class MigrationMeasurement {
                 run.convertToSeconds(getStartEpochNanos()), endSeconds, record.isCompleted());
     }
 
-    Report.Migration createResult() {
+    Report.Migration createResult(@Nullable Double surgeToMigrationMillis) {
         MigrationRecord.Progress progress = record.progress();
         Map<String, Double> phaseStarts = new LinkedHashMap<>();
         putPhaseStart(phaseStarts, "prepare", progress.prepareEpochNanos());
@@ -65,6 +69,7 @@ final class MigrationMeasurement {
                 progress.throttled(),
                 progress.restingOrderCount(),
                 progress.intakePerSecond(),
+                surgeToMigrationMillis,
                 record.getDetectionNanos() == 0 ? null : record.getDetectionNanos() / 1e6,
                 phaseStarts.get("end"),
                 progress.snapshotMaxPauseNanos() / 1e6,

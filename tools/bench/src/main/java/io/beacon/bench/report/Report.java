@@ -37,6 +37,7 @@ public record Report(
         Topology topology,
         Map<String, Latencies> populations,
         Latencies overall,
+        CutoverBound cutoverBound,
         List<Migration> migrations,
         List<FaultResult> faults,
         List<EventResult> events,
@@ -69,6 +70,7 @@ public record Report(
             boolean throttled,
             long restingOrderCount,
             long intakePerSecond,
+            @Nullable Double surgeToMigrationMs,
             @Nullable Double detectionMs,
             @Nullable Double durationMs,
             double snapshotMaxPauseMs,
@@ -103,10 +105,16 @@ public record Report(
             String subject,
             @Nullable String error) {}
 
-    /** The load generator's own behavior after the warm-up. utilization is that of its busiest thread. */
+    /**
+     * The load generator's own behavior after the warm-up.
+     *
+     * @param utilization that of its busiest thread
+     * @param bottleneck whether its send lag is at least half of the latency in the worst window, both as p99
+     */
     public record Generator(
             int threadCount,
             double utilization,
+            boolean bottleneck,
             @Nullable Double sendLagP50Ms,
             @Nullable Double sendLagP99Ms,
             @Nullable Double sendLagWorstWindowP99Ms,
@@ -128,7 +136,11 @@ public record Report(
         }
     }
 
-    public record Machine(int coreCount, String operatingSystem, String javaVersion) {}
+    public record Machine(
+            int coreCount,
+            String operatingSystem,
+            String javaVersion,
+            @Nullable Double stealFraction) {}
 
     public record Second(
             int second,

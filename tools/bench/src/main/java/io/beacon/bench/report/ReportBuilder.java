@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.DoublePredicate;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Computes a run's report. Pass it every sample, then call {@link #buildReport}. */
 public final class ReportBuilder {
@@ -54,6 +55,10 @@ public final class ReportBuilder {
             Catalog catalog,
             VerificationResult verification) {
         LatencyDistribution total = statistics.all.latencies.mergeBuckets(seconds -> true);
+        Report.Latencies overall = summarizeGroup(statistics.all);
+        List<Report.Migration> migrationResults = migrations.stream()
+                .map(migration -> migration.createResult(measureSurgeToMigrationMillis(migration)))
+                .toList();
         return new Report(
                 scenarioName,
                 plan.getSeed(),
@@ -72,15 +77,17 @@ public final class ReportBuilder {
                 run.connectionLossCount(),
                 describeTopology(catalog),
                 mapPopulations(this::summarizeGroup),
-                summarizeGroup(statistics.all),
-                migrations.stream().map(MigrationMeasurement::createResult).toList(),
+                overall,
+                CutoverBound.evaluateMigrations(migrationResults),
+                migrationResults,
                 run.faults().stream().map(this::measureFault).toList(),
                 run.events(),
-                describeGenerator(),
+                describeGenerator(overall),
                 new Report.Machine(
                         Runtime.getRuntime().availableProcessors(),
                         System.getProperty("os.name") + " " + System.getProperty("os.arch"),
-                        Runtime.version().toString()),
+                        Runtime.version().toString(),
+                        run.stealFraction()),
                 verification,
                 run.resources(),
                 createTimeSeries());
@@ -121,6 +128,25 @@ public final class ReportBuilder {
                 settled.getPercentileMillis(99),
                 total.getPercentileMillis(100),
                 (double) group.refusedCount / Math.max(1, total.getCount()));
+    }
+
+    /** Returns null unless a surge of the pair is in progress and no migration has moved the pair since it began. */
+    private @Nullable Double measureSurgeToMigrationMillis(MigrationMeasurement migration) {
+        double startSeconds = migration.getSpan().startSeconds();
+        double previousMoveSeconds = migrations.stream()
+                .filter(other -> other.getPairId() == migration.getPairId())
+                .map(MigrationMeasurement::getSpan)
+                .filter(span -> span.completed() && span.startSeconds() < startSeconds)
+                .mapToDouble(RunPeriods.MigrationSpan::startSeconds)
+                .max()
+                .orElse(Double.NEGATIVE_INFINITY);
+        return plan.getPairs().stream()
+                .filter(pair -> pair.getPairId() == migration.getPairId())
+                .flatMap(pair -> pair.surges().stream())
+                .filter(surge -> surge.atSeconds > previousMoveSeconds && surge.getStrengthAt(startSeconds) > 0)
+                .map(surge -> (startSeconds - surge.atSeconds) * 1000)
+                .max(Double::compare)
+                .orElse(null);
     }
 
     private List<ResultGaps> trackAffectedPairs(InjectedFault fault) {
@@ -167,19 +193,33 @@ public final class ReportBuilder {
                 maxLatencyMillis);
     }
 
-    private Report.Generator describeGenerator() {
+    private Report.Generator describeGenerator(Report.Latencies overall) {
         RunRecord.GeneratorUsage usage = run.generatorUsage();
         LatencyDistribution lags = statistics.sendLags.mergeBuckets(seconds -> true);
         LatencySeries.Window worst = statistics.sendLags.findWorstWindow(0);
         return new Report.Generator(
                 usage.threadCount(),
                 usage.utilization(),
+                isGeneratorBottleneck(overall),
                 lags.getPercentileMillis(50),
                 lags.getPercentileMillis(99),
                 worst == null ? null : worst.p99Millis(),
                 lags.getPercentileMillis(100),
                 usage.collectionCount(),
                 usage.collectionMillis());
+    }
+
+    private boolean isGeneratorBottleneck(Report.Latencies overall) {
+        Double latencyMillis = overall.worstWindowP99Ms();
+        Double startSeconds = overall.worstWindowStartSeconds();
+        if (latencyMillis == null || startSeconds == null) {
+            return false;
+        }
+        Double lagMillis = statistics
+                .sendLags
+                .mergeBuckets(seconds -> seconds >= startSeconds && seconds < startSeconds + 1)
+                .getPercentileMillis(99);
+        return lagMillis != null && lagMillis >= latencyMillis / 2;
     }
 
     private List<Report.Second> createTimeSeries() {

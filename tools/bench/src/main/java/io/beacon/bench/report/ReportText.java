@@ -22,7 +22,24 @@ public final class ReportText {
         if (report.violationCount() > report.verification().violationCount()) {
             formatter.appendLine("FAILED: the streams of a new cluster hold commands that no session of the run sent");
         }
+        formatter.appendCutoverBound(report.cutoverBound());
         return formatter.text.toString();
+    }
+
+    private void appendCutoverBound(CutoverBound bound) {
+        Boolean met = bound.getMet();
+        if (met == null) {
+            appendLine("Cutover bound not measured: no command was sent during a cutover");
+            return;
+        }
+        appendLine(
+                "Cutover bound %s: %d of %d cutovers had a first response p99 under %.0f ms; worst %s ms, %s ms with retries",
+                met ? "MET" : "MISSED",
+                bound.measuredCount() - bound.missedCount(),
+                bound.measuredCount(),
+                bound.boundMs(),
+                formatMillis(bound.worstCutoverAnswerP99Ms()),
+                formatMillis(bound.worstCutoverP99Ms()));
     }
 
     private void appendMigration(Report.Migration migration) {
@@ -40,6 +57,10 @@ public final class ReportText {
                 migration.intakePerSecond(),
                 migration.throttled() ? ", throttled" : "",
                 migration.targetWasStandby() ? ", to a standby" : "");
+        Double surgeMillis = migration.surgeToMigrationMs();
+        if (surgeMillis != null) {
+            appendLine("  %+9.1f ms  the offered surge begins", -surgeMillis);
+        }
         Double detectionMillis = migration.detectionMs();
         if (detectionMillis != null) {
             appendLine("  %+9.1f ms  load passes the policy's threshold", -detectionMillis);
@@ -97,12 +118,21 @@ public final class ReportText {
                 report.connectionLossCount());
         Report.Generator generator = report.generator();
         appendLine(
-                "Load generator: %d threads, the busiest at %.0f%%; send lag p99 %s ms, %s ms in the worst second; %d garbage collections%n",
+                "Load generator: %d threads, the busiest at %.0f%%; send lag p99 %s ms, %s ms in the worst second; %d garbage collections",
                 generator.threadCount(),
                 100 * generator.utilization(),
                 formatMillis(generator.sendLagP99Ms()),
                 formatMillis(generator.sendLagWorstWindowP99Ms()),
                 generator.garbageCollectionCount());
+        if (generator.bottleneck()) {
+            appendLine(
+                    "WARNING: the load generator was the limit: its send lag is at least half of the worst second's p99");
+        }
+        Double stealFraction = report.machine().stealFraction();
+        if (stealFraction != null) {
+            appendLine("Steal time: the host withheld %.1f%% of this machine's CPU time", 100 * stealFraction);
+        }
+        appendLine("");
     }
 
     @SuppressWarnings("AnnotateFormatMethod") // The annotation is not a dependency.

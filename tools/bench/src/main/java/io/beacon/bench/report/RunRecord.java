@@ -3,6 +3,7 @@ package io.beacon.bench.report;
 import io.beacon.bench.scenario.Fault;
 import io.beacon.coordinator.admin.MigrationRecord;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What was observed during a run, besides the samples and the history.
@@ -19,7 +20,8 @@ public record RunRecord(
         List<EpochChange> epochChanges,
         List<InjectedFault> faults,
         List<Report.EventResult> events,
-        List<Report.ResourceSample> resources) {
+        List<Report.ResourceSample> resources,
+        @Nullable Double stealFraction) {
 
     public record GeneratorUsage(int threadCount, double utilization, long collectionCount, long collectionMillis) {}
 

@@ -57,6 +57,7 @@ final class LoadDriver {
         ResourceMonitor resources = new ResourceMonitor(cluster.getProcesses());
         LoadCounters first;
         RunRecord.GeneratorUsage usage;
+        Double stealFraction;
         try (faults;
                 timeline) {
             new OperatorEvents(plan, cluster, admin, timeline, migrationEnabled).scheduleEvents();
@@ -67,7 +68,9 @@ final class LoadDriver {
             timeline.startBackgroundTask(() -> monitorMigrations(monitor, clock));
             clock.sleepUntil(0);
             first = generator.sumCounters();
+            CpuTimes startTimes = CpuTimes.readTimes();
             usage = runLoad(clock, first, resources);
+            stealFraction = CpuTimes.readTimes().computeStealFraction(startTimes);
         }
         new LoadDrain(generator, monitor, cluster.isAttached(), scenario.drainTimeoutSeconds).drainLoad(progress);
         try {
@@ -86,7 +89,8 @@ final class LoadDriver {
                 generator.listEpochChanges(),
                 faults.listFaults(),
                 timeline.listResults(),
-                resources.listSamples());
+                resources.listSamples(),
+                stealFraction);
     }
 
     private void preloadBooks() throws InterruptedException {

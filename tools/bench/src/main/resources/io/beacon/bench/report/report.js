@@ -46,6 +46,13 @@ function createSection(title, ...content) {
   return createElement("section", { class: "scrollable" }, createElement("h2", {}, title), content);
 }
 
+function createCutoverCard(bound) {
+  const title = `Cutover bound of ${formatMillis(bound.bound_ms)}`;
+  if (bound.met === null) return createCard(title, "", "Not measured", "No command was sent during a cutover.");
+  return createCard(title, bound.met ? "good" : "bad", bound.met ? "Met" : `Missed in ${bound.missed_count} of ${bound.measured_count}`,
+    `Worst p99: ${formatMillis(bound.worst_cutover_answer_p99_ms)} to the first response, ${formatMillis(bound.worst_cutover_p99_ms)} with retries.`);
+}
+
 function createSummary() {
   const { topology, machine, generator, overall } = report;
   const passed = report.violation_count === 0 && report.unresolved_command_count === 0;
@@ -53,16 +60,19 @@ function createSummary() {
   return createElement("div", { class: "cards" },
     createCard("Verification", passed ? "good" : "bad", passed ? "Passed" : "Failed",
       `${formatQuantity(report.violation_count, "violation")}, ${formatQuantity(report.unresolved_command_count, "unresolved command")}.`),
+    createCutoverCard(report.cutover_bound),
     createCard("Throughput", "", `${formatCount(report.accepted_per_second)} commands/s`,
       `${formatCount(report.accepted_command_count)} accepted, of which the matcher rejected ${formatCount(report.rejected_command_count)}; `
         + `${formatCount(report.never_accepted_command_count)} never accepted.`),
-    createCard("Worst one-second p99", "", formatMillis(overall.worst_window_p99_ms),
-      `The generator's own send lag had a worst p99 of ${formatMillis(generator.send_lag_worst_window_p99_ms)}.`),
+    createCard("Worst one-second p99", generator.bottleneck ? "warn" : "", formatMillis(overall.worst_window_p99_ms),
+      `The generator's own send lag had a worst p99 of ${formatMillis(generator.send_lag_worst_window_p99_ms)}.`
+        + (generator.bottleneck ? " The generator was the limit." : "")),
     createCard("Migrations", "", `${completedCount} of ${report.migrations.length} completed`,
       `${formatQuantity(report.faults.length, "fault")} injected.${report.migration_enabled ? "" : " Migration was disabled."}`),
     createCard("Setup", report.reduced ? "warn" : "", `${formatQuantity(topology.pair_count, "pair")}${report.reduced ? ", reduced" : ""}`,
       `${topology.partition_count} + ${topology.spare_count} partitions, ${formatQuantity(topology.gateway_count, "gateway")}, `
-        + `${formatQuantity(report.connection_count, "connection")}; ${machine.core_count} cores, Java ${machine.java_version}.`));
+        + `${formatQuantity(report.connection_count, "connection")}; ${machine.core_count} cores, Java ${machine.java_version}.`
+        + (machine.steal_fraction === null ? "" : ` Steal time ${(100 * machine.steal_fraction).toFixed(1)}%.`)));
 }
 
 function createOverview() {
@@ -118,9 +128,11 @@ function createTables() {
       ["Result", "", (migration) => (migration.completed
         ? createBadge("good", migration.throttled ? "completed, throttled" : "completed")
         : createBadge("bad", migration.abort_reason === "NONE" ? "unfinished" : `aborted: ${formatConstant(migration.abort_reason)}`))],
+      ["Since the surge", "number", (migration) => formatMillis(migration.surge_to_migration_ms)],
       ["Detection", "number", (migration) => formatMillis(migration.detection_ms)],
       ["Duration", "number", (migration) => formatMillis(migration.duration_ms)],
       ["Cutover p99", "number", (migration) => formatMillis(migration.cutover_p99_ms)],
+      ["First response p99", "number", (migration) => formatMillis(migration.cutover_answer_p99_ms)],
       ["Phases", "text", createPhaseBar],
       ["Reason", "text", (migration) => migration.explanation],
     ], report.migrations)),

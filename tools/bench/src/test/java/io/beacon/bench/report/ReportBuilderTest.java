@@ -15,6 +15,7 @@ import io.beacon.history.MemoryHistory;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.MigrationPhase;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,7 @@ class ReportBuilderTest {
     private final List<RunRecord.ObservedMigration> migrations = new ArrayList<>();
     private final List<EpochChange> epochChanges = new ArrayList<>();
     private final List<RunRecord.InjectedFault> faults = new ArrayList<>();
+    private IntUnaryOperator sendLagMicrosByMillis = millis -> 0;
 
     @TempDir
     Path directory;
@@ -97,6 +99,59 @@ class ReportBuilderTest {
         Report.Migration migration = report.migrations().get(0);
         assertThat(migration.cutoverP99Ms()).isInfinite();
         assertThat(migration.cutoverAnswerP99Ms()).isCloseTo(7, withinPercentage(1));
+    }
+
+    @Test
+    void shouldMissTheCutoverBoundWithoutAddingAViolation() throws IOException {
+        addMigration(3500, 4000, 4020);
+        Report report = buildReport(millis -> millis >= 4000 && millis < 4010 ? 900_000 : 100);
+        Path file = directory.resolve("report.json");
+        report.writeFile(file);
+
+        assertThat(new ObjectMapper()
+                        .readTree(file.toFile())
+                        .at("/cutover_bound/met")
+                        .toString())
+                .isEqualTo("false");
+        assertThat(report.violationCount()).isEqualTo(report.verification().violationCount());
+        assertThat(ReportText.formatReport(report)).contains("Cutover bound MISSED: 0 of 1", "withheld 12.5%");
+    }
+
+    @Test
+    void shouldMeetTheCutoverBoundWithPromptRefusalsAndReportTheirRetries() throws IOException {
+        addMigration(3500, 4000, 4020);
+        Report report = buildReport(millis -> millis >= 4000 && millis < 4010 ? Sample.INFINITE_MICROS : 100);
+
+        assertThat(ReportText.formatReport(report)).contains("Cutover bound MET: 1 of 1", "infinite ms with retries");
+    }
+
+    @Test
+    void shouldGiveNoVerdictOnTheCutoverBoundWithoutACutover() throws IOException {
+        assertThat(buildReport(millis -> 100).cutoverBound().getMet()).isNull();
+    }
+
+    @Test
+    void shouldMeasureOnlyTheFirstMigrationOfASurgeFromItsStart() throws IOException {
+        addMigration(1000, 1100, 1120);
+        addMigration(8200, 8300, 8320);
+        addMigration(9000, 9100, 9120);
+
+        List<Report.Migration> results = buildReport(millis -> 100).migrations();
+
+        assertThat(results.get(0).surgeToMigrationMs()).isNull();
+        assertThat(results.get(1).surgeToMigrationMs()).isCloseTo(6200, withinPercentage(0.01));
+        assertThat(results.get(2).surgeToMigrationMs()).isNull();
+    }
+
+    @Test
+    void shouldNameTheGeneratorAsBottleneckOnlyForLagInTheWorstWindow() throws IOException {
+        IntUnaryOperator latencyMicrosByMillis = millis -> millis >= 5000 && millis < 5100 ? 40_000 : 100;
+
+        sendLagMicrosByMillis = millis -> millis >= 5000 && millis < 5100 ? 30_000 : 0;
+        assertThat(buildReport(latencyMicrosByMillis).generator().bottleneck()).isTrue();
+
+        sendLagMicrosByMillis = millis -> millis >= 8000 && millis < 8100 ? 30_000 : 0;
+        assertThat(buildReport(latencyMicrosByMillis).generator().bottleneck()).isFalse();
     }
 
     @Test
@@ -197,13 +252,15 @@ class ReportBuilderTest {
 
     /** The samples pass through two sample files. */
     private Report buildReport(IntUnaryOperator latencyMicrosByMillis) throws IOException {
-        try (SampleFile first = new SampleFile(directory, 0);
-                SampleFile second = new SampleFile(directory, 1)) {
+        Path sampleDirectory = Files.createTempDirectory(directory, "samples");
+        try (SampleFile first = new SampleFile(sampleDirectory, 0);
+                SampleFile second = new SampleFile(sampleDirectory, 1)) {
             Sample sample = new Sample();
             sample.population = Population.HOT;
             for (int millis = -10_000; millis < 10_000; millis++) {
                 sample.intendedMicros = millis * 1000L;
                 sample.latencyMicros = latencyMicrosByMillis.applyAsInt(millis);
+                sample.sendLagMicros = sendLagMicrosByMillis.applyAsInt(millis);
                 sample.refused = sample.latencyMicros == Sample.INFINITE_MICROS;
                 sample.refusalMicros = sample.refused ? 7000 : 0;
                 (millis % 2 == 0 ? first : second).appendSample(sample);
@@ -218,9 +275,10 @@ class ReportBuilderTest {
                 epochChanges,
                 faults,
                 List.of(),
-                List.of());
+                List.of(),
+                0.125);
         ReportBuilder builder = new ReportBuilder(plan, run);
-        SampleFile.readSamples(directory, builder::recordSample);
+        SampleFile.readSamples(sampleDirectory, builder::recordSample);
         return builder.buildReport(
                 "test", true, false, TestPlans.CATALOG, HistoryVerifier.verifyHistory(new MemoryHistory()));
     }
