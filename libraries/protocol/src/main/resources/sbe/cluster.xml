@@ -34,6 +34,7 @@
       <validValue name="WRONG_EPOCH">0</validValue>
       <validValue name="CURSOR_NOT_RETAINED">1</validValue>
       <validValue name="COMMAND_GAP">2</validValue>
+      <validValue name="CURSOR_LOST">3</validValue>
     </enum>
     <!-- LOADING: reads a checkpoint and the journal to become a STANDBY. TAKING_OVER: loads or fences to become
          the OWNER. SEALED: has handed the pair over, and retains the book until the target confirms. -->
@@ -96,6 +97,9 @@
     <field name="subscriptionId" id="2" type="int32"/>
     <field name="epoch" id="3" type="int64"/>
     <field name="cursor" id="4" type="int64"/>
+    <!-- The newest entry that an OutcomeBatch has named, or zeros. The owner checks that its log holds it. -->
+    <field name="entrySequence" id="70" type="int64"/>
+    <field name="entryTimestampNanos" id="71" type="int64"/>
     <field name="gatewayId" id="5" type="int32"/>
   </sbe:message>
 
@@ -119,6 +123,9 @@
     <field name="epoch" id="4" type="int64"/>
     <field name="previousCursor" id="5" type="int64"/>
     <field name="cursor" id="6" type="int64"/>
+    <!-- The entry that caused outcome cursor, or a later committed one, or zeros. -->
+    <field name="entrySequence" id="70" type="int64"/>
+    <field name="entryTimestampNanos" id="71" type="int64"/>
     <field name="creditLimit" id="7" type="int32"/>
     <!-- How many of 1,000 new orders the gateway refuses on arrival. -->
     <field name="refusalPermille" id="8" type="int32"/>
@@ -126,7 +133,8 @@
 
   <!-- Partition to consumer: the subscription has ended. partitionId and epoch are the newest route known to the
        partition, or -1 and 0. After CURSOR_NOT_RETAINED the consumer obtains the outcomes before
-       firstRetainedSequence elsewhere and subscribes again. -->
+       firstRetainedSequence elsewhere and subscribes again. After CURSOR_LOST it discards what it derived from
+       the pair, because an operator has accepted the loss of its cursor's entry. -->
   <sbe:message name="SubscriptionRejected" id="105">
     <field name="pairId" id="1" type="int32"/>
     <field name="subscriptionId" id="2" type="int32"/>
@@ -214,8 +222,9 @@
       <field name="restingOrderCount" id="16" type="int64"/>
       <field name="sizeBytes" id="17" type="int64"/>
       <field name="migrationId" id="18" type="int64"/>
-      <!-- Committed entries that the journal has lost, according to a takeover; normally 0. -->
-      <field name="lostEntryCount" id="30" type="int64"/>
+      <!-- The last entry that the copy has started to apply. -->
+      <field name="entrySequence" id="70" type="int64"/>
+      <field name="entryTimestampNanos" id="71" type="int64"/>
       <!-- The availableBytes that another partition needs for a copy of this pair. -->
       <field name="requiredBytes" id="32" type="int64"/>
       <!-- Cumulative: the matching work that busyNanos was spent on. -->
@@ -279,6 +288,7 @@
     <field name="pairId" id="1" type="int32"/>
     <field name="observedEpoch" id="2" type="int64"/>
         <field name="observedSequence" id="3" type="int64"/>
+    <field name="observedTimestampNanos" id="4" type="int64"/>
   </sbe:message>
 
   <!-- Coordinator to partition: keep a standby. A migration's source keeps its book after the handoff.
@@ -382,5 +392,27 @@
 
   <!-- Target to source: the EPOCH_START of the new epoch has committed. -->
   <sbe:message name="HandoffConfirmed" id="146">
+  </sbe:message>
+
+  <!-- Any node to each coordinator, on a connection of its own: holder derives from a committed entry that the
+       journal denies. The response is LossAccepted, once an operator has accepted the loss. -->
+  <sbe:message name="LossEvidence" id="170">
+    <field name="logId" id="1" type="int32"/>
+    <field name="sequence" id="2" type="int64"/>
+    <field name="timestampNanos" id="3" type="int64"/>
+    <data name="holder" id="4" type="varString"/>
+  </sbe:message>
+
+  <!-- Coordinator to a sender of LossEvidence, and to each coordinator: the loss of every entry with a timestamp up
+       to lastTimestampNanos is accepted. -->
+  <sbe:message name="LossAccepted" id="171">
+    <field name="lastTimestampNanos" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Starting feed to each coordinator: the entry of its last stored outcome, which a takeover must find. -->
+  <sbe:message name="CommittedEntry" id="172">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="sequence" id="2" type="int64"/>
+    <field name="timestampNanos" id="3" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -59,4 +59,10 @@
     <field name="appliedSequence" id="2" type="int64"/>
     <field name="outcomeSequence" id="3" type="int64"/>
   </sbe:message>
+
+  <!-- Client to server, without a response: the checkpoint after appliedSequence derives from lost entries. -->
+  <sbe:message name="DeleteCheckpoint" id="390">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="appliedSequence" id="2" type="int64"/>
+  </sbe:message>
 </sbe:messageSchema>

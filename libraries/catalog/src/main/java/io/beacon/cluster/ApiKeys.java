@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.beacon.runtime.Hmac;
 import java.security.MessageDigest;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.crypto.Mac;
@@ -44,5 +45,10 @@ public final class ApiKeys {
                 Integer.parseInt(matcher.group(2)),
                 matcher.group(3).equals("p"));
         return MessageDigest.isEqual(createKey(identity).getBytes(UTF_8), key.getBytes(UTF_8)) ? identity : null;
+    }
+
+    /** Returns 16 hexadecimal digits that identify the cluster secret without revealing it. */
+    public synchronized String computeClusterFingerprint() {
+        return HexFormat.of().formatHex(mac.doFinal("cluster fingerprint".getBytes(UTF_8)), 0, Long.BYTES);
     }
 }

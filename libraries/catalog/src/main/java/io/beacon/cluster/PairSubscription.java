@@ -4,6 +4,7 @@ import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static io.beacon.protocol.Records.NEWEST_CURSOR;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
@@ -40,6 +41,12 @@ public final class PairSubscription {
          */
         void onCursorNotRetained(long firstRetainedSequence);
 
+        /**
+         * The journal has lost entries whose outcomes were delivered, and an operator has accepted that. The consumer discards
+         * what it derived from the pair. The subscription continues with the newest outcome.
+         */
+        default void onCursorLost() {}
+
         /** {@link #canSendCommands} has become true for a new attempt. A gateway resends its unresolved commands. */
         default void onCommandStreamStart() {}
     }
@@ -70,6 +77,7 @@ public final class PairSubscription {
 
     private State state = State.DETACHED;
     private long cursor;
+    private EntryMark cursorEntry = EntryMark.NONE;
     private long firstRetainedSequence;
     private @Nullable Connection connection;
     private int subscriptionId;
@@ -96,6 +104,16 @@ public final class PairSubscription {
     /** Returns the outcome sequence up to which everything selected was delivered, or -1 before the first answer. */
     public long getCursor() {
         return cursor;
+    }
+
+    /** Returns the entry that caused the outcome at the cursor, or a later committed one, or NONE. */
+    public EntryMark getCursorEntry() {
+        return cursorEntry;
+    }
+
+    /** Identifies the history of an initial cursor, so that an owner with another history rejects it. */
+    public void setCursorEntry(EntryMark entry) {
+        cursorEntry = entry;
     }
 
     /** Returns the epoch of the latest attempt, or 0. */
@@ -234,6 +252,11 @@ public final class PairSubscription {
         }
         if (rejection.reason() == SubscriptionRejection.CURSOR_NOT_RETAINED) {
             startRecovery(rejection.firstRetainedSequence());
+        } else if (rejection.reason() == SubscriptionRejection.CURSOR_LOST) {
+            cursor = NEWEST_CURSOR;
+            cursorEntry = EntryMark.NONE;
+            retryLater();
+            listener.onCursorLost();
         } else {
             retryLater();
         }
@@ -291,7 +314,7 @@ public final class PairSubscription {
         }
         state = State.REQUESTED;
         connection = ownerConnection;
-        subscriptionId = links.sendSubscribe(ownerConnection, pairId, epoch, cursor);
+        subscriptionId = links.sendSubscribe(ownerConnection, pairId, epoch, cursor, cursorEntry);
         if (pipelineCommands && cursor != NEWEST_CURSOR) {
             openCommandStream();
         }
@@ -320,6 +343,9 @@ public final class PairSubscription {
             outcomeOffset += OUTCOME_LENGTH;
         }
         cursor = Math.max(cursor, batch.cursor());
+        if (batch.entrySequence() > cursorEntry.sequence()) {
+            cursorEntry = new EntryMark(batch.entrySequence(), batch.entryTimestampNanos());
+        }
         listener.onOutcomes(
                 batch.partitionId(),
                 batch.epoch(),

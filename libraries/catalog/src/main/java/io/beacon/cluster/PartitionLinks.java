@@ -1,5 +1,6 @@
 package io.beacon.cluster;
 
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.AccessUpdateDecoder;
@@ -136,13 +137,15 @@ public final class PartitionLinks {
     }
 
     /** Returns the new subscriptionId, which is never 0. */
-    int sendSubscribe(Connection connection, int pairId, long epoch, long cursor) {
+    int sendSubscribe(Connection connection, int pairId, long epoch, long cursor, EntryMark cursorEntry) {
         lastSubscriptionId = lastSubscriptionId == Integer.MAX_VALUE ? 1 : lastSubscriptionId + 1;
         message.beginMessage(subscribeEncoder)
                 .pairId(pairId)
                 .subscriptionId(lastSubscriptionId)
                 .epoch(epoch)
                 .cursor(cursor)
+                .entrySequence(cursorEntry.sequence())
+                .entryTimestampNanos(cursorEntry.timestampNanos())
                 .gatewayId(gatewayId);
         connection.send(message.getBuffer(), message.getLength());
         return lastSubscriptionId;

@@ -53,6 +53,11 @@ final class OutcomeWriter {
         return entrySequence;
     }
 
+    /** Returns the timestamp of the last entry that was started. */
+    long getTimestampNanos() {
+        return timestampNanos;
+    }
+
     /** Starts to append to queue, which the caller must not use until detachQueue. */
     void attachQueue(RecordQueue queue) {
         if (queue.getNextSequence() != outcomeSequence + 1) {
@@ -156,12 +161,13 @@ final class OutcomeWriter {
     }
 
     void writeFields(ByteBuffer fields) {
-        fields.putLong(entrySequence).putLong(outcomeSequence);
+        fields.putLong(entrySequence).putLong(outcomeSequence).putLong(timestampNanos);
     }
 
     void readFields(ByteBuffer fields) {
         entrySequence = fields.getLong();
         outcomeSequence = fields.getLong();
+        timestampNanos = fields.getLong();
     }
 
     private long appendHead(long entry, OutcomeType type, OutcomeReason reason) {

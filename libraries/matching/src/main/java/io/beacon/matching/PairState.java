@@ -2,6 +2,7 @@ package io.beacon.matching;
 
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.TradingStatus;
 import java.lang.ref.Reference;
@@ -90,6 +91,11 @@ public final class PairState implements AutoCloseable {
     /** Returns the sequence of the last completed entry. */
     public long getAppliedSequence() {
         return outcomeWriter.getEntrySequence() - (isBetweenEntries() ? 0 : 1);
+    }
+
+    /** Returns the last entry that was started, which may be incomplete. */
+    public EntryMark getLastEntryMark() {
+        return new EntryMark(outcomeWriter.getEntrySequence(), outcomeWriter.getTimestampNanos());
     }
 
     /** Returns the sequence of the last outcome, which may belong to an incomplete entry. */

@@ -154,7 +154,7 @@ class SnapshotTest {
         assertRejected(PAIR_ID, swapped, "chunkIndex differs");
         assertRejected(PAIR_ID, mixed, "previousChecksum differs");
         assertRejected(PAIR_ID, extended, "complete or closed");
-        assertRejected(PAIR_ID, List.of(newerVersion), "version differs: expected=2, actual=3");
+        assertRejected(PAIR_ID, List.of(newerVersion), "version differs: expected=3, actual=4");
     }
 
     /** The checksums cannot detect memory that was damaged before it was encoded. */

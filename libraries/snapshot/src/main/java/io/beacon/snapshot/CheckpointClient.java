@@ -6,11 +6,17 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.matching.PageAllocator;
 import io.beacon.matching.PairState;
 import io.beacon.matching.Snapshot;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.DeleteCheckpointEncoder;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.ConnectionHandler;
+import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +63,26 @@ public final class CheckpointClient {
     public CheckpointLoad loadCheckpoint(PairDefinition pair, long maxOutcomeSequence, Consumer<PairState> onLoaded) {
         return new CheckpointDownload(
                 environment, allocator, getServers(pair), pair.pairId(), maxOutcomeSequence, onLoaded);
+    }
+
+    /** Asks each server once to delete its checkpoint after entry appliedSequence, if it has one. */
+    public void deleteCheckpoint(PairDefinition pair, long appliedSequence) {
+        MessageBuffer message = new MessageBuffer();
+        message.beginMessage(new DeleteCheckpointEncoder())
+                .pairId(pair.pairId())
+                .appliedSequence(appliedSequence);
+        for (Member server : getServers(pair)) {
+            environment.connect(server.getCheckpointAddress(), ConnectionKind.INTERNAL, new ConnectionHandler() {
+                @Override
+                public void onOpen(Connection connection) {
+                    connection.send(message.getBuffer(), message.getLength());
+                    connection.close();
+                }
+
+                @Override
+                public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {}
+            });
+        }
     }
 
     private List<Member> getServers(PairDefinition pair) {

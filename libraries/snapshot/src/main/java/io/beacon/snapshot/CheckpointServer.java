@@ -4,6 +4,7 @@ import io.beacon.cluster.Member;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CheckpointListEncoder;
+import io.beacon.protocol.codec.DeleteCheckpointDecoder;
 import io.beacon.protocol.codec.ListCheckpointsDecoder;
 import io.beacon.protocol.codec.LoadCheckpointDecoder;
 import io.beacon.protocol.codec.StoreCheckpointDecoder;
@@ -95,6 +96,8 @@ public final class CheckpointServer {
                     startStore(connection, Messages.wrapMessage(new StoreCheckpointDecoder(), buffer, offset));
                 case LoadCheckpointDecoder.TEMPLATE_ID ->
                     startLoad(connection, Messages.wrapMessage(new LoadCheckpointDecoder(), buffer, offset));
+                case DeleteCheckpointDecoder.TEMPLATE_ID ->
+                    deleteCheckpoint(Messages.wrapMessage(new DeleteCheckpointDecoder(), buffer, offset));
                 default -> {
                     LOG.warn("closing connection after an unexpected message: templateId={}", templateId);
                     connection.close();
@@ -118,6 +121,15 @@ public final class CheckpointServer {
                 group.next().appliedSequence(id.appliedSequence()).outcomeSequence(id.outcomeSequence());
             }
             connection.send(message.getBuffer(), message.getLength());
+        }
+
+        private void deleteCheckpoint(DeleteCheckpointDecoder request) {
+            for (CheckpointId id : List.copyOf(resources.directory().getCheckpoints(request.pairId()))) {
+                if (id.appliedSequence() == request.appliedSequence()) {
+                    LOG.warn("deleting a checkpoint of lost entries: {}", id);
+                    resources.directory().deleteCheckpoint(id);
+                }
+            }
         }
 
         private void startStore(Connection connection, StoreCheckpointDecoder request) {

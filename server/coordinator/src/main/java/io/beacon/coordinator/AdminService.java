@@ -123,6 +123,18 @@ public final class AdminService {
         return result;
     }
 
+    /** Lets the stopped pairs continue from what the journal holds. */
+    public CompletableFuture<Acknowledgement> acceptJournalLoss() {
+        Leader leader = requireLeader();
+        List<String> losses = context.losses.describeLosses();
+        if (losses.isEmpty()) {
+            throw createConflict("no node has reported lost entries");
+        }
+        CompletableFuture<Acknowledgement> result = leader.requests.addRequest(STORE);
+        leader.lossAcceptance.accept(createAcknowledger(result, "the loss is accepted:\n" + String.join("\n", losses)));
+        return result;
+    }
+
     public CompletableFuture<Acknowledgement> setTradingStatus(int pairId, TradingStatus status) {
         Leader leader = requireLeader();
         PairView pair = requirePair(pairId);

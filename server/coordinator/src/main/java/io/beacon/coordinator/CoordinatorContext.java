@@ -17,6 +17,7 @@ final class CoordinatorContext {
     final FailureDetector failures;
     final GatewayReachability reachability;
     final LoadReports loadReports;
+    final JournalLosses losses;
     final MigrationLog migrations;
     final TrafficLog traffic;
     final Instructions instructions = new Instructions();
@@ -36,7 +37,8 @@ final class CoordinatorContext {
         view = new ClusterView(fileCatalog, settings.policy());
         failures = new FailureDetector(view, clock, settings);
         reachability = new GatewayReachability(view, failures, clock);
-        loadReports = new LoadReports(view, clock);
+        losses = new JournalLosses(view, clock);
+        loadReports = new LoadReports(view, clock, losses);
         migrations = new MigrationLog(view, clock, settings.migrationHistoryCount());
         traffic = new TrafficLog(this);
     }

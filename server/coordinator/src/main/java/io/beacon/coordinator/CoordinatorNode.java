@@ -75,6 +75,7 @@ public final class CoordinatorNode {
                     @Override
                     public void onHeartbeat() {
                         actingLeader.broadcastStatus(Objects.requireNonNull(coordinators), leader != null);
+                        context.losses.broadcastAcceptance(coordinators);
                     }
 
                     @Override

@@ -32,7 +32,8 @@ final class Instructions {
         message.beginMessage(new TakeOverPairEncoder())
                 .pairId(pair.getId())
                 .observedEpoch(pair.highestEpoch)
-                .observedSequence(pair.highestAppliedSequence);
+                .observedSequence(pair.newestEntry.sequence())
+                .observedTimestampNanos(pair.newestEntry.timestampNanos());
         sendMessage(partition, NO_PAYLOAD);
     }
 
@@ -56,11 +57,16 @@ final class Instructions {
 
     /** Returns false, and sends nothing, if the copy was released within the repeat interval. */
     boolean sendRelease(PairCopy copy, RunClock clock) {
+        return sendRelease(copy, copy.pair.highestEpoch, clock);
+    }
+
+    /** Also releases an owner whose epoch is below endEpoch. */
+    boolean sendRelease(PairCopy copy, long endEpoch, RunClock clock) {
         if (!clock.hasElapsed(copy.releaseSentNanos, REPEAT_INTERVAL_MILLIS)) {
             return false;
         }
         copy.releaseSentNanos = clock.getNanos();
-        message.beginMessage(new ReleasePairEncoder()).pairId(copy.pair.getId()).observedEpoch(copy.pair.highestEpoch);
+        message.beginMessage(new ReleasePairEncoder()).pairId(copy.pair.getId()).observedEpoch(endEpoch);
         sendMessage(copy.partition, NO_PAYLOAD);
         return true;
     }

@@ -2,6 +2,7 @@ package io.beacon.coordinator;
 
 import io.beacon.runtime.CoordinatorStore;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** One term of leadership: the stored records, and the loop that reconciles the cluster with them. */
 final class Leader {
@@ -15,6 +16,9 @@ final class Leader {
     final TradingStatusChanges tradingStatuses;
     final AccountCancellations cancellations;
     final PendingRequests requests;
+
+    /** Stores and applies an acceptance of all lost entries, then runs its argument. */
+    final Consumer<Runnable> lossAcceptance;
 
     private final CoordinatorContext context;
     private final RunClock clock;
@@ -37,6 +41,7 @@ final class Leader {
         tradingStatuses = new TradingStatusChanges(context);
         cancellations = new AccountCancellations(context, control, catalogs);
         requests = new PendingRequests(clock);
+        lossAcceptance = context.losses.openAcceptanceRecord(store, records);
     }
 
     void reconcileCluster() {

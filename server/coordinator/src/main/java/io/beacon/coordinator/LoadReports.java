@@ -15,10 +15,12 @@ final class LoadReports {
 
     private final ClusterView view;
     private final RunClock clock;
+    private final JournalLosses losses;
     private long tradingNanos = RunClock.NEVER;
     private boolean joinedRunningCluster;
 
-    LoadReports(ClusterView view, RunClock clock) {
+    LoadReports(ClusterView view, RunClock clock, JournalLosses losses) {
+        this.losses = losses;
         this.view = view;
         this.clock = clock;
     }
@@ -45,6 +47,7 @@ final class LoadReports {
             if (pair != null) {
                 changed |= applyRow(getCopy(pair, partition), row, nowNanos);
                 pair.detectTakeover(clock);
+                losses.recordCommittedEntry(row.pairId(), row.entrySequence(), row.entryTimestampNanos());
             }
         }
         for (int index = partition.copies.size() - 1; index >= 0; index--) {
@@ -97,11 +100,10 @@ final class LoadReports {
         copy.commitStallNanos = row.commitStallNanos();
         copy.restingOrderCount = row.restingOrderCount();
         copy.sizeBytes = row.sizeBytes();
-        copy.lostEntryCount = row.lostEntryCount();
 
         PairView pair = copy.pair;
         pair.highestEpoch = Math.max(pair.highestEpoch, copy.epoch);
-        pair.highestAppliedSequence = Math.max(pair.highestAppliedSequence, copy.appliedSequence);
+
         if (copy.role == PairRole.OWNER && copy.epoch == pair.highestEpoch) {
             pair.lastOwner = copy;
         }

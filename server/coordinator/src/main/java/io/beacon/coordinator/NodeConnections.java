@@ -8,10 +8,13 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.CatalogUpdateDecoder;
 import io.beacon.protocol.codec.CatalogUpdateEncoder;
+import io.beacon.protocol.codec.CommittedEntryDecoder;
 import io.beacon.protocol.codec.EntryAppliedDecoder;
 import io.beacon.protocol.codec.GatewayTrafficDecoder;
 import io.beacon.protocol.codec.LeaderContact;
 import io.beacon.protocol.codec.LeaderStatusDecoder;
+import io.beacon.protocol.codec.LossAcceptedDecoder;
+import io.beacon.protocol.codec.LossEvidenceDecoder;
 import io.beacon.protocol.codec.MigrationStatusDecoder;
 import io.beacon.protocol.codec.NodeHeartbeatDecoder;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
@@ -130,6 +133,9 @@ final class NodeConnections {
                 case LeaderStatusDecoder.TEMPLATE_ID ->
                     onLeaderStatus(Messages.wrapMessage(new LeaderStatusDecoder(), buffer, offset)
                             .contact());
+                case LossEvidenceDecoder.TEMPLATE_ID,
+                        LossAcceptedDecoder.TEMPLATE_ID,
+                        CommittedEntryDecoder.TEMPLATE_ID -> context.losses.onMessage(connection, buffer, offset);
                 case PingEncoder.TEMPLATE_ID -> pingOutstanding = false;
                 default -> {} // From a newer version.
             }
@@ -137,6 +143,7 @@ final class NodeConnections {
 
         @Override
         public void onClose(Connection connection) {
+            context.losses.removeReporter(connection);
             if (node == null) {
                 return;
             }

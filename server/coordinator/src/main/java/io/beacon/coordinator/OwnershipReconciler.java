@@ -67,6 +67,11 @@ final class OwnershipReconciler {
     }
 
     private void reconcilePair(PairView pair) {
+        if (context.losses.findStopReason(pair) != null) {
+            recoveries.remove(pair.getId());
+            pair.copies.forEach(copy -> context.instructions.sendRelease(copy, pair.highestEpoch + 1, clock));
+            return;
+        }
         PairCopy owner = failures.findOwner(pair);
         Recovery recovery = recoveries.get(pair.getId());
         boolean working = owner != null && !owner.partition.cutOffFromGateways && !stalls.isCutOff(owner);
@@ -106,8 +111,7 @@ final class OwnershipReconciler {
         PairCopy stuck = null;
         for (PairCopy copy : pair.copies) {
             if (copy.role == PairRole.TAKING_OVER && failures.isRunning(copy.partition)) {
-                // No other partition could find the entries that the journal has lost.
-                if (copy.lostEntryCount > 0 || !hasTimedOut(pair, recovery, copy.progressNanos)) {
+                if (!hasTimedOut(pair, recovery, copy.progressNanos)) {
                     return true;
                 }
                 stuck = stuck == null || copy.partition == recovery.target ? copy : stuck;

@@ -16,7 +16,6 @@ final class PairCopy {
     long commitStallNanos;
     long restingOrderCount;
     long sizeBytes;
-    long lostEntryCount;
 
     /** The partition's report that last listed this copy. */
     long reportCount;

@@ -4,6 +4,7 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.coordinator.admin.Overview;
 import io.beacon.coordinator.policy.PolicySettings;
 import io.beacon.coordinator.policy.SurgeDetector;
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.PairRole;
 import java.util.ArrayList;
@@ -18,8 +19,8 @@ final class PairView {
     PairDefinition definition;
     /** The highest epoch that was reported or stored. An owner with a lower one is stale. */
     long highestEpoch;
-    /** The highest entry that a partition has reported as applied, and that the journal must therefore hold. */
-    long highestAppliedSequence;
+    /** The highest entry that a node has reported as committed, and that the journal must therefore hold. */
+    EntryMark newestEntry = EntryMark.NONE;
     /** The latest owner's last report, also after it has failed or dropped the pair. */
     @Nullable
     PairCopy lastOwner;

@@ -181,6 +181,10 @@ final class StatusBuilder {
 
     private @Nullable String getUnavailableReason(PairView pair, @Nullable PairCopy owner) {
         int group = pair.definition.journalGroup();
+        String stopReason = context.losses.findStopReason(pair);
+        if (stopReason != null) {
+            return stopReason;
+        }
         if (!failures.hasJournalQuorum(group)) {
             return "journal group " + group + " has fewer than 2 ready replicas";
         }
@@ -190,10 +194,7 @@ final class StatusBuilder {
                     : owner.partition.member.getName() + " cannot commit to journal group " + group;
         }
         PairCopy successor = failures.findRunningCopy(pair, PairRole.TAKING_OVER);
-        if (successor != null && successor.lostEntryCount > 0) {
-            return "journal group " + group + " has lost committed entries, which a checkpoint or a node has seen:"
-                    + " lostEntryCount=" + successor.lostEntryCount + "; see the runbook \"Two lost disks\"";
-        }
+
         if (successor != null) {
             return successor.partition.member.getName() + " is taking over";
         }

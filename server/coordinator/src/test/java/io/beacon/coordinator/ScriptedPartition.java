@@ -193,7 +193,8 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
                     .workUnitCount((long) copy.commandCount)
                     .offeredCommandCount((long) copy.commandCount)
                     .migrationId(0)
-                    .lostEntryCount(0);
+                    .entrySequence(0)
+                    .entryTimestampNanos(0);
         }
         client.broadcast(message.getBuffer(), message.getLength());
     }

@@ -3,11 +3,8 @@ package io.beacon.feed;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
-import io.beacon.cluster.Catalog;
 import io.beacon.cluster.PairDefinition;
-import io.beacon.journal.JournalClient;
 import io.beacon.matching.BookReader;
-import io.beacon.matching.PageAllocator;
 import io.beacon.matching.PairState;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
@@ -16,9 +13,7 @@ import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.Placement;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.Environment;
-import io.beacon.snapshot.CheckpointClient;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,24 +29,6 @@ public final class BookFollower {
         void onTrade(long sequence, long timestampNanos, boolean takerBuys, long price, long quantity);
     }
 
-    /** The links and memory that the followers of one thread share. */
-    public static final class Resources {
-        private final Environment environment;
-        private final Catalog catalog;
-        private final CheckpointClient checkpoints;
-        private final JournalReplayer.Pools pools = new JournalReplayer.Pools();
-        private final Int2ObjectHashMap<JournalClient> journalsByGroup = new Int2ObjectHashMap<>();
-
-        public Resources(Environment environment, Catalog catalog) {
-            this.environment = environment;
-            this.catalog = catalog;
-            checkpoints = new CheckpointClient(
-                    environment,
-                    catalog,
-                    new PageAllocator(environment.getRandom().nextLong()));
-        }
-    }
-
     private static final int SCAN_SLICE_ORDER_COUNT = 1024;
     private static final int SLICE_WORK_BUDGET = 256;
 
@@ -65,12 +42,11 @@ public final class BookFollower {
     private long replacedPrice;
     private long replacedQuantity;
 
-    public BookFollower(Resources resources, PairDefinition pair, Listener listener) {
+    public BookFollower(ReplayResources resources, PairDefinition pair, Listener listener) {
         this.listener = listener;
-        JournalClient journal = resources.journalsByGroup.computeIfAbsent(
-                pair.journalGroup(), group -> new JournalClient(resources.environment, resources.catalog, group));
+
         download = resources.checkpoints.loadCheckpoint(
-                pair, Long.MAX_VALUE, state -> replay = new Replay(journal, state, resources.pools));
+                pair, Long.MAX_VALUE, state -> replay = new Replay(resources, pair, state));
     }
 
     /** Reports about 1,000 changes at most. Returns false if there was nothing to do. */
@@ -94,6 +70,11 @@ public final class BookFollower {
     /** Returns an age such that every entry that was committed longer ago has been reported, or Long.MAX_VALUE. */
     public long computeStalenessNanos() {
         return replay == null || !scanned ? Long.MAX_VALUE : replay.replayer.computeStalenessNanos();
+    }
+
+    /** Returns whether the book derives from lost entries, whose loss an operator has accepted. The caller closes it. */
+    public boolean isObsolete() {
+        return replay != null && replay.replayer.isObsolete();
     }
 
     public boolean isBetweenEntries() {
@@ -162,10 +143,10 @@ public final class BookFollower {
         private final BookReader reader;
         private final JournalReplayer replayer;
 
-        Replay(JournalClient journal, PairState state, JournalReplayer.Pools pools) {
+        Replay(ReplayResources resources, PairDefinition pair, PairState state) {
             this.state = state;
             reader = new BookReader(state);
-            replayer = new JournalReplayer(journal, state.getPairId(), state, pools, this);
+            replayer = new JournalReplayer(resources, pair, state, this);
         }
 
         /** No outcome has the price that a replaced order had, so a replace starts a slice and it is read first. */

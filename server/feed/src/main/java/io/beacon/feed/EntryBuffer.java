@@ -2,21 +2,31 @@ package io.beacon.feed;
 
 import io.beacon.journal.JournalClient;
 import io.beacon.journal.LogReader;
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.RecordQueue;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /** Reads a pair's committed entries into a queue, and stops reading while it is full. */
-final class EntryBuffer {
+final class EntryBuffer implements LogReader.Listener {
     private final RecordQueue entries;
     private final int maxEntryCount;
+    private final Consumer<EntryMark> onLost;
     private final LogReader reader;
     private boolean paused;
 
-    /** entries is empty, and its next sequence is the first to read. */
-    EntryBuffer(JournalClient journal, int pairId, RecordQueue entries, int maxEntryCount) {
+    /** entries is empty, and its next sequence follows predecessor. onLost receives an entry that the journal denies. */
+    EntryBuffer(
+            JournalClient journal,
+            int pairId,
+            EntryMark predecessor,
+            RecordQueue entries,
+            int maxEntryCount,
+            Consumer<EntryMark> onLost) {
         this.entries = entries;
         this.maxEntryCount = maxEntryCount;
-        reader = journal.read(pairId, entries.getNextSequence(), this::appendEntries);
+        this.onLost = onLost;
+        reader = journal.read(pairId, predecessor, this);
     }
 
     /** Returns the end of the log as far as a replica has reported it, or -1. */
@@ -39,7 +49,13 @@ final class EntryBuffer {
         entries.reset(1);
     }
 
-    private void appendEntries(long firstSequence, DirectBuffer buffer, int offset, int entryCount) {
+    @Override
+    public void onEntryLost(EntryMark entry) {
+        onLost.accept(entry);
+    }
+
+    @Override
+    public void onEntries(long firstSequence, DirectBuffer buffer, int offset, int entryCount) {
         if (firstSequence != entries.getNextSequence()) {
             throw new IllegalStateException("journal entries are not consecutive: expectedSequence="
                     + entries.getNextSequence() + ", firstSequence=" + firstSequence);

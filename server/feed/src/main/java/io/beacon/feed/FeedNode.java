@@ -42,10 +42,12 @@ public final class FeedNode {
     /** Reads the index of the stored outcomes, then subscribes and accepts connections. */
     public void start() {
         long incarnation = environment.getRandom().nextLong(1, Long.MAX_VALUE);
+        CoordinatorEvents events = new CoordinatorEvents();
         CoordinatorClient coordinators =
-                new CoordinatorClient(environment, initialCatalog, member, incarnation, new CoordinatorEvents());
+                new CoordinatorClient(environment, initialCatalog, member, incarnation, events);
+        events.coordinators = coordinators;
         OutcomeStore store = new OutcomeStore(environment, settings);
-        store.getLog().openSegments(() -> {
+        store.getLog().openSegments(apiKeys.computeClusterFingerprint(), () -> {
             services = new Services(store, coordinators.getCatalog());
             coordinators.sendHeartbeat();
         });
@@ -72,9 +74,11 @@ public final class FeedNode {
 
         private Services(OutcomeStore store, Catalog catalog) {
             this.store = store;
-            regenerator = new Regenerator(environment, catalog, settings, store);
+            ReplayResources resources = new ReplayResources(environment, catalog, member);
+            regenerator = new Regenerator(environment, resources, settings, store);
             isPinned = regenerator::isPinned;
-            streams = new PairStreams(environment, catalog, member, store, regenerator);
+            streams = new PairStreams(
+                    environment, catalog, member, store, regenerator, resources, this::disconnectReaders);
             subscribers = new SubscriberServer(environment, streams, apiKeys, settings.maxSubscriberCount());
             environment.addPoller(this::poll);
             environment.scheduleRepeating(
@@ -84,6 +88,12 @@ public final class FeedNode {
                     ConnectionKind.INTERNAL,
                     () -> new RecoveryConnection(streams, gateways));
             environment.listen(member.getClientAddress(), ConnectionKind.CLIENT, subscribers::createHandler);
+        }
+
+        /** A gateway's reads may hold lost outcomes; it repeats them on its next connection. */
+        private void disconnectReaders(int pairId) {
+            subscribers.disconnectAfterLoss(pairId);
+            List.copyOf(gateways).forEach(RecoveryConnection::close);
         }
 
         /** Readers run between the producers and the eviction, so that they see each new block at least once. */
@@ -100,6 +110,15 @@ public final class FeedNode {
     }
 
     private final class CoordinatorEvents implements CoordinatorClient.Listener {
+        private @Nullable CoordinatorClient coordinators;
+
+        @Override
+        public void onHeartbeat() {
+            if (services != null && coordinators != null) {
+                services.streams.broadcastUnverifiedEntries(coordinators);
+            }
+        }
+
         @Override
         public void onCatalog(Catalog catalog) {
             catalogListener.accept(catalog);
@@ -116,7 +135,7 @@ public final class FeedNode {
 
         @Override
         public @Nullable String getNotReadyReason() {
-            return services == null ? "reading the index of the stored outcomes" : null;
+            return services == null ? "reading the index of the stored outcomes" : services.streams.getNotReadyReason();
         }
     }
 }

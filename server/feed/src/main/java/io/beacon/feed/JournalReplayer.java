@@ -3,12 +3,13 @@ package io.beacon.feed;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
-import io.beacon.journal.JournalClient;
+import io.beacon.cluster.PairDefinition;
 import io.beacon.matching.PairState;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.runtime.Environment;
 import org.agrona.DirectBuffer;
 
 /**
@@ -47,16 +48,30 @@ final class JournalReplayer {
     private final EpochEntryDecoder epochDecoder = new EpochEntryDecoder();
     private int partitionId;
     private long epoch;
+    private Environment.Cancellable lossReport = () -> {};
+    private boolean obsolete;
 
     /** Takes ownership of state, and continues after its last entry. */
-    JournalReplayer(JournalClient journal, int pairId, PairState state, Pools pools, OutcomeSink sink) {
+    JournalReplayer(ReplayResources resources, PairDefinition pair, PairState state, OutcomeSink sink) {
+        Pools pools = resources.pools;
         this.state = state;
         this.sink = sink;
         partitionId = state.getOwnerPartitionId();
         epoch = state.getEpoch();
         entries = new RecordQueue(pools.entries, state.getAppliedSequence() + 1);
         outcomes = new RecordQueue(pools.outcomes, state.getOutcomeSequence() + 1);
-        reader = new EntryBuffer(journal, pairId, entries, MAX_BUFFERED_ENTRY_COUNT);
+        reader = new EntryBuffer(
+                resources.getJournal(pair),
+                pair.pairId(),
+                state.getLastEntryMark(),
+                entries,
+                MAX_BUFFERED_ENTRY_COUNT,
+                entry -> lossReport = resources.reportLostState(pair, entry, () -> obsolete = true));
+    }
+
+    /** Returns whether the state derives from lost entries, whose loss an operator has accepted. The caller closes it. */
+    boolean isObsolete() {
+        return obsolete;
     }
 
     PairState getState() {
@@ -100,6 +115,7 @@ final class JournalReplayer {
     }
 
     void close() {
+        lossReport.cancel();
         reader.close();
         state.close();
         outcomes.reset(1);

@@ -1,5 +1,6 @@
 package io.beacon.feed;
 
+import io.beacon.protocol.EntryMark;
 import io.beacon.runtime.Environment;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -7,6 +8,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +85,35 @@ final class OutcomeStore {
             location = index.findLocation(location.getEndSequence());
         }
         return first != null;
+    }
+
+    /** Passes the entry of the pair's last intact stored outcome, or NONE, and whether its block is foreign. */
+    void readLastEntry(int pairId, BiConsumer<EntryMark, Boolean> onRead) {
+        StreamIndex index = getIndex(pairId);
+        BlockLocation location = index.truncateToStoredOutcomes();
+        if (location == null) {
+            onRead.accept(EntryMark.NONE, false);
+            return;
+        }
+        Block block = acquireBlock();
+        log.readBlock(location, block, failure -> {
+            onBlockRead(index, location, block, failure);
+            if (failure == null) {
+                int offset = block.getOffset(block.getEndSequence() - 1);
+                onRead.accept(EntryMark.readOutcomeMark(block.outcomes, offset), log.isForeign(location));
+            } else {
+                readLastEntry(pairId, onRead);
+            }
+        });
+    }
+
+    /** Durably discards all outcomes of a pair, which must have no open block, then runs onDiscarded. */
+    void discardOutcomes(int pairId, Runnable onDiscarded) {
+        log.discardBlocks(pairId, () -> {
+            cachedBlocks.removeIf(block -> block.pairId == pairId);
+            getIndex(pairId).clear();
+            onDiscarded.run();
+        });
     }
 
     /** Evicts the least recently used blocks that are not pinned. Pinned blocks may exceed cacheBlockCount. */

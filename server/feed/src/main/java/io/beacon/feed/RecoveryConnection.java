@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,11 @@ final class RecoveryConnection implements ConnectionHandler {
         }
     }
 
+    void close() {
+        openConnections.remove(this);
+        Objects.requireNonNull(connection).close();
+    }
+
     /** Returns true if a read made progress. */
     boolean poll() {
         activateReads();
@@ -94,6 +100,7 @@ final class RecoveryConnection implements ConnectionHandler {
                 stepCount++;
                 continue;
             }
+            active.read().lastEntry = active.stream().getLastEntry();
             RecoveryRead.Progress progress = active.read().runStep(active.stream());
             if (progress == RecoveryRead.Progress.FINISHED) {
                 readsByRequestId.remove(active.read().requestId);

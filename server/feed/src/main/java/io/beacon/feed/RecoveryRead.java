@@ -1,5 +1,6 @@
 package io.beacon.feed;
 
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.OutcomeBatchEncoder;
 import io.beacon.runtime.Connection;
@@ -19,6 +20,9 @@ abstract class RecoveryRead {
     final int requestId;
     /** The gateway has the selected outcomes up to this sequence. */
     long cursor;
+
+    /** An entry at or after that of every outcome that can be sent. */
+    EntryMark lastEntry = EntryMark.NONE;
 
     private final Connection connection;
     private final MessageBuffer message;
@@ -48,6 +52,8 @@ abstract class RecoveryRead {
                 .epoch(epoch)
                 .previousCursor(cursor)
                 .cursor(newCursor)
+                .entrySequence(lastEntry.sequence())
+                .entryTimestampNanos(lastEntry.timestampNanos())
                 .creditLimit(0)
                 .refusalPermille(0);
         connection.send(message.getBuffer(), message.getLength(), outcomes, offset, length);

@@ -3,10 +3,8 @@ package io.beacon.feed;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
 import io.beacon.cluster.PairDefinition;
-import io.beacon.journal.JournalClient;
 import io.beacon.matching.PairState;
 import io.beacon.runtime.Environment;
-import io.beacon.snapshot.CheckpointClient;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -61,14 +59,9 @@ final class Regeneration {
     }
 
     /** Loads the newest checkpoint before outcome sequence. */
-    void start(
-            PairDefinition pair,
-            long sequence,
-            CheckpointClient checkpoints,
-            JournalClient journal,
-            JournalReplayer.Pools pools) {
+    void start(PairDefinition pair, long sequence, ReplayResources resources) {
         horizonSequence = sequence;
-        download = checkpoints.loadCheckpoint(pair, sequence - 1, (PairState state) -> {
+        download = resources.checkpoints.loadCheckpoint(pair, sequence - 1, (PairState state) -> {
             LOG.info(
                     "regenerating outcomes: pairId={}, neededSequence={}, checkpointOutcomeSequence={}",
                     pairId,
@@ -79,7 +72,7 @@ final class Regeneration {
             firstPinnedSequence = checkpointSequence + 1;
             lastSliceSequence = firstPinnedSequence;
             neededSequence = Math.max(neededSequence, checkpointSequence + 1);
-            replayer = new JournalReplayer(journal, pairId, state, pools, this::storeOutcomes);
+            replayer = new JournalReplayer(resources, pair, state, this::storeOutcomes);
             progressNanos = environment.getMonotonicNanos();
         });
     }
@@ -95,6 +88,10 @@ final class Regeneration {
     /** Returns the lowest sequence from which every outcome is pinned or still to be replayed. */
     long getFirstReadableSequence() {
         return Math.min(Math.max(firstPinnedSequence, firstStoredSequence), replayedSequence + 1);
+    }
+
+    boolean isObsolete() {
+        return replayer != null && replayer.isObsolete();
     }
 
     boolean isLoading() {

@@ -1,16 +1,11 @@
 package io.beacon.feed;
 
-import io.beacon.cluster.Catalog;
 import io.beacon.cluster.PairDefinition;
-import io.beacon.journal.JournalClient;
-import io.beacon.matching.PageAllocator;
 import io.beacon.runtime.Environment;
-import io.beacon.snapshot.CheckpointClient;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,25 +25,22 @@ final class Regenerator {
     private record Backfill(PairDefinition pair, long sequence) {}
 
     private final Environment environment;
-    private final Catalog catalog;
+
     private final FeedSettings settings;
     private final OutcomeStore store;
-    private final CheckpointClient checkpoints;
-    private final JournalReplayer.Pools pools = new JournalReplayer.Pools();
-    private final Int2ObjectHashMap<JournalClient> journalsByGroup = new Int2ObjectHashMap<>();
+    private final ReplayResources resources;
     private final List<Regeneration> regenerations = new ArrayList<>();
     private final ArrayDeque<Backfill> backfills = new ArrayDeque<>();
     private int nextIndex;
     private boolean hasNewRequest;
     private boolean slotRetryScheduled;
 
-    Regenerator(Environment environment, Catalog catalog, FeedSettings settings, OutcomeStore store) {
+    Regenerator(Environment environment, ReplayResources resources, FeedSettings settings, OutcomeStore store) {
         this.environment = environment;
-        this.catalog = catalog;
+        this.resources = resources;
         this.settings = settings;
         this.store = store;
-        checkpoints = new CheckpointClient(
-                environment, catalog, new PageAllocator(environment.getRandom().nextLong()));
+
         environment.scheduleRepeating(UNUSED_TIMEOUT_NANOS, this::closeUnusedRegenerations);
     }
 
@@ -106,6 +98,16 @@ final class Regenerator {
         }
     }
 
+    /** Ends the pair's regenerations and backfills. */
+    void cancelRegenerations(int pairId) {
+        backfills.removeIf(backfill -> backfill.pair().pairId() == pairId);
+        for (int i = regenerations.size() - 1; i >= 0; i--) {
+            if (regenerations.get(i).getPairId() == pairId) {
+                regenerations.remove(i).close();
+            }
+        }
+    }
+
     /** Returns true if it did work. */
     boolean poll() {
         hasNewRequest = false;
@@ -115,6 +117,10 @@ final class Regenerator {
         for (int i = 0; i < regenerations.size(); i++) {
             nextIndex = (nextIndex + 1) % regenerations.size();
             Regeneration regeneration = regenerations.get(nextIndex);
+            if (regeneration.isObsolete()) {
+                regenerations.remove(nextIndex).close();
+                return true;
+            }
             if (regeneration.replaySlice(maxWorkBudget)) {
                 return true;
             }
@@ -154,12 +160,11 @@ final class Regenerator {
         }
         int maxCount = settings.maxRegenerationCount() * (pattern.isUrgent() ? 2 : 1);
         if (freeSlot(maxCount, false) || freeSlot(maxCount, true)) {
-            JournalClient journal = journalsByGroup.computeIfAbsent(
-                    pair.journalGroup(), group -> new JournalClient(environment, catalog, group));
+
             Regeneration regeneration =
                     new Regeneration(environment, store, pair.pairId(), settings.regenerationReadAheadCount());
             regeneration.extendTarget(neededSequence, pattern);
-            regeneration.start(pair, lastSequence, checkpoints, journal, pools);
+            regeneration.start(pair, lastSequence, resources);
             regenerations.add(regeneration);
         } else if (!slotRetryScheduled) {
             // No event marks the end of a reservation. The timer causes a poll, in which the reader asks again.

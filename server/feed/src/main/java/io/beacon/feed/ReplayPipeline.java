@@ -6,6 +6,7 @@ import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import io.beacon.journal.JournalClient;
 import io.beacon.matching.PageAllocator;
 import io.beacon.matching.PairState;
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
@@ -63,7 +64,7 @@ final class ReplayPipeline {
         for (int count = 0; count < MAX_BATCH_COUNT; count++) {
             freeBatches.push(new Batch());
         }
-        reader = new EntryBuffer(journal, pairId, entries, MAX_BUFFERED_ENTRY_COUNT);
+        reader = new EntryBuffer(journal, pairId, EntryMark.NONE, entries, MAX_BUFFERED_ENTRY_COUNT, entry -> {});
     }
 
     /** Returns the end of the log as far as a replica has reported it, or -1. */

@@ -19,7 +19,7 @@ final class SegmentFiles {
     /** Bounds the size of an index, and of the in-memory index, when blocks are small. */
     static final int MAX_BLOCK_COUNT = 1 << 16;
 
-    private static final String DIRECTORY = "outcomes";
+    static final String DIRECTORY = "outcomes";
     private static final Pattern FILE_NAME = Pattern.compile("(\\d{12})\\.(segment|index)");
     /** The ASCII bytes "BFIX". */
     private static final int INDEX_MAGIC = 0x58494642;

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +42,7 @@ final class SegmentLog {
     private final Worker readWorker;
     private final BlockCodec encoder = new BlockCodec();
     private final SegmentReader reader;
+    private final StoreMarkers markers = new StoreMarkers();
     private final ArrayDeque<Block> queuedBlocks = new ArrayDeque<>();
     private final ArrayDeque<WriteBatch> freeBatches = new ArrayDeque<>();
     private final ArrayDeque<Long> segmentNumbers = new ArrayDeque<>();
@@ -62,16 +64,20 @@ final class SegmentLog {
     }
 
     /** Reports the blocks of earlier processes to the listener, then runs onOpened. */
-    void openSegments(Runnable onOpened) {
+    void openSegments(String clusterFingerprint, Runnable onOpened) {
         Disk disk = environment.getDisk();
         List<Long> found = new ArrayList<>();
-        writeWorker.submit(() -> found.addAll(SegmentFiles.listSegments(disk)), failure -> {
+        Worker.Task listFiles = () -> {
+            found.addAll(SegmentFiles.listSegments(disk));
+            markers.openMarkers(disk, found, clusterFingerprint);
+        };
+        writeWorker.submit(listFiles, failure -> {
             logFailure("cannot list segments", failure);
             segmentNumbers.addAll(found);
             found.forEach(this::loadLocations);
             // Tasks complete in submission order, so this completion follows those of all segments.
             writeWorker.submit(() -> {}, unused -> {
-                writer = new SegmentWriter(disk, settings, found.isEmpty() ? 1 : segmentNumbers.getLast() + 1);
+                writer = new SegmentWriter(disk, settings, markers.getNextSegmentNumber());
                 onOpened.run();
             });
         });
@@ -115,11 +121,34 @@ final class SegmentLog {
         readWorker.submit(() -> reader.readBlock(location, block), completion);
     }
 
+    boolean isForeign(BlockLocation location) {
+        return markers.isForeign(location);
+    }
+
+    /** Durably discards the pair's blocks, then runs onDiscarded. The caller writes none of that pair meanwhile. */
+    void discardBlocks(int pairId, Runnable onDiscarded) {
+        queuedBlocks.stream().filter(block -> block.pairId == pairId).forEach(listener::onBlockReleased);
+        queuedBlocks.removeIf(block -> block.pairId == pairId);
+        SegmentWriter segmentWriter = Objects.requireNonNull(writer);
+        // The marker follows the submitted batches through both workers.
+        encodeWorker.submit(
+                () -> {},
+                unused -> writeWorker.submit(() -> segmentWriter.discardBlocks(pairId), failure -> {
+                    logFailure("cannot discard the outcomes of pairId=" + pairId, failure);
+                    if (failure == null) {
+                        onDiscarded.run();
+                    } else {
+                        environment.schedule(RETRY_NANOS, () -> discardBlocks(pairId, onDiscarded));
+                    }
+                }));
+    }
+
     private void loadLocations(long segmentNumber) {
         Disk disk = environment.getDisk();
         List<BlockLocation> locations = new ArrayList<>();
         writeWorker.submit(() -> locations.addAll(SegmentFiles.readLocations(disk, segmentNumber)), failure -> {
             logFailure("cannot read segmentNumber=" + segmentNumber, failure);
+            locations.removeIf(markers::isDiscarded);
             locations.forEach(listener::onLocation);
         });
     }

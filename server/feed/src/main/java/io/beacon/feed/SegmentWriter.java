@@ -49,6 +49,11 @@ final class SegmentWriter {
         }
     }
 
+    /** Durably discards the pair's blocks that have been written so far. */
+    void discardBlocks(int pairId) throws IOException {
+        StoreMarkers.writeDiscard(disk, pairId, segmentNumber, position);
+    }
+
     private DiskFile openSegment() throws IOException {
         long freeBytes = disk.getFreeBytes();
         if (freeBytes < settings.minFreeBytes()) {

@@ -22,6 +22,19 @@ final class StreamIndex {
         lastSequence = Math.max(lastSequence, sequence);
     }
 
+    /** Returns the last block on disk, and forgets that any later outcome was published. */
+    @Nullable
+    BlockLocation truncateToStoredOutcomes() {
+        lastSequence = runs.isEmpty() ? 0 : runs.lastEntry().getValue().getEndSequence() - 1;
+        return findLocation(lastSequence);
+    }
+
+    void clear() {
+        blocks.clear();
+        runs.clear();
+        lastSequence = 0;
+    }
+
     @Nullable
     Block findBlock(long sequence) {
         Map.Entry<Long, Block> entry = blocks.floorEntry(sequence);

@@ -152,6 +152,16 @@ final class SubscriberConnection implements ConnectionHandler {
         }
     }
 
+    /** The pair will reuse sequence numbers, so a subscriber must not continue from its position. */
+    void disconnectAfterLoss(int pairId) {
+        if (subscriptions.stream().anyMatch(subscription -> subscription.pairId == pairId)) {
+            disconnect(
+                    DisconnectReason.UNAVAILABLE,
+                    false,
+                    "the journal has lost entries whose outcomes were published: pairId=" + pairId);
+        }
+    }
+
     void disconnectIfRevoked() {
         if (identity != null
                 && server.streams

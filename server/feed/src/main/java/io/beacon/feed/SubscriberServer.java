@@ -48,6 +48,10 @@ final class SubscriberServer {
         connections.remove(connection);
     }
 
+    void disconnectAfterLoss(int pairId) {
+        connections.forEach(connection -> connection.disconnectAfterLoss(pairId));
+    }
+
     void disconnectRevokedKeys() {
         connections.forEach(SubscriberConnection::disconnectIfRevoked);
     }

@@ -4,9 +4,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.LoadCheckpointDecoder;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -34,18 +36,26 @@ class FeedStorageTest {
     }
 
     @Test
-    void shouldServeFromDiskAfterRestartWithoutJournal() {
+    void shouldServeFromDiskAfterRestartWithoutReplay() {
         fixture.startFeed();
         addTwoEpochs();
         fixture.runMillis(300);
-        fixture.journals.forEach(SimulatedProcess::kill);
         fixture.expireOwnerRetention();
+        IntSummaryStatistics requestedEntryCounts = new IntSummaryStatistics();
+        fixture.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
+            if (sender == fixture.feedProcess
+                    && Messages.getTemplateId(buffer, offset) == JournalReadDecoder.TEMPLATE_ID) {
+                requestedEntryCounts.accept(Messages.wrapMessage(new JournalReadDecoder(), buffer, offset)
+                        .maxEntryCount());
+            }
+        });
 
         for (int restart = 0; restart < 2; restart++) {
             fixture.feedProcess.kill();
             fixture.startFeed();
             fixture.assertServesFrom(1);
         }
+        assertThat(requestedEntryCounts.getMax()).isEqualTo(1);
     }
 
     @ParameterizedTest

@@ -69,7 +69,7 @@ class RegenerationWorkTest {
 
         runResumes(List.of(new Resume(2, deliveredCount, 50)));
 
-        assertThat(firstReadEntrySequence).isEqualTo(checkpointEntrySequence + 1);
+        assertThat(firstReadEntrySequence).isEqualTo(checkpointEntrySequence);
         assertThat(replayCount).isBetween(1, CHAIN_REPLAY_COUNT + 2);
     }
 

@@ -9,6 +9,7 @@ import io.beacon.journal.JournalClient;
 import io.beacon.journal.LogWriter;
 import io.beacon.matching.PageAllocator;
 import io.beacon.matching.PairState;
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.ConsumerHelloDecoder;
@@ -59,10 +60,9 @@ final class TestPartition implements LogWriter.Listener {
         PairState state = new PairState(pair.pairId(), new PageAllocator());
         // The labels are this owner's own, so that the tests compare them with those that a replay derives.
         replayer = new JournalReplayer(
-                journal,
-                pair.pairId(),
+                new ReplayResources(environment, catalog, member),
+                pair,
                 state,
-                new JournalReplayer.Pools(),
                 (unusedPartitionId, unusedEpoch, firstSequence, buffer, offset, count) -> {
                     for (int i = 0; i < count; i++) {
                         outcomes.add(Emitted.copyOutcome(member.index(), epoch, buffer, offset + i * OUTCOME_LENGTH));
@@ -169,6 +169,10 @@ final class TestPartition implements LogWriter.Listener {
                 new OutcomeEncoder().wrap(payload, count * OUTCOME_LENGTH).quantity(-1);
             }
         }
+        EntryMark entry = cursor + count == 0
+                ? EntryMark.NONE
+                : EntryMark.readOutcomeMark(
+                        new UnsafeBuffer(outcomes.get((int) cursor + count - 1).bytes()), 0);
         message.beginMessage(new OutcomeBatchEncoder())
                 .pairId(pair.pairId())
                 .subscriptionId(subscriptionId)
@@ -176,6 +180,8 @@ final class TestPartition implements LogWriter.Listener {
                 .epoch(batchEpoch)
                 .previousCursor(cursor)
                 .cursor(cursor + count)
+                .entrySequence(entry.sequence())
+                .entryTimestampNanos(entry.timestampNanos())
                 .creditLimit(0)
                 .refusalPermille(0);
         feed.send(message.getBuffer(), message.getLength(), payload, 0, count * OUTCOME_LENGTH);

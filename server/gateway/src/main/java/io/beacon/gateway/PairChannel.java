@@ -9,6 +9,7 @@ import io.beacon.cluster.PairSubscription;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
@@ -161,6 +162,19 @@ final class PairChannel implements PairSubscription.Listener {
         }
         firstUnsent = window.peekFirst();
         router.scheduleFlush(this);
+    }
+
+    /** The sessions' fences and acknowledged commands may be lost, so they log in again, and nothing is resent. */
+    @Override
+    public void onCursorLost() {
+        for (Session session : resources.sessionTable().copySessions()) {
+            if (session.usesPair(pairId)) {
+                session.disconnect(DisconnectReason.UNAVAILABLE, "the journal has lost entries: pairId=" + pairId);
+            }
+        }
+        while (!window.isEmpty()) {
+            resources.slotPool().releaseSlot(removeFromWindow(null));
+        }
     }
 
     @Override

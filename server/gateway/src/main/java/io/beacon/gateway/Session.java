@@ -94,6 +94,10 @@ public final class Session {
         return state == State.CLOSED;
     }
 
+    boolean usesPair(int pairId) {
+        return pairsById.containsKey(pairId);
+    }
+
     long getBufferedBytes() {
         if (isClosed()) {
             return 0;

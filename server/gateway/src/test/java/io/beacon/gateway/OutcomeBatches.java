@@ -29,6 +29,8 @@ final class OutcomeBatches {
             }
         }
         message.beginMessage(new OutcomeBatchEncoder())
+                .entrySequence(0)
+                .entryTimestampNanos(0)
                 .pairId(pair.pairId)
                 .subscriptionId(subscriptionId)
                 .partitionId(pair.ownerPartitionId)

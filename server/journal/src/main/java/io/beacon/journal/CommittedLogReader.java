@@ -3,15 +3,22 @@ package io.beacon.journal;
 import static io.beacon.cluster.Catalog.JOURNAL_GROUP_SIZE;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
+import io.beacon.protocol.EntryMark;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads from one replica with one outstanding request, and polls the committed sequence of all three to notice when
  * that replica lags or is silent. Replicas send only committed entries, so a late answer is as good as any other.
+ *
+ * <p>A journal that has lost entries reuses their sequences. So the first request to a replica, and the first after a
+ * reconnection, includes the last entry that the listener has, and the reader compares the two.
  */
 final class CommittedLogReader implements LogReader {
+    private static final Logger LOG = LoggerFactory.getLogger(CommittedLogReader.class);
     private static final int NO_REQUEST = 0;
     private static final int MIN_TIMEOUT_TICKS = 2;
     private static final int MAX_TIMEOUT_TICKS = 40;
@@ -20,12 +27,22 @@ final class CommittedLogReader implements LogReader {
     private final int readerId;
     private final int pairId;
     private final Listener listener;
+    private final int maxEntryCount;
     /** What each replica last reported on its current connection, or -1. */
     private final long[] committedSequences = new long[JOURNAL_GROUP_SIZE];
 
     private final LogFreshness freshness = new LogFreshness();
 
+    /** For each replica, the last nextSequence whose predecessor it lacked while it voted. */
+    private final long[] deniedSequences = new long[JOURNAL_GROUP_SIZE];
+
     private long nextSequence;
+
+    /** The entry before nextSequence, or NONE if there is nothing to compare. */
+    private EntryMark predecessor = EntryMark.NONE;
+
+    private boolean comparing;
+    private boolean predecessorFound = true;
     private long knownCommittedSequence = -1;
     private long knownCommittedSequenceAtTimer = -1;
     private int replicaIndex;
@@ -38,7 +55,14 @@ final class CommittedLogReader implements LogReader {
     private boolean closed;
 
     CommittedLogReader(
-            ReaderChannel channel, int readerId, int pairId, long firstSequence, int replicaIndex, Listener listener) {
+            ReaderChannel channel,
+            int readerId,
+            int pairId,
+            long firstSequence,
+            int replicaIndex,
+            int maxEntryCount,
+            Listener listener) {
+        this.maxEntryCount = maxEntryCount;
         this.channel = channel;
         this.readerId = readerId;
         this.pairId = pairId;
@@ -48,7 +72,11 @@ final class CommittedLogReader implements LogReader {
         Arrays.fill(committedSequences, -1);
     }
 
-    void start() {
+    /** firstPredecessor is the committed entry before firstSequence, or NONE if that is unknown. */
+    void start(EntryMark firstPredecessor) {
+        predecessor = firstPredecessor;
+        comparing = predecessor.sequence() > 0;
+        predecessorFound = !comparing;
         pollReplicas();
         requestEntries();
     }
@@ -66,7 +94,9 @@ final class CommittedLogReader implements LogReader {
 
     @Override
     public long computeStalenessNanos(long appliedSequence) {
-        return freshness.computeStalenessNanos(appliedSequence, channel.getNanos());
+        return closed || !predecessorFound
+                ? Long.MAX_VALUE
+                : freshness.computeStalenessNanos(appliedSequence, channel.getNanos());
     }
 
     @Override
@@ -78,7 +108,7 @@ final class CommittedLogReader implements LogReader {
     void onLinkChange(int changedIndex) {
         committedSequences[changedIndex] = -1;
         if (changedIndex == replicaIndex) {
-            outstandingRequestNumber = NO_REQUEST;
+            abandonRequest();
         }
         pollReplica(changedIndex);
         requestEntries();
@@ -86,8 +116,8 @@ final class CommittedLogReader implements LogReader {
 
     void onTimer() {
         // Some replica reported the next entry as committed a whole interval ago.
-        if (outstandingRequestNumber != NO_REQUEST && knownCommittedSequenceAtTimer >= nextSequence) {
-            if (committedSequences[replicaIndex] < nextSequence) {
+        if (outstandingRequestNumber != NO_REQUEST && knownCommittedSequenceAtTimer >= getRequestSequence()) {
+            if (committedSequences[replicaIndex] < getRequestSequence()) {
                 switchReplica();
             } else if (++waitedTicks >= timeoutTicks) {
                 timeoutTicks = Math.min(2 * timeoutTicks, MAX_TIMEOUT_TICKS);
@@ -110,6 +140,17 @@ final class CommittedLogReader implements LogReader {
         knownCommittedSequence = Math.max(knownCommittedSequence, committedSequence);
     }
 
+    /** Any two voters hold every entry that was committed before they were asked for firstSequence. */
+    void onVoterLogEnd(int sourceIndex, long firstSequence, long lastSequence) {
+        if (firstSequence == nextSequence && lastSequence < predecessor.sequence()) {
+            deniedSequences[sourceIndex] = nextSequence;
+            if (deniedSequences[(sourceIndex + 1) % JOURNAL_GROUP_SIZE] == nextSequence
+                    || deniedSequences[(sourceIndex + 2) % JOURNAL_GROUP_SIZE] == nextSequence) {
+                reportLoss();
+            }
+        }
+    }
+
     void onFailure(int requestNumber) {
         if (requestNumber == outstandingRequestNumber) {
             failureCount++;
@@ -119,18 +160,54 @@ final class CommittedLogReader implements LogReader {
     }
 
     void onEntries(int requestNumber, long firstSequence, DirectBuffer entries, int offset, int entryCount) {
+        long predecessorIndex = predecessor.sequence() - firstSequence;
+        boolean hasPredecessor = predecessorIndex >= 0 && predecessorIndex < entryCount;
+        if (hasPredecessor
+                && readTimestampNanos(entries, offset, (int) predecessorIndex) != predecessor.timestampNanos()) {
+            reportLoss();
+        }
+        if (closed) {
+            return;
+        }
         long sequence = nextSequence;
         int newCount = (int) Math.max(0, firstSequence + entryCount - sequence);
         nextSequence += newCount;
+        if (newCount > 0) {
+            predecessor = new EntryMark(nextSequence - 1, readTimestampNanos(entries, offset, entryCount - 1));
+        }
+        if (hasPredecessor && !predecessorFound) {
+            predecessorFound = true;
+            listener.onPredecessorFound();
+        }
         if (requestNumber == outstandingRequestNumber) {
+            comparing &= !hasPredecessor;
             outstandingRequestNumber = NO_REQUEST;
             timeoutTicks = MIN_TIMEOUT_TICKS;
             failureCount = 0;
             requestEntries();
         }
-        if (newCount > 0) {
+        if (newCount > 0 && !closed) {
             listener.onEntries(sequence, entries, offset + (entryCount - newCount) * ENTRY_LENGTH, newCount);
         }
+    }
+
+    private static long readTimestampNanos(DirectBuffer entries, int offset, int index) {
+        return EntryMark.readTimestampNanos(entries, offset + index * ENTRY_LENGTH);
+    }
+
+    private void reportLoss() {
+        LOG.warn("the log lacks a committed entry: pairId={}, sequence={}", pairId, predecessor.sequence());
+        close();
+        listener.onEntryLost(predecessor);
+    }
+
+    private long getRequestSequence() {
+        return comparing ? nextSequence - 1 : nextSequence;
+    }
+
+    private void abandonRequest() {
+        outstandingRequestNumber = NO_REQUEST;
+        comparing = predecessor.sequence() > 0;
     }
 
     private void pollReplicas() {
@@ -142,7 +219,7 @@ final class CommittedLogReader implements LogReader {
     /** The request number of a poll is negative, and its other 31 bits are the time in milliseconds. */
     private void pollReplica(int index) {
         int requestNumber = Integer.MIN_VALUE | (int) TimeUnit.NANOSECONDS.toMillis(channel.getNanos());
-        channel.sendRead(index, readerId, requestNumber, pairId, nextSequence, true);
+        channel.sendRead(index, readerId, requestNumber, pairId, nextSequence, 0);
     }
 
     /** After a failure on every replica, the next attempt waits for the timer. */
@@ -157,7 +234,8 @@ final class CommittedLogReader implements LogReader {
             requestCount = requestCount % Integer.MAX_VALUE + 1;
             outstandingRequestNumber = requestCount;
             waitedTicks = 0;
-            channel.sendRead(replicaIndex, readerId, outstandingRequestNumber, pairId, nextSequence, false);
+            channel.sendRead(
+                    replicaIndex, readerId, outstandingRequestNumber, pairId, getRequestSequence(), maxEntryCount);
         }
     }
 
@@ -165,8 +243,9 @@ final class CommittedLogReader implements LogReader {
     private void switchReplica() {
         int first = (replicaIndex + 1) % JOURNAL_GROUP_SIZE;
         int second = (replicaIndex + 2) % JOURNAL_GROUP_SIZE;
-        boolean preferSecond = committedSequences[first] < nextSequence && committedSequences[second] >= nextSequence;
+        abandonRequest();
+        long sequence = predecessorFound ? nextSequence : nextSequence - 1;
+        boolean preferSecond = committedSequences[first] < sequence && committedSequences[second] >= sequence;
         replicaIndex = preferSecond || !channel.isConnected(first) ? second : first;
-        outstandingRequestNumber = NO_REQUEST;
     }
 }

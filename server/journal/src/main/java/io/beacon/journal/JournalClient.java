@@ -2,6 +2,7 @@ package io.beacon.journal;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.EntryType;
@@ -9,7 +10,11 @@ import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.runtime.Environment;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 
 /** Writes and reads the logs of one journal group. Create one per environment and group; it keeps its links open. */
 public final class JournalClient {
@@ -108,6 +113,39 @@ public final class JournalClient {
             throw new IllegalArgumentException("firstSequence=" + firstSequence + " is below 1: pairId=" + pairId);
         }
         return readers.openReader(pairId, firstSequence, listener);
+    }
+
+    /** Delivers the entries after predecessor, which is committed or NONE, unless the journal has lost it. */
+    public LogReader read(int pairId, EntryMark predecessor, LogReader.Listener listener) {
+        return readers.openReader(pairId, predecessor.sequence() + 1, predecessor, Integer.MAX_VALUE, listener);
+    }
+
+    /** Passes whether the log still holds entry, which was committed. It waits for the journal without a timeout. */
+    public Environment.Cancellable verifyEntry(int pairId, EntryMark entry, Consumer<Boolean> onResult) {
+        AtomicReference<LogReader> reader = new AtomicReference<>();
+        Environment.Cancellable closeReader =
+                () -> Objects.requireNonNull(reader.get()).close();
+        reader.set(readers.openReader(pairId, entry.sequence() + 1, entry, 1, new LogReader.Listener() {
+            @Override
+            public void onEntries(long firstSequence, DirectBuffer entries, int offset, int entryCount) {}
+
+            @Override
+            public void onPredecessorFound() {
+                closeReader.cancel();
+                onResult.accept(true);
+            }
+
+            @Override
+            public void onEntryLost(EntryMark lostEntry) {
+                onResult.accept(false);
+            }
+        }));
+        return closeReader;
+    }
+
+    /** The listener runs whenever a connection to a replica opens. */
+    public void addReconnectListener(Runnable listener) {
+        readers.addReconnectListener(listener);
     }
 
     /** Returns whether the last entry of tail, which must not be empty, is a SEAL that grants epoch to incarnation. */

@@ -1,5 +1,6 @@
 package io.beacon.journal;
 
+import io.beacon.protocol.EntryMark;
 import org.agrona.DirectBuffer;
 
 /** Delivers the committed entries of one pair's log in order. It is used on its environment's thread. */
@@ -7,6 +8,15 @@ public interface LogReader {
     interface Listener {
         /** The buffer is valid only during the call. Never called after {@link LogReader#close}. */
         void onEntries(long firstSequence, DirectBuffer entries, int offset, int entryCount);
+
+        /** The log holds the entry that the reader was opened after. */
+        default void onPredecessorFound() {}
+
+        /**
+         * The journal has lost entry, which is the last one that was delivered, or the one that the reader was opened after.
+         * The reader is closed.
+         */
+        default void onEntryLost(EntryMark entry) {}
     }
 
     /** Stops or resumes requesting entries. A bounded number of entries may still arrive after a pause. */

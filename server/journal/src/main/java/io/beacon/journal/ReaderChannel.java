@@ -1,6 +1,7 @@
 package io.beacon.journal;
 
 import io.beacon.cluster.Member;
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
@@ -28,6 +29,7 @@ final class ReaderChannel implements ReplicaLinks.Listener {
     private final JournalReadEncoder readEncoder = new JournalReadEncoder();
     private final JournalReadResultDecoder resultDecoder = new JournalReadResultDecoder();
     private final Int2ObjectHashMap<CommittedLogReader> readersById = new Int2ObjectHashMap<>();
+    private final List<Runnable> reconnectListeners = new ArrayList<>();
     private int nextReaderId;
 
     ReaderChannel(Environment environment, List<Member> replicas, int readEntryCount) {
@@ -38,12 +40,27 @@ final class ReaderChannel implements ReplicaLinks.Listener {
     }
 
     LogReader openReader(int pairId, long firstSequence, LogReader.Listener listener) {
+        return openReader(pairId, firstSequence, EntryMark.NONE, readEntryCount, listener);
+    }
+
+    LogReader openReader(
+            int pairId, long firstSequence, EntryMark predecessor, int maxEntryCount, LogReader.Listener listener) {
         int replicaIndex = environment.getRandom().nextInt(links.getLinkCount());
-        CommittedLogReader reader =
-                new CommittedLogReader(this, nextReaderId, pairId, firstSequence, replicaIndex, listener);
+        CommittedLogReader reader = new CommittedLogReader(
+                this,
+                nextReaderId,
+                pairId,
+                firstSequence,
+                replicaIndex,
+                Math.min(maxEntryCount, readEntryCount),
+                listener);
         readersById.put(nextReaderId++, reader);
-        reader.start();
+        reader.start(predecessor);
         return reader;
+    }
+
+    void addReconnectListener(Runnable listener) {
+        reconnectListeners.add(listener);
     }
 
     void removeReader(int readerId) {
@@ -58,15 +75,15 @@ final class ReaderChannel implements ReplicaLinks.Listener {
         return links.isConnected(replicaIndex);
     }
 
-    /** With statusOnly, the replica answers at once and without entries. */
+    /** With maxEntryCount 0, the replica answers at once and without entries. */
     void sendRead(
-            int replicaIndex, int readerId, int requestNumber, int pairId, long firstSequence, boolean statusOnly) {
+            int replicaIndex, int readerId, int requestNumber, int pairId, long firstSequence, int maxEntryCount) {
         Connection connection = links.getConnection(replicaIndex);
         if (connection != null) {
             message.beginMessage(readEncoder)
                     .requestId((long) readerId << Integer.SIZE | Integer.toUnsignedLong(requestNumber))
                     .pairId(pairId)
-                    .maxEntryCount(statusOnly ? 0 : readEntryCount)
+                    .maxEntryCount(maxEntryCount)
                     .firstSequence(firstSequence)
                     .targetSequence(0)
                     .targetEpoch(0);
@@ -79,6 +96,9 @@ final class ReaderChannel implements ReplicaLinks.Listener {
     @Override
     public void onLinkChange(int replicaIndex) {
         copyReaders().forEach(reader -> reader.onLinkChange(replicaIndex));
+        if (links.isConnected(replicaIndex)) {
+            reconnectListeners.forEach(Runnable::run);
+        }
     }
 
     @Override
@@ -87,6 +107,9 @@ final class ReaderChannel implements ReplicaLinks.Listener {
         CommittedLogReader reader = readersById.get((int) (result.requestId() >>> Integer.SIZE));
         if (reader != null) {
             reader.onStatus(replicaIndex, (int) result.requestId(), result.committedSequence(), result.lastSequence());
+            if (result.lastSequence() >= 0) {
+                reader.onVoterLogEnd(replicaIndex, result.firstSequence(), result.lastSequence());
+            }
             if (result.failed() == BooleanType.FALSE) {
                 reader.onEntries(
                         (int) result.requestId(),

@@ -3,6 +3,7 @@ package io.beacon.partition;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.AbortMigrationDecoder;
 import io.beacon.protocol.codec.AbortReason;
@@ -75,7 +76,7 @@ final class CoordinatorRequests {
             pair = owned.becomeFollower();
         }
         if (pair instanceof FollowedPair follower && follower.getEpoch() <= request.observedEpoch()) {
-            follower.recordObservedSequence(request.observedSequence());
+            follower.recordObservedEntry(new EntryMark(request.observedSequence(), request.observedTimestampNanos()));
             follower.requestTakeover(request.observedEpoch());
         }
     }

@@ -3,12 +3,14 @@ package io.beacon.partition;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.journal.LogReader;
 import io.beacon.journal.LogWriter;
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.protocol.codec.MigrationOfferDecoder;
 import io.beacon.protocol.codec.PairRole;
+import io.beacon.runtime.Environment;
 import io.beacon.snapshot.CheckpointLoad;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntHashMap;
@@ -34,7 +36,8 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
     private @Nullable WriterEvents writerEvents;
     private long takeoverMinimumEpoch = NO_TAKEOVER;
     private Int2IntHashMap takeBackTickCounts = new Int2IntHashMap(0);
-    private long observedSequence;
+    private EntryMark observedEntry = EntryMark.NONE;
+    private Environment.@Nullable Cancellable lossReport;
     private boolean readerPaused;
     private boolean caughtUp;
 
@@ -60,7 +63,7 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
     /** Starts to read the journal after the replica's entries, which must all be committed. */
     void followReplica(PairReplica loaded) {
         replica = loaded;
-        reader = context.getJournal(definition).read(getPairId(), loaded.entries.getNextSequence(), this);
+        reader = context.getJournal(definition).read(getPairId(), loaded.getLastEntryMark(), this);
     }
 
     /** Takes the pair over in a term above that of observedEpoch, once the state has caught up with the journal. */
@@ -80,14 +83,24 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
         requestTakeover(grantedEpoch);
     }
 
-    /** Records that another partition has applied the entry at sequence, which a takeover must therefore find. */
-    void recordObservedSequence(long sequence) {
-        observedSequence = Math.max(observedSequence, sequence);
+    /** Records an entry that another node knows to be committed, which a takeover must therefore find. */
+    void recordObservedEntry(EntryMark entry) {
+        observedEntry = entry.sequence() > observedEntry.sequence() ? entry : observedEntry;
     }
 
-    /** Returns how many committed entries the running takeover has not found in the journal. */
-    long getLostEntryCount() {
-        return writerEvents == null ? 0 : writerEvents.getLostEntryCount();
+    /** The copy cannot become an owner any more. It is released once an operator has accepted the loss. */
+    @Override
+    public void onEntryLost(EntryMark entry) {
+        reportLoss(entry, "a book or checkpoint");
+    }
+
+    private void reportLoss(EntryMark entry, String description) {
+        if (lossReport == null) {
+            lossReport = context.losses.reportLoss(getPairId(), entry, description, () -> {
+                context.checkpoints.deleteCheckpoint(definition, entry.sequence());
+                release();
+            });
+        }
     }
 
     /** A delayed offer of an earlier migration must not displace the running one. */
@@ -129,7 +142,7 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
             Int2IntHashMap disconnectedTickCounts,
             Runnable onActive) {
         PairReplica current = replica;
-        if (current == null || getNewestEpoch(current) > sourceEpoch) {
+        if (current == null || lossReport != null || getNewestEpoch(current) > sourceEpoch) {
             return false;
         }
         closeReader();
@@ -137,7 +150,7 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
         RecordQueue entries = current.entries;
         entries.appendLaterRecords(tail);
         current.advanceCommittedSequence(committedSequence);
-        WriterEvents events = new WriterEvents(this, getPairId(), committedSequence);
+        WriterEvents events = new WriterEvents(this, committedSequence, () -> {});
         LogWriter handoffWriter = context.getJournal(definition)
                 .continueAfterSeal(
                         getPairId(),
@@ -188,14 +201,15 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
         if (migration != null) {
             migration.reportReachedProbe();
         }
-        return takeoverMinimumEpoch != NO_TAKEOVER && caughtUp && advanceTakeover(current);
+        return takeoverMinimumEpoch != NO_TAKEOVER && caughtUp && lossReport == null && advanceTakeover(current);
     }
 
     /** Returns true if the pair has become owned. */
     private boolean advanceTakeover(PairReplica current) {
         if (writer == null || writerEvents == null) {
-            writerEvents =
-                    new WriterEvents(this, getPairId(), Math.max(observedSequence, current.getCommittedSequence()));
+            EntryMark lastEntry = current.getLastEntryMark();
+            EntryMark required = observedEntry.sequence() > lastEntry.sequence() ? observedEntry : lastEntry;
+            writerEvents = new WriterEvents(this, required.sequence(), () -> reportLoss(required, "a takeover"));
             writer = context.getJournal(definition)
                     .takeOver(
                             getPairId(),
@@ -243,6 +257,9 @@ final class FollowedPair implements HostedPair, LogReader.Listener, WriterEvents
 
     @Override
     public void release() {
+        if (lossReport != null) {
+            lossReport.cancel();
+        }
         abandonTakeover();
         closeMigration();
         dropState();

@@ -1,6 +1,7 @@
 package io.beacon.partition;
 
 import io.beacon.partition.memory.MemoryBudget;
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.codec.PartitionLoadEncoder;
 
 /** Sends the coordinators this partition's pairs, roles and load. */
@@ -25,6 +26,7 @@ final class LoadReporter {
         for (HostedPair pair : pairs) {
             PairReplica replica = pair.getReplica();
             OwnedPair owned = pair instanceof OwnedPair ownedPair ? ownedPair : null;
+            EntryMark lastEntry = replica == null ? EntryMark.NONE : replica.state.getLastEntryMark();
             rows.next()
                     .pairId(pair.getPairId())
                     .role(pair.getRole())
@@ -45,7 +47,8 @@ final class LoadReporter {
                     .workUnitCount(replica == null ? 0 : replica.getWorkUnitCount())
                     .offeredCommandCount(owned == null ? 0 : owned.sequencer.getCommandCount())
                     .migrationId(pair.getMigrationId())
-                    .lostEntryCount(pair instanceof FollowedPair follower ? follower.getLostEntryCount() : 0);
+                    .entrySequence(lastEntry.sequence())
+                    .entryTimestampNanos(lastEntry.timestampNanos());
         }
         context.coordinators.broadcast(context.message.getBuffer(), context.message.getLength());
     }

@@ -39,6 +39,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     final Publisher publisher;
     final AdmissionController admission;
     final OutcomeRegeneration regeneration;
+    final CursorVerifier cursors;
     final GatewayLossDetector gatewayLossDetector;
     private final PartitionContext context;
     private final LogWriter writer;
@@ -92,6 +93,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
                 replica.state.getAppliedSequence());
         growthLimit = new GrowthLimit(getPairId(), replica.state.getSizeBytes());
         replica.checkpoints.postponeStore();
+        cursors = new CursorVerifier(context.getJournal(replica.definition), context.losses, replica);
         regeneration = new OutcomeRegeneration(context, replica, epoch);
         gatewayLossDetector = new GatewayLossDetector(context, replica, publisher, sequencer, disconnectedTickCounts);
         events.setReceiver(this);
@@ -366,6 +368,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         }
         writer.close();
         regeneration.close();
+        cursors.close();
         publisher.rejectAllSubscriptions();
     }
 }

@@ -3,6 +3,7 @@ package io.beacon.partition;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.matching.PairState;
 import io.beacon.partition.memory.MemoryBudget;
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.EntryDecoder;
 import java.nio.ByteOrder;
@@ -26,6 +27,7 @@ final class PairReplica {
     final CheckpointSchedule checkpoints;
 
     private final PartitionContext context;
+    private final EntryMark initialEntry;
     private long committedSequence;
     private long busyNanos;
     private long workUnitCount;
@@ -41,6 +43,7 @@ final class PairReplica {
         this.definition = definition;
         this.state = state;
         committedSequence = state.getAppliedSequence();
+        initialEntry = state.getLastEntryMark();
         entries = new RecordQueue(context.entryPool, committedSequence + 1);
         outcomes = new RecordQueue(context.outcomePool, state.getOutcomeSequence() + 1);
         checkpoints = new CheckpointSchedule(context, definition, state);
@@ -49,6 +52,35 @@ final class PairReplica {
     static long getTimestampNanos(RecordQueue records, long sequence) {
         return records.getBuffer(sequence)
                 .getLong(records.getOffset(sequence) + TIMESTAMP_OFFSET, ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** Returns the last entry that is queued or applied. */
+    EntryMark getLastEntryMark() {
+        long sequence = entries.getNextSequence() - 1;
+        return entries.getRecordCount() == 0
+                ? state.getLastEntryMark()
+                : new EntryMark(sequence, getTimestampNanos(entries, sequence));
+    }
+
+    /** Returns whether the initial state, a queued entry or a retained outcome shows that the log holds entry. */
+    boolean retainsEntry(EntryMark entry) {
+        if (entry.sequence() >= entries.getFirstSequence() && entry.sequence() < entries.getNextSequence()) {
+            return getTimestampNanos(entries, entry.sequence()) == entry.timestampNanos();
+        }
+        long lowSequence = outcomes.getFirstSequence();
+        long highSequence = outcomes.getNextSequence() - 1;
+        while (lowSequence <= highSequence) {
+            long sequence = (lowSequence + highSequence) >>> 1;
+            EntryMark found = EntryMark.readOutcomeMark(outcomes.getBuffer(sequence), outcomes.getOffset(sequence));
+            if (found.sequence() == entry.sequence()) {
+                return found.equals(entry);
+            } else if (found.sequence() < entry.sequence()) {
+                lowSequence = sequence + 1;
+            } else {
+                highSequence = sequence - 1;
+            }
+        }
+        return entry.equals(initialEntry);
     }
 
     long getCommittedSequence() {

@@ -2,6 +2,7 @@ package io.beacon.partition;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.LossReporter;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.journal.JournalClient;
@@ -47,6 +48,7 @@ final class PartitionContext {
     final MemoryReserve memory;
     final Worker snapshotWorker;
     final CheckpointClient checkpoints;
+    final LossReporter losses;
     final FinalCheckpoints finalCheckpoints;
     final CoordinatorClient coordinators;
     final List<JournalProbe> journalProbes = new ArrayList<>();
@@ -78,6 +80,7 @@ final class PartitionContext {
         memory.reserveQueues(entryPool, outcomePool);
         snapshotWorker = environment.createWorker("migration-snapshot");
         checkpoints = new CheckpointClient(environment, catalog, allocator);
+        losses = new LossReporter(environment, catalog, member);
         finalCheckpoints = new FinalCheckpoints(checkpoints);
         pages = new PageAccounting(budget, allocator, pairs, finalCheckpoints);
         coordinators = new CoordinatorClient(environment, catalog, member, incarnation, coordinatorListener);

@@ -1,6 +1,7 @@
 package io.beacon.partition;
 
 import io.beacon.cluster.PairDefinition;
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.ConsumerHelloDecoder;
@@ -82,7 +83,12 @@ final class PeerHandler implements ConnectionHandler {
 
     private void onSubscribe(Connection connection, SubscribeDecoder request) {
         OwnedPair owner = findOwner(request.pairId(), request.epoch());
-        if (owner != null && owner.gatewayLossDetector.admitSubscription(request.gatewayId(), request.cursor())) {
+        EntryMark entry = new EntryMark(request.entrySequence(), request.entryTimestampNanos());
+        SubscriptionRejection rejection = owner == null ? null : owner.cursors.findRejection(entry);
+        if (rejection != null) {
+            context.routes.rejectSubscription(connection, request.pairId(), request.subscriptionId(), rejection, 0);
+        } else if (owner != null
+                && owner.gatewayLossDetector.admitSubscription(request.gatewayId(), request.cursor())) {
             owner.regeneration.removeRequest(connection);
             owner.publisher.addSubscription(
                     connection, request.subscriptionId(), request.gatewayId(), request.cursor());

@@ -1,5 +1,6 @@
 package io.beacon.partition;
 
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OutcomeBatchEncoder;
@@ -292,6 +293,11 @@ final class Publisher {
     }
 
     private void sendBatch(Subscription subscription, UnsafeBuffer payload, int offset, int length) {
+        // The entry of any outcome from the cursor on identifies the cursor's history.
+        long sequence = Math.max(subscription.scannedCursor, outcomes.getFirstSequence());
+        EntryMark entry = sequence < outcomes.getNextSequence()
+                ? EntryMark.readOutcomeMark(outcomes.getBuffer(sequence), outcomes.getOffset(sequence))
+                : EntryMark.NONE;
         context.message
                 .beginMessage(batchEncoder)
                 .pairId(pairId)
@@ -300,6 +306,8 @@ final class Publisher {
                 .epoch(epoch)
                 .previousCursor(subscription.sentCursor)
                 .cursor(subscription.scannedCursor)
+                .entrySequence(entry.sequence())
+                .entryTimestampNanos(entry.timestampNanos())
                 .creditLimit(creditLimit)
                 .refusalPermille(refusalPermille);
         context.sendMessage(subscription.connection, payload, offset, length);

@@ -5,8 +5,6 @@ import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Records;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Receives a log writer's events, first for the follower that opened the writer and then for the owner it becomes. */
 final class WriterEvents implements LogWriter.Listener {
@@ -16,25 +14,19 @@ final class WriterEvents implements LogWriter.Listener {
         void onFenced(long higherEpoch, int ownerPartitionId);
     }
 
-    private static final Logger LOG = LoggerFactory.getLogger(WriterEvents.class);
-
     private final UnsafeBuffer epochStartEntry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
-    private final int pairId;
+    private final Runnable onLost;
     private final long requiredSequence;
-    private long lostEntryCount;
+
     private Receiver receiver;
     private long epoch = Epochs.NONE;
     private long epochStartSequence = Long.MAX_VALUE;
 
-    /** requiredSequence is the last entry that is known to have committed. */
-    WriterEvents(Receiver receiver, int pairId, long requiredSequence) {
+    /** requiredSequence is the last entry that is known to have committed. onLost runs if the log is shorter. */
+    WriterEvents(Receiver receiver, long requiredSequence, Runnable onLost) {
         this.receiver = receiver;
-        this.pairId = pairId;
+        this.onLost = onLost;
         this.requiredSequence = requiredSequence;
-    }
-
-    long getLostEntryCount() {
-        return lostEntryCount;
     }
 
     @Override
@@ -44,13 +36,7 @@ final class WriterEvents implements LogWriter.Listener {
 
     @Override
     public void onEntriesLost(long lastSequence) {
-        lostEntryCount = requiredSequence - lastSequence;
-        LOG.error(
-                "the journal has lost committed entries, so the pair stays unavailable: pairId={}, lastSequence={},"
-                        + " committedSequence={}",
-                pairId,
-                lastSequence,
-                requiredSequence);
+        onLost.run();
     }
 
     void setReceiver(Receiver receiver) {
@@ -72,7 +58,7 @@ final class WriterEvents implements LogWriter.Listener {
 
     @Override
     public void onStart(long startedEpoch, long sequence, DirectBuffer entry, int offset) {
-        lostEntryCount = 0;
+
         epoch = startedEpoch;
         epochStartSequence = sequence;
         epochStartEntry.putBytes(0, entry, offset, Records.ENTRY_LENGTH);

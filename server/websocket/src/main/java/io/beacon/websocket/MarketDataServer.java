@@ -5,7 +5,7 @@ import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairIndex;
-import io.beacon.feed.BookFollower;
+import io.beacon.feed.ReplayResources;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ public final class MarketDataServer {
     final JsonOutput output = new JsonOutput();
     final PairIndex pairs;
     final MessageLog.Retention retention;
-    final BookFollower.Resources followerResources;
+    final ReplayResources followerResources;
 
     private final Supplier<Catalog> catalogSource;
     private final Member member;
@@ -50,7 +50,7 @@ public final class MarketDataServer {
         this.settings = settings;
         pairs = new PairIndex(catalogSource);
         retention = new MessageLog.Retention(settings.retainedBytes());
-        followerResources = new BookFollower.Resources(environment, catalogSource.get());
+        followerResources = new ReplayResources(environment, catalogSource.get(), member);
     }
 
     public void start() {
@@ -119,7 +119,11 @@ public final class MarketDataServer {
             PublishedBook book = books.get(index);
             hasMore |= book.poll();
             levelCount += book.getLevelCount();
-            if (book.checkStale() && book.subscriberCount > 0) {
+            if (book.isObsolete()) {
+                book.close();
+                books.remove(index--);
+                endSubscriptions(book, "the journal has lost entries of this book");
+            } else if (book.checkStale() && book.subscriberCount > 0) {
                 endSubscriptions(
                         book,
                         "the feed cannot confirm that its book is within max_staleness_millis="

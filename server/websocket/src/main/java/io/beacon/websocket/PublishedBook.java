@@ -71,6 +71,11 @@ final class PublishedBook implements BookFollower.Listener {
         return !current && nowNanos - loadDeadlineNanos >= 0;
     }
 
+    /** See {@link BookFollower#isObsolete}. */
+    boolean isObsolete() {
+        return follower.isObsolete();
+    }
+
     boolean isClosed() {
         return closed;
     }

@@ -4,6 +4,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.journal.JournalChecker;
 import io.beacon.journal.LostReplicaDeclaration;
 import io.beacon.protocol.Epochs;
@@ -26,10 +27,18 @@ import picocli.CommandLine.Parameters;
 /** Operates on journal replicas directly, without the coordinator. */
 @Command(
         name = "journal",
-        description = "Check a journal replica's files, or declare a replica lost.",
+        description = "Check a journal replica's files, declare a replica lost, or accept lost entries.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {JournalCommand.Check.class, JournalCommand.DeclareLost.class})
 final class JournalCommand {
+    @Command(
+            name = "accept-loss",
+            description =
+                    "Let the pairs that `status` shows with lost entries continue without them. Orders and trades of those entries are gone for good.")
+    int acceptLoss(@Mixin AdminOptions options) {
+        return options.runRequest(AdminClient::acceptJournalLoss);
+    }
+
     private static Member getJournalMember(ClusterFile file, String memberName) {
         Member member = file.getMember(memberName);
         if (member.role() != Role.JOURNAL) {

@@ -8,6 +8,7 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.protocol.codec.ExecutionReportDecoder;
 import io.beacon.protocol.codec.JournalAppendDecoder;
+import io.beacon.protocol.codec.LossEvidenceDecoder;
 import io.beacon.protocol.codec.MigrationDiscardDecoder;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
@@ -50,9 +51,15 @@ final class SafetyMonitor implements FrameObserver {
     private final OutcomeDecoder batchOutcome = new OutcomeDecoder();
     private final byte[] outcomeBytes = new byte[Records.OUTCOME_LENGTH];
     private long traceHash;
+    private boolean entriesLost;
 
     SafetyMonitor(SimulatedWorld world) {
         this.world = world;
+    }
+
+    /** Declares that the journal has lost committed entries, so that sequences and epochs will be reused. */
+    void recordEntryLoss() {
+        entriesLost = true;
     }
 
     /** Returns a hash of the time and content of every frame so far. */
@@ -75,7 +82,13 @@ final class SafetyMonitor implements FrameObserver {
             SimulatedProcess sender, SimulatedProcess receiver, DirectBuffer buffer, int offset, int length) {
         traceHash = Fingerprints.hashBytes(
                 Fingerprints.hashLong(traceHash, world.getMonotonicNanos()), buffer, offset, length);
+        if (entriesLost) {
+            return;
+        }
         switch (Messages.getTemplateId(buffer, offset)) {
+            case LossEvidenceDecoder.TEMPLATE_ID ->
+                throw new Violation("false report of a lost entry: "
+                        + Messages.wrapMessage(new LossEvidenceDecoder(), buffer, offset));
             case JournalAppendDecoder.TEMPLATE_ID -> checkAppend(sender, buffer, offset, length);
             case OutcomeBatchDecoder.TEMPLATE_ID -> checkOutcomeBatch(sender, buffer, offset, length);
             case ExecutionReportDecoder.TEMPLATE_ID -> {

@@ -72,6 +72,7 @@ class TakeoverTest {
         List<Member> stopped = run.cluster.catalog.members().stream()
                 .filter(member -> checkpointsSurvive || member.role() != Role.COORDINATOR)
                 .toList();
+        run.simulation.monitor.recordEntryLoss();
         stopped.forEach(member -> run.injectFault(member, NodeFault.KILL, SECOND));
         for (int index = 0; index < images.size(); index++) {
             restoreImage(run.cluster.getDisk(run.journals.get(index)), images.get(index), checkpointsSurvive);

@@ -125,6 +125,11 @@ public final class AdminClient {
         return transport.callLeader("PUT", "/v1/policy", new PolicyRequest(enabled), Acknowledgement.class);
     }
 
+    /** Lets the pairs whose journal has lost entries continue without them. Nodes discard what derives from them. */
+    public Acknowledgement acceptJournalLoss() {
+        return transport.callLeader("POST", "/v1/journal/accept-loss", null, Acknowledgement.class);
+    }
+
     /** Returns once the owner has applied the status. */
     public Acknowledgement setTradingStatus(int pairId, TradingStatus status) {
         return transport.callLeader(

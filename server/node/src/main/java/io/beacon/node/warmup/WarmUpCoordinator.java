@@ -39,6 +39,7 @@ final class WarmUpCoordinator implements ConnectionHandler {
             assigned[partitionId] = true;
             message.beginMessage(new TakeOverPairEncoder())
                     .observedSequence(0)
+                    .observedTimestampNanos(0)
                     .pairId(MOVED_PAIR_ID + partitionId)
                     .observedEpoch(Epochs.NONE);
             connection.send(message.getBuffer(), message.getLength());

@@ -1,0 +1,112 @@
+package io.beacon.cluster;
+
+import io.beacon.protocol.EntryMark;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.LossAcceptedDecoder;
+import io.beacon.protocol.codec.LossEvidenceEncoder;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.ConnectionHandler;
+import io.beacon.runtime.Environment;
+import io.beacon.runtime.Link;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells the coordinators that this node holds data derived from an entry that the journal has lost, and waits until an
+ * operator accepts the loss. It has connections only while a report is pending. Used on the environment's thread.
+ */
+public final class LossReporter {
+    private static final Logger LOG = LoggerFactory.getLogger(LossReporter.class);
+
+    private record Evidence(int logId, EntryMark entry, String holder) {}
+
+    private final Environment environment;
+    private final List<Member> coordinators;
+    private final Member self;
+    private final Map<Evidence, List<Runnable>> callbacksByEvidence = new LinkedHashMap<>();
+    private final List<Link> links = new ArrayList<>();
+    private final MessageBuffer message = new MessageBuffer();
+
+    public LossReporter(Environment environment, Catalog catalog, Member self) {
+        this.environment = environment;
+        this.self = self;
+        coordinators = catalog.getMembers(Role.COORDINATOR);
+    }
+
+    /**
+     * Stops the pair logId, or every pair if that log is not a pair's. The caller keeps its data without serving it, and
+     * discards it in onAccepted. Cancelling prevents onAccepted, but does not withdraw the report.
+     *
+     * @param entry a committed entry that the journal has denied
+     * @param description names the data for the operator, such as "stored outcomes"
+     */
+    public Environment.Cancellable reportLoss(int logId, EntryMark entry, String description, Runnable onAccepted) {
+        Evidence evidence = new Evidence(logId, entry, description + " on " + self.getName());
+        if (!callbacksByEvidence.containsKey(evidence)) {
+            LOG.error(
+                    "the journal has lost a committed entry: pairId={}, sequence={}, timestamp={}, evidence={}",
+                    logId,
+                    entry.sequence(),
+                    Instant.EPOCH.plusNanos(entry.timestampNanos()),
+                    description);
+            links.forEach(link -> sendEvidence(link.getConnection(), evidence));
+        }
+        if (links.isEmpty()) {
+            coordinators.forEach(member -> links.add(new Link(environment, member.getInternalAddress(), new Events())));
+        }
+        List<Runnable> callbacks = callbacksByEvidence.computeIfAbsent(evidence, key -> new ArrayList<>());
+        callbacks.add(onAccepted);
+        return () -> callbacks.remove(onAccepted);
+    }
+
+    private void sendEvidence(@Nullable Connection connection, Evidence evidence) {
+        if (connection != null) {
+            message.beginMessage(new LossEvidenceEncoder())
+                    .logId(evidence.logId())
+                    .sequence(evidence.entry().sequence())
+                    .timestampNanos(evidence.entry().timestampNanos())
+                    .holder(evidence.holder());
+            connection.send(message.getBuffer(), message.getLength());
+        }
+    }
+
+    private void onLossAccepted(long lastTimestampNanos) {
+        for (Evidence evidence : List.copyOf(callbacksByEvidence.keySet())) {
+            if (evidence.entry().timestampNanos() <= lastTimestampNanos) {
+                LOG.warn("the loss is accepted, discarding {}: pairId={}", evidence.holder(), evidence.logId());
+                List<Runnable> callbacks = Objects.requireNonNull(callbacksByEvidence.remove(evidence));
+                while (!callbacks.isEmpty()) {
+                    callbacks.remove(0).run();
+                }
+            }
+        }
+        if (callbacksByEvidence.isEmpty()) {
+            links.forEach(Link::close);
+            links.clear();
+        }
+    }
+
+    private final class Events implements ConnectionHandler {
+        @Override
+        public void onOpen(Connection connection) {
+            callbacksByEvidence.keySet().forEach(evidence -> sendEvidence(connection, evidence));
+        }
+
+        @Override
+        public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+            if (Messages.getTemplateId(buffer, offset) == LossAcceptedDecoder.TEMPLATE_ID) {
+                onLossAccepted(Messages.wrapMessage(new LossAcceptedDecoder(), buffer, offset)
+                        .lastTimestampNanos());
+            }
+        }
+    }
+}

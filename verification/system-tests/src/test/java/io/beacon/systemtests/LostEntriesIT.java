@@ -1,0 +1,126 @@
+package io.beacon.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.client.BeaconClient;
+import io.beacon.client.FeedClient;
+import io.beacon.client.Order;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.feed.FeedSettings;
+import io.beacon.protocol.codec.Side;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Copies all three journal directories, trades, restores the copies, starts the cluster and trades again. */
+@Timeout(value = 5, unit = TimeUnit.MINUTES)
+class LostEntriesIT {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final String CLUSTER = """
+            zookeepers: 1
+            coordinators: 1
+            feeds: 1
+            partitions: 1
+            spares: 0
+            pairs: [{symbol: BTC-USD}]
+            processes: {all: {heap_mebibytes: 128}}
+            """;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void shouldStopPairUntilLossIsAcceptedAndThenServeOnlyTheRestoredHistory() throws Exception {
+        try (TestCluster cluster = new TestCluster(CLUSTER, directory)) {
+            cluster.start();
+            String apiKey = cluster.admin.createKey(7, true).key();
+            assertThat(TestCommands.runCommand(cluster.file, "journal", "accept-loss")
+                            .output())
+                    .contains("no node has reported lost entries");
+            placeOrders(cluster, apiKey, 1, 2);
+            for (Member journal : cluster.getMembers(Role.JOURNAL)) {
+                cluster.processes.pauseMember(journal);
+                copyDirectory(cluster.file.getDataDirectory(journal), directory.resolve(journal.getName() + ".copy"));
+                cluster.processes.resumeMember(journal);
+            }
+            cluster.admin.waitUntilReady(TIMEOUT);
+            placeOrders(cluster, apiKey, 11, 12, 13, 14);
+            assertThat(readOrderIds(cluster, apiKey, 6)).containsExactly(1L, 2L, 11L, 12L, 13L, 14L);
+            Thread.sleep(2L * FeedSettings.createDefault().flushIntervalMillis());
+            cluster.processes.stop();
+            for (Member journal : cluster.getMembers(Role.JOURNAL)) {
+                Path dataDirectory = cluster.file.getDataDirectory(journal);
+                Files.move(dataDirectory, directory.resolve(journal.getName() + ".lost"));
+                Files.move(directory.resolve(journal.getName() + ".copy"), dataDirectory);
+            }
+
+            cluster.processes.start();
+            cluster.processes.awaitReady(
+                    () -> {
+                        String status =
+                                TestCommands.runCommand(cluster.file, "status").output();
+                        return status.contains("BTC-USD: journal group 0 has lost committed entries") ? null : status;
+                    },
+                    TIMEOUT);
+            assertThat(cluster.admin.getStatus().findPair(1).available()).isFalse();
+            assertThat(TestCommands.runCommand(cluster.file, "journal", "accept-loss")
+                            .output())
+                    .contains("BTC-USD: lastLostSequence=");
+
+            cluster.admin.waitUntilReady(TIMEOUT);
+            placeOrders(cluster, apiKey, 21, 22, 23, 24);
+            assertThat(readOrderIds(cluster, apiKey, 6)).containsExactly(1L, 2L, 21L, 22L, 23L, 24L);
+            assertThat(cluster.runReplay("BTC-USD").exitCode()).isZero();
+        }
+    }
+
+    private static void placeOrders(TestCluster cluster, String apiKey, long... clientOrderIds) {
+        try (BeaconClient client =
+                BeaconClient.connect(cluster.getClientAddresses(Role.GATEWAY), apiKey, report -> {})) {
+            for (long clientOrderId : clientOrderIds) {
+                Order order = Order.createLimitOrder(clientOrderId, Side.BUY, 100, 1);
+                assertThat(client.placeOrder(client.getPair("BTC-USD"), order)
+                                .join()
+                                .isAccepted())
+                        .isTrue();
+            }
+        }
+    }
+
+    /** Returns the clientOrderId of the first orderCount orders in the feed's stream. */
+    private static List<Long> readOrderIds(TestCluster cluster, String apiKey, int orderCount)
+            throws InterruptedException {
+        BlockingQueue<Long> received = new LinkedBlockingQueue<>();
+        List<Long> clientOrderIds = new ArrayList<>();
+        try (FeedClient client = new FeedClient(cluster.getClientAddresses(Role.FEED), apiKey)) {
+            var unused = client.subscribeToOutcomes(1, 1, report -> {
+                if (report.isAccepted()) {
+                    received.add(report.clientOrderId());
+                }
+            });
+            while (clientOrderIds.size() < orderCount) {
+                clientOrderIds.add(received.poll(10, TimeUnit.SECONDS));
+            }
+        }
+        return clientOrderIds;
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+    }
+}
