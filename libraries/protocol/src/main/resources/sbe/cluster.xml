@@ -79,6 +79,7 @@
     <field name="pairId" id="1" type="int32"/>
     <field name="partitionId" id="2" type="int32"/>
     <field name="epoch" id="3" type="int64"/>
+    <field name="gatewayLossMillis" id="4" type="int32"/>
   </sbe:message>
 
   <!-- Partition to consumer, before the first Route and after each change. The payload is int32 values: revokedCount

@@ -126,6 +126,16 @@ public final class PairSubscription {
         return state == State.ACTIVE;
     }
 
+    /** Also true while a first attempt has no answer, because an owner answers only once its epoch has committed. */
+    public boolean isSubscribed() {
+        return state == State.ACTIVE || (state == State.REQUESTED && retryNanos == MIN_RETRY_NANOS);
+    }
+
+    /** Returns whether there is a connection to the partition of the newest route. */
+    public boolean isOwnerConnected() {
+        return findOwnerConnection() != null;
+    }
+
     /** Returns whether the subscription waits for the outcomes that the owner no longer retains. */
     public boolean isRecovering() {
         return state == State.RECOVERING;
@@ -180,8 +190,7 @@ public final class PairSubscription {
 
     /** Asks the owner to recompute the outcomes that it does not retain. The caller repeats it while recovering. */
     public void requestRegeneration() {
-        PartitionLinks.Route route = links.findRoute(pairId);
-        Connection ownerConnection = route == null ? null : links.findConnection(route.partitionId());
+        Connection ownerConnection = findOwnerConnection();
         if (state == State.RECOVERING && ownerConnection != null) {
             links.sendOutcomeRead(ownerConnection, pairId, REGENERATION_REQUEST_ID, cursor);
         }
@@ -203,7 +212,7 @@ public final class PairSubscription {
     /** The routed partition has announced itself as the owner, so a rejected attempt need not wait for its timer. */
     void onOwnerActive(long activeEpoch) {
         if (state == State.DETACHED && activeEpoch >= epoch) {
-            requestOutcomes(true);
+            onNewRoute();
         }
     }
 
@@ -264,6 +273,11 @@ public final class PairSubscription {
 
     void scheduleRetry(long delayNanos) {
         retryTimer = environment.schedule(delayNanos, () -> requestOutcomes(false));
+    }
+
+    private @Nullable Connection findOwnerConnection() {
+        PartitionLinks.Route route = links.findRoute(pairId);
+        return route == null ? null : links.findConnection(route.partitionId());
     }
 
     private boolean isCurrentAttempt(int frameSubscriptionId) {

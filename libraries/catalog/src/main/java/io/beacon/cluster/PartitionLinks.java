@@ -46,6 +46,7 @@ public final class PartitionLinks {
     private final SubscriptionRejectedDecoder rejectionDecoder = new SubscriptionRejectedDecoder();
     private int lastSubscriptionId;
     private long pingAnswerCount;
+    private int gatewayLossMillis = Integer.MAX_VALUE;
     private @Nullable PartitionLink lastAnsweringLink;
     private volatile AccessLists accessLists;
     private volatile boolean accessListsConfirmed;
@@ -105,6 +106,11 @@ public final class PartitionLinks {
             subscription.scheduleRetry(0);
         }
         return subscription;
+    }
+
+    /** Returns the partitions' gateway_loss_millis, which every Route carries. */
+    public int getGatewayLossMillis() {
+        return gatewayLossMillis;
     }
 
     public long getPingAnswerCount() {
@@ -250,6 +256,7 @@ public final class PartitionLinks {
         }
 
         private void onRoute(RouteDecoder route) {
+ gatewayLossMillis = route.gatewayLossMillis();
             accessListsConfirmed = true;
             boolean newer = storeRoute(route.pairId(), route.partitionId(), route.epoch());
             PairSubscription subscription = subscriptionsByPairId.get(route.pairId());

@@ -1,4 +1,5 @@
 package io.beacon.gateway;
+import io.beacon.protocol.codec.OutcomeReason;
 
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
@@ -43,6 +44,7 @@ final class PairChannel implements PairSubscription.Listener {
     private @Nullable GapRecovery gapRecovery;
 
     final PairTraffic traffic = new PairTraffic();
+    final OwnerContact ownerContact;
 
     /** Whether the router's list of channels to flush contains this channel. */
     boolean flushScheduled;
@@ -55,6 +57,7 @@ final class PairChannel implements PairSubscription.Listener {
         this.resources = resources;
         this.pairId = pairId;
         subscription = partitionLinks.subscribe(pairId, Records.NEWEST_CURSOR, this);
+ ownerContact = new OwnerContact(partitionLinks, subscription, resources.environment().getMonotonicNanos());
     }
 
     int getPairId() {
@@ -157,9 +160,7 @@ final class PairChannel implements PairSubscription.Listener {
 
     @Override
     public void onCommandStreamStart() {
-        if (pairId == Records.SESSION_REGISTRY_PAIR_ID) {
-            dropAbandonedLogins();
-        }
+        dropAbandonedEntries();
         firstUnsent = window.peekFirst();
         router.scheduleFlush(this);
     }
@@ -288,21 +289,24 @@ final class PairChannel implements PairSubscription.Listener {
     }
 
     /**
-     * Each entry of a superseded login yields this outcome in place of its own, and outcomes arrive in window order. It
+     * Each entry of a superseded or lost login yields this outcome in place of its own, and outcomes arrive in window order. It
      * therefore suffices to drop such entries from the front of the window.
      */
     private void onSessionSuperseded() {
         int generation = RequestSequences.getGeneration(outcome.requestSequence());
-        Session current = resources.sessionTable().findSession(outcome.sessionId());
+        int lastEndedGeneration = outcome.reason() == OutcomeReason.DISCONNECTED ? generation : generation - 1;
+ Session current = resources.sessionTable().findSession(outcome.sessionId());
         if (current != null && current.getGeneration() < generation) {
             current.supersede(generation);
+        } else if (current != null && current.getGeneration() == lastEndedGeneration) {
+            current.endLostLogin(pairId);
         }
         if (pairId == Records.SESSION_REGISTRY_PAIR_ID) {
             return;
         }
         for (Slot slot = window.peekFirst(); slot != null; slot = window.peekFirst()) {
             Session session = slot.getSessionPair().session;
-            if (session.getSessionId() != outcome.sessionId() || session.getGeneration() >= generation) {
+            if (session.getSessionId() != outcome.sessionId() || session.getGeneration() > lastEndedGeneration) {
                 return;
             }
             resources.slotPool().releaseSlot(removeFromWindow(null));
@@ -343,14 +347,11 @@ final class PairChannel implements PairSubscription.Listener {
         return slot;
     }
 
-    /** Resending the login of a closed connection could supersede the client's next login on another gateway. */
-    private void dropAbandonedLogins() {
-        for (int remainingCount = window.getSlotCount(); remainingCount > 0; remainingCount--) {
-            Slot slot = window.removeFirst();
-            if (slot.getSessionPair().session.isClosed()) {
-                resources.slotPool().releaseSlot(slot);
-            } else {
-                window.addLast(slot);
+    private void dropAbandonedEntries() {
+        Slot previous = null;
+        for (Slot slot = window.peekFirst(); slot != null; slot = previous == null ? window.peekFirst() : previous.next) {
+            if (slot.getSessionPair().session.isAbandoned(slot)) {
+                resources.slotPool().releaseSlot(removeFromWindow(previous)); } else { previous = slot;
             }
         }
     }

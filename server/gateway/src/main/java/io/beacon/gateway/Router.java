@@ -80,6 +80,16 @@ final class Router {
         return null;
     }
 
+    /** Runs at each tick. Returns true if contact with some pair's owner is lost. */
+    boolean checkOwnerContacts() {
+        boolean lost = false;
+        for (PairChannel channel : tradingChannels) {
+            channel.ownerContact.onTick(resources.clock().getNanos());
+            lost |= channel.ownerContact.isLost();
+        }
+        return lost;
+    }
+
     void scheduleFlush(PairChannel channel) {
         if (!channel.flushScheduled) {
             channel.flushScheduled = true;

@@ -225,6 +225,36 @@ public final class Session {
         disconnect(DisconnectReason.SUPERSEDED, "the session has a later login: generation=" + newGeneration);
     }
 
+    /** Ends a cancel-on-disconnect login that uses a pair whose owner may have cancelled its orders. */
+    void checkOwnerContact() {
+        if (state != State.ACTIVE || !cancelOnDisconnect) {
+            return;
+        }
+        for (SessionPair sessionPair : pairsById.values()) {
+            if (sessionPair.forwarded && sessionPair.channel.ownerContact.isLost()) {
+                endLostLogin(sessionPair.channel.getPairId());
+                return;
+            }
+        }
+    }
+
+    void endLostLogin(int pairId) {
+        disconnect(
+                DisconnectReason.UNAVAILABLE,
+                "the gateway lost contact with the owner of pairId=" + pairId + ", so cancel-on-disconnect applies");
+    }
+
+    /**
+     * Returns whether a forwarded entry must not be sent again. The login of a closed connection could supersede the
+     * client's next one, and a command could trade after cancel-on-disconnect has applied on another pair.
+     */
+    boolean isAbandoned(Slot entry) {
+        return isClosed()
+                && (entry.pairId == Records.SESSION_REGISTRY_PAIR_ID
+                        || (cancelOnDisconnect
+                                && RequestSequences.getCounter(entry.requestSequence) != RequestSequences.MAX_COUNTER));
+    }
+
     /** Applies the current revocations and disabled accounts. */
     void checkAccess() {
         accountDisabled = manager.getAccessControl().isAccountDisabled(accountId);

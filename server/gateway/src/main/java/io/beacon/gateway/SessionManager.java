@@ -74,6 +74,9 @@ final class SessionManager {
                 }
             }
         }
+        if (router.checkOwnerContacts()) {
+            resources.sessionTable().copySessions().forEach(Session::checkOwnerContact);
+        }
         sweep.startSweep();
         loginScheduler.removeAbandonedLogins();
     }

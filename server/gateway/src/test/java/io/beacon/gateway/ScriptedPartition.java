@@ -100,7 +100,7 @@ final class ScriptedPartition {
         message.beginMessage(new RouteEncoder())
                 .pairId(pairId)
                 .partitionId(ownerPartitionId)
-                .epoch(epoch);
+                .epoch(epoch).gatewayLossMillis(1000);
         connection.send(message.getBuffer(), message.getLength());
     }
 

@@ -42,9 +42,9 @@ final class PartitionContext {
 
     final DelayedTask feedFlush;
     final PairTable pairs;
-    final RouteAnnouncer routes = new RouteAnnouncer();
     final MemoryBudget budget;
     final PageAccounting pages;
+    final RouteAnnouncer routes;
     final MemoryReserve memory;
     final Worker snapshotWorker;
     final CheckpointClient checkpoints;
@@ -65,6 +65,7 @@ final class PartitionContext {
             CoordinatorClient.Listener coordinatorListener) {
         this.environment = environment;
         this.settings = settings;
+ routes = new RouteAnnouncer(settings.gatewayLossMillis());
         this.observer = observer;
         partitionId = member.index();
         incarnation = environment.getRandom().nextLong(1, Long.MAX_VALUE);

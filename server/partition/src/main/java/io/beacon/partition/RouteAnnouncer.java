@@ -26,7 +26,12 @@ final class RouteAnnouncer {
     private final RouteEncoder routeEncoder = new RouteEncoder();
     private final SubscriptionRejectedEncoder rejectionEncoder = new SubscriptionRejectedEncoder();
 
-    private @Nullable AccessLists accessLists;
+    private final int gatewayLossMillis;
+ private @Nullable AccessLists accessLists;
+
+    RouteAnnouncer(int gatewayLossMillis) {
+        this.gatewayLossMillis = gatewayLossMillis;
+    }
 
     void addConsumer(Connection connection, int gatewayId) {
         consumers.add(new Consumer(connection, gatewayId));
@@ -77,7 +82,7 @@ final class RouteAnnouncer {
         message.beginMessage(routeEncoder)
                 .pairId(pairId)
                 .partitionId(route.partitionId())
-                .epoch(route.epoch());
+                .epoch(route.epoch()).gatewayLossMillis(gatewayLossMillis);
         connection.send(message.getBuffer(), message.getLength());
     }
 

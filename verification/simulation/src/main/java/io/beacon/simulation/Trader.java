@@ -1,4 +1,7 @@
 package io.beacon.simulation;
+import java.util.HashMap;
+import java.util.Map;
+import io.beacon.protocol.codec.OutcomeReason;
 
 import io.beacon.client.ClientContext;
 import io.beacon.client.ClientSession;
@@ -52,6 +55,10 @@ final class Trader implements SessionListener {
     private final SimulatedWorld world;
     private final HistoryWriter history;
     private final int clientId;
+    
+    /** The entrySequence of the current login's first ack on each pair. An orderId is an entrySequence. */
+    private final Map<Integer, Long> firstEntrySequencesByPairId = new HashMap<>();
+
     private boolean keyShared;
     private long ackCount;
     private long refusalCount;
@@ -146,12 +153,14 @@ final class Trader implements SessionListener {
     @Override
     public void onLogin(LoginAcceptedDecoder login) {
         LOG.info("logged in: sessionId={}, generation={}", login.sessionId(), login.generation());
-        history.recordLoginMessage(clientId, getNanos(), login);
+        firstEntrySequencesByPairId.clear();
+ history.recordLoginMessage(clientId, getNanos(), login);
     }
 
     @Override
     public void onAck(long sentNanos, ExecutionReportDecoder report) {
         ackCount++;
+ firstEntrySequencesByPairId.putIfAbsent(report.pairId(), report.outcome().entrySequence());
         longestResultNanos = Math.max(longestResultNanos, getNanos() - sentNanos);
         onOrderReport(report);
     }
@@ -161,6 +170,12 @@ final class Trader implements SessionListener {
         OutcomeDecoder outcome = report.outcome();
         if (outcome.outcomeType() == OutcomeType.OPEN_ORDER) {
             openOrderReportCount++;
+        }
+        if (outcome.reason() == OutcomeReason.DISCONNECTED
+                && session.isLoggedIn()
+                && outcome.orderId() >= firstEntrySequencesByPairId.getOrDefault(report.pairId(), Long.MAX_VALUE)) {
+            throw new Violation("an order of a running login was cancelled as disconnected: client=" + getName()
+                    + ", pairId=" + report.pairId() + ", " + outcome);
         }
         history.recordReport(
                 clientId,

@@ -177,6 +177,7 @@ final class Workload {
 
     private final class StreamRecorder implements OutcomeSubscriber.Listener {
         private final int subscriberId;
+ private final LostLoginCheck lostLogins = new LostLoginCheck();
 
         StreamRecorder(int subscriberId) {
             this.subscriberId = subscriberId;
@@ -184,7 +185,8 @@ final class Workload {
 
         @Override
         public void onOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome) {
-            writer.recordStreamOutcome(
+            lostLogins.checkOutcome(pairId, outcome);
+ writer.recordStreamOutcome(
                     subscriberId,
                     world.getMonotonicNanos(),
                     pairId,

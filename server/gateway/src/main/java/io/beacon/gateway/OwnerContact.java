@@ -1,0 +1,40 @@
+package io.beacon.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import io.beacon.cluster.PairSubscription;
+import io.beacon.cluster.PartitionLinks;
+import io.beacon.runtime.TransportTimeouts;
+
+/**
+ * Mirrors the timeouts with which a pair's owner declares this shard lost. The owner's notice cannot cross the fault that
+ * caused it, so the shard ends the affected cancel-on-disconnect logins itself.
+ */
+final class OwnerContact {
+    private final PartitionLinks links;
+    private final PairSubscription subscription;
+    private long lastSubscribedNanos;
+    private long disconnectedTickCount;
+    private boolean lost;
+
+    OwnerContact(PartitionLinks links, PairSubscription subscription, long nowNanos) {
+        this.links = links;
+        this.subscription = subscription;
+        lastSubscribedNanos = nowNanos;
+    }
+
+    /** Returns whether, at the last tick, the owner may have journaled GATEWAY_LOST. */
+    boolean isLost() {
+        return lost;
+    }
+
+    /** Runs every {@link SessionManager#TICK_MILLIS}. A pause of this process counts as time without a subscription. */
+    void onTick(long nowNanos) {
+        long timeoutNanos = MILLISECONDS.toNanos(links.getGatewayLossMillis());
+        disconnectedTickCount = subscription.isOwnerConnected() ? 0 : disconnectedTickCount + 1;
+        lost = MILLISECONDS.toNanos((disconnectedTickCount - 1) * SessionManager.TICK_MILLIS) >= timeoutNanos
+                || nowNanos - lastSubscribedNanos - TransportTimeouts.SILENCE_TIMEOUT_NANOS >= timeoutNanos;
+        if (subscription.isSubscribed()) {
+            lastSubscribedNanos = nowNanos;
+        }
+    }
+}
