@@ -23,6 +23,16 @@ public interface Connection {
     /** Stops or resumes reading. Frames that were already read may still be delivered. */
     void setReadPaused(boolean paused);
 
+    /**
+     * Declares that an accepted client has authenticated or is otherwise served, so anonymous connections cannot displace
+     * it. Returns false if the process has its maximum of such connections; the caller then closes it.
+     *
+     * @param outputBudgetBytes the unsent output of this thread's admitted connections, beyond which the largest close
+     */
+    default boolean tryAdmit(long outputBudgetBytes) {
+        return true;
+    }
+
     boolean isOpen();
 
     /** Writes what the socket accepts without waiting, then closes. No frame is delivered afterwards; onClose is. */

@@ -9,6 +9,11 @@ public interface ConnectionHandler {
     /** The buffer is valid only during the call. */
     void onFrame(Connection connection, DirectBuffer buffer, int offset, int length);
 
+    /** Returns the memory that this handler holds for incomplete input. It is charged after each read of a client. */
+    default long getBufferedBytes() {
+        return 0;
+    }
+
     /** Called once after onOpen, whichever side closed. */
     default void onClose(Connection connection) {}
 

@@ -15,7 +15,8 @@ final class FrameReader {
     static final int BLOCK_FLAG = 1 << 30;
 
     private static final int MAX_RETAINED_CLIENT_BYTES = 128 << 10;
-    private static final byte[] EMPTY = new byte[0];
+    private static final int MAX_IDLE_BYTES = 256;
+ private static final byte[] EMPTY = new byte[0];
 
     interface Listener {
         /** The buffer ends where the frame does. Returns false to discard the remaining input. */
@@ -44,6 +45,14 @@ final class FrameReader {
 
     void readBytes(UnsafeBuffer input, int length) {
         readBytes(input, 0, length);
+    }
+
+    /** Frees a large buffer that holds no input, and returns the size of the remaining one. */
+    int trimBuffer() {
+        if (partialLength == 0 && partialBytes.length > MAX_IDLE_BYTES) {
+            releaseBuffer();
+        }
+        return partialBytes.length;
     }
 
     /** Returns whether the input after the last complete frame equals expected. */
@@ -117,8 +126,9 @@ final class FrameReader {
     private void clearPartial() {
         partialLength = 0;
         if (kind == ConnectionKind.CLIENT && partialBytes.length > MAX_RETAINED_CLIENT_BYTES) {
-            partialBytes = EMPTY;
-            partialView.wrap(EMPTY);
-        }
+            releaseBuffer(); } }
+
+    /** Also discards incomplete input. */
+ void releaseBuffer() { partialLength = 0; partialBytes = EMPTY; partialView.wrap(EMPTY);
     }
 }

@@ -42,6 +42,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     /** Null once it is complete. Until then the connection has no handler. */
     private @Nullable ConnectionSetup setup;
 
+    /** Null for an outgoing connection, and for a link between nodes once it is authenticated. */
+    private ConnectionBudget.@Nullable Account account;
+
     private boolean open;
     private boolean dirty;
     private boolean queuedBytesObserved;
@@ -85,6 +88,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             }
             writer.writeBytes(message, 0, length);
             writer.writeBytes(payload, payloadOffset, payloadLength);
+ if (account != null) { account.addOutputBytes((long) length + payloadLength); }
             sentInInterval = true;
             requestFlush();
         }
@@ -95,7 +99,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         if (open) {
             writePendingBlock();
             writer.flush();
-        }
+ if (account != null) { account.setOutputBytes(writer.getQueuedBytes()); } } }
+
+    @Override
+    public boolean tryAdmit(long outputBudgetBytes) {
+        return account == null || account.tryAdmit(outputBudgetBytes);
     }
 
     @Override
@@ -132,6 +140,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
         network.loop.markBusy();
         open = true;
+ account = channel.parent() == null ? null : network.getBudget().openAccount(writer::getQueuedBytes, this::evictConnection);
         if (setup != null) {
             setup.onConnected();
             createHandlerAfterSetup();
@@ -162,8 +171,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             if (input instanceof PooledBuffer pooled) {
                 readInput(pooled);
             } else {
-                readDecryptedInput(input);
-            }
+                readDecryptedInput(input); }
+ chargeInput();
         } catch (RuntimeException | Error e) {
             handleException(e);
         } finally {
@@ -209,6 +218,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     public void channelInactive(ChannelHandlerContext context) {
         open = false;
         writer.discardBuffer();
+ closeAccount();
         network.internalConnections.remove(this);
         if (setup != null) {
             setup.onClosed();
@@ -283,6 +293,27 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         sentInInterval = false;
     }
 
+    private void chargeInput() {
+        if (account != null) {
+            account.setInputBytes(reader.trimBuffer() + (handler == null ? 0 : handler.getBufferedBytes()));
+            network.getBudget().enforceByteLimits();
+        }
+    }
+
+    /** Netty reports a close in a later task, and one iteration can read more than the heap holds before that. */
+    private void evictConnection() {
+        close();
+        closeAccount();
+        callHandler(opened -> opened.onClose(this));
+        handler = null;
+    }
+
+    private void closeAccount() { if (account != null) { reader.releaseBuffer();
+            account.close();
+            account = null;
+        }
+    }
+
     private void createHandlerAfterSetup() {
         if (setup == null || !setup.isComplete() || !open || !network.loop.isRunning()) {
             return;
@@ -291,7 +322,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         setup = null;
         updateDirectAccess();
         if (kind == ConnectionKind.INTERNAL) {
-            network.internalConnections.add(this);
+            closeAccount();
+ network.internalConnections.add(this);
             outputBlocks = network.isRemote(channel) ? getBlocks() : null;
         }
         try {

@@ -51,6 +51,7 @@ final class NettyNetwork {
     private volatile NetworkSecurity security = NetworkSecurity.NONE;
     private ReadAllocator internalReadAllocator;
     private @Nullable Worker resolver;
+ private @Nullable ConnectionBudget budget;
     private BlockStream.@Nullable Codec blockCodec;
     private boolean loopbackRemote;
     private BiConsumer<Address, Channel> outgoingChannelInitializer = (address, channel) -> {};
@@ -81,6 +82,21 @@ final class NettyNetwork {
                         && channel.localAddress() instanceof InetSocketAddress local
                         && !peer.getAddress().isLoopbackAddress()
                         && !peer.getAddress().equals(local.getAddress()));
+    }
+
+    /** Only a thread that listens has a budget. */
+    ConnectionBudget getBudget() {
+        if (budget == null) {
+            budget = new ConnectionBudget(ConnectionLimit.PROCESS_LIMIT);
+            loop.scheduleRepeating(TransportTimeouts.KEEPALIVE_INTERVAL_NANOS, budget::enforceConnectionLimit);
+        }
+        return budget;
+    }
+
+    void releaseBudget() {
+        if (budget != null) {
+            budget.closeAccounts();
+        }
     }
 
     BlockStream.Codec getBlockCodec() {
@@ -172,7 +188,8 @@ final class NettyNetwork {
                 hasDrained |= next.flushAfterRound();
             }
         }
-        return hasDrained;
+        if (budget != null) { budget.enforceByteLimits(); }
+ return hasDrained;
     }
 
     private @Nullable NettyConnection pollDirtyConnection() {

@@ -1,4 +1,5 @@
 package io.beacon.runtime;
+import io.netty.handler.ssl.SslHandler;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -52,10 +53,8 @@ public final class ServerTls {
 
     /** Puts TLS at the start of an accepted channel's pipeline, before the channel reads. */
     public void addHandlers(ChannelPipeline pipeline) {
-        pipeline.addFirst(
-                new PlaintextDetector(),
-                TlsProtocol.createHandler(
-                        contexts.channelContext(), pipeline.channel().alloc(), null));
+        SslHandler tlsHandler = TlsProtocol.createHandler(contexts.channelContext(), pipeline.channel().alloc(), null);
+        pipeline.addFirst(new PlaintextDetector(), new HandshakeInputLimit(tlsHandler), tlsHandler);
     }
 
     /** Returns the context for a server of the JDK, which must also apply {@link #getJdkParameters}. */
@@ -70,6 +69,30 @@ public final class ServerTls {
 
     SSLEngine createJdkEngine() {
         return contexts.jdkContext().newEngine(UnpooledByteBufAllocator.DEFAULT);
+    }
+
+    /** The TLS handler buffers all input while a handshake waits for its thread. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of closing a channel.
+    private static final class HandshakeInputLimit extends ChannelInboundHandlerAdapter {
+        private static final int MAX_BYTES = 64 << 10;
+
+        private final SslHandler tlsHandler;
+        private int receivedBytes;
+
+        HandshakeInputLimit(SslHandler tlsHandler) {
+            this.tlsHandler = tlsHandler;
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            receivedBytes += ((ByteBuf) message).readableBytes();
+            context.fireChannelRead(message);
+            if (tlsHandler.handshakeFuture().isSuccess()) {
+                context.pipeline().remove(this);
+            } else if (receivedBytes > MAX_BYTES) {
+                context.close();
+            }
+        }
     }
 
     /** Tells a plaintext client why its connection closes; the TLS handler would close it without an answer. */

@@ -32,7 +32,10 @@ final class SubscriberConnection implements ConnectionHandler {
     /** Only answers to heartbeats can take the queue this far past SEND_LIMIT_BYTES. */
     private static final int MAX_QUEUED_BYTES = 1 << 20;
 
-    private static final int MAX_SUBSCRIPTION_COUNT = 4096;
+    /** The unsent output of all subscribers. */
+ private static final long OUTPUT_BUDGET_BYTES = 512 << 20;
+
+ private static final int MAX_SUBSCRIPTION_COUNT = 4096;
     private static final int MAX_API_KEY_LENGTH = 256;
     private static final int LOGIN_TIMEOUT_SECONDS = 5;
     private static final int SILENCE_TIMEOUT_SECONDS = 30;
@@ -201,7 +204,8 @@ final class SubscriberConnection implements ConnectionHandler {
             disconnect(DisconnectReason.AUTHENTICATION_FAILED, false, "apiKey is not a privileged key of this cluster");
             return;
         }
-        identity = claimed;
+        if (!getConnection().tryAdmit(OUTPUT_BUDGET_BYTES)) { disconnect(DisconnectReason.UNAVAILABLE, true, "the feed has its maximum number of connections"); return; }
+ identity = claimed;
         disconnectIfRevoked();
     }
 

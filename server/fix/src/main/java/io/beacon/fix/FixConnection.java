@@ -31,6 +31,9 @@ final class FixConnection implements ConnectionHandler {
     private static final Logger LOG = LoggerFactory.getLogger(FixConnection.class);
     private static final int MAX_HEARTBEAT_SECONDS = 300;
 
+ /** The unsent output of a thread's connections, resent messages included. */
+ private static final long OUTPUT_BUDGET_BYTES = 512 << 20;
+
     /** Whether the acceptor's queue of connections to poll contains this one. */
     boolean pollScheduled;
 
@@ -65,7 +68,10 @@ final class FixConnection implements ConnectionHandler {
     }
 
     @Override
-    public void onClose(Connection source) {
+ public long getBufferedBytes() { return framer.trimBuffer(); }
+
+ @Override
+ public void onClose(Connection source) {
         closed = true;
         acceptor.removeConnection(this);
         acceptor.connectedSessionIds.remove(connectedSessionId);
@@ -209,6 +215,7 @@ final class FixConnection implements ConnectionHandler {
         try {
             sessionId = acceptor.logonHandler.authenticateLogon(logon);
             checkLogon(logon);
+ if (!requireNonNull(connection).tryAdmit(OUTPUT_BUDGET_BYTES)) { throw new LogonHandler.LogonException("UNAVAILABLE retryable=true: the gateway has its maximum number of connections", true); }
             if (!acceptor.connectedSessionIds.add(sessionId)) {
                 throw new LogonHandler.LogonException("the session has another connection to this gateway", false);
             }

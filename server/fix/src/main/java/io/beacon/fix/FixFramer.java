@@ -1,4 +1,5 @@
 package io.beacon.fix;
+import java.util.Arrays;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -27,8 +28,11 @@ final class FixFramer {
 
     private static final int TRAILER_LENGTH = "10=000|".length();
 
-    private final int maxBodyLength;
-    private byte[] bytes = new byte[512];
+    private static final int INITIAL_CAPACITY = 512;
+ private static final int MAX_IDLE_CAPACITY = 8 << 10;
+
+ private final int maxBodyLength;
+    private byte[] bytes = new byte[INITIAL_CAPACITY];
     private int start;
     private int end;
 
@@ -50,6 +54,16 @@ final class FixFramer {
         }
         source.getBytes(offset, bytes, end, length);
         end += length;
+    }
+
+    /** Shrinks a large buffer that is mostly empty, and returns the size of the remaining one. */
+    int trimBuffer() {
+        if (bytes.length > Math.max(MAX_IDLE_CAPACITY, 4 * (end - start))) {
+            bytes = Arrays.copyOfRange(bytes, start, end + INITIAL_CAPACITY);
+            end -= start;
+            start = 0;
+        }
+        return bytes.length;
     }
 
     /** Returns whether garbled input follows the last message that was returned. */

@@ -100,7 +100,10 @@ final class BinaryAdapter {
         }
 
         @Override
-        public void sendLoginAccepted(Session acceptedSession, List<PairCursor> cursors) {
+ public boolean tryAdmit(long outputBudgetBytes) { return connection.tryAdmit(outputBudgetBytes); }
+
+ @Override
+ public void sendLoginAccepted(Session acceptedSession, List<PairCursor> cursors) {
             encoder.sendLoginAccepted(connection, acceptedSession, cursors);
         }
 

@@ -177,7 +177,8 @@ public final class GatewayNode {
 
     private boolean poll() {
         boolean workRemains = sessionManager.getLoginScheduler().pollLogins();
-        router.pollChannels();
+        sessionManager.getBudget().checkHeapUsage();
+ router.pollChannels();
         resources.clock().endRound();
         return workRemains;
     }

@@ -1,4 +1,5 @@
 package io.beacon.gateway;
+import java.util.function.Predicate;
 import io.beacon.protocol.codec.OutcomeReason;
 
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
@@ -160,7 +161,7 @@ final class PairChannel implements PairSubscription.Listener {
 
     @Override
     public void onCommandStreamStart() {
-        dropAbandonedEntries();
+        dropEntries(Slot::isAbandoned);
         firstUnsent = window.peekFirst();
         router.scheduleFlush(this);
     }
@@ -313,14 +314,14 @@ final class PairChannel implements PairSubscription.Listener {
         }
     }
 
-    /** Removes the entry that the current outcome answers. It is the first, unless a dropped login is answered. */
+    /** Removes the entry that the current outcome answers. Returns null if it was dropped. */
     private @Nullable Slot removeAnsweredEntry() {
         Slot previous = null;
         for (Slot slot = window.peekFirst(); slot != null; slot = slot.next) {
             if (isAnsweredByOutcome(slot)) {
-                return removeFromWindow(previous);
-            }
-            previous = slot;
+                return removeFromWindow(previous); }
+ if (pairId != Records.SESSION_REGISTRY_PAIR_ID && !slot.getSessionPair().session.isClosed()) { return null; // Outcomes arrive in window order, so this one is for a dropped entry.
+ } previous = slot;
         }
         return null;
     }
@@ -347,10 +348,11 @@ final class PairChannel implements PairSubscription.Listener {
         return slot;
     }
 
-    private void dropAbandonedEntries() {
+    /** Forgets forwarded entries of closed sessions. Their clients learn the results when they resume. */
+ void dropEntries(Predicate<Slot> shouldDrop) {
         Slot previous = null;
         for (Slot slot = window.peekFirst(); slot != null; slot = previous == null ? window.peekFirst() : previous.next) {
-            if (slot.getSessionPair().session.isAbandoned(slot)) {
+            if (shouldDrop.test(slot)) {
                 resources.slotPool().releaseSlot(removeFromWindow(previous)); } else { previous = slot;
             }
         }

@@ -103,7 +103,8 @@ public final class Session {
             return 0;
         }
         long slotCount = (long) reorderBuffer.getSlotCount() + (login == null ? 0 : login.getSlotCount());
-        return slotCount * Slot.SIZE_BYTES + transport.getQueuedBytes();
+        long pairCount = (long) pairsById.size() + (login == null ? 0 : login.getCursorCount());
+ return slotCount * Slot.SIZE_BYTES + pairCount * SessionPair.SIZE_BYTES + transport.getQueuedBytes();
     }
 
     /** Records one message from the client, of any type. */
@@ -124,6 +125,10 @@ public final class Session {
             disconnect(DisconnectReason.AUTHENTICATION_FAILED, "apiKey is not valid for this cluster");
             return;
         }
+        if (!transport.tryAdmit(manager.getBudget().getOutputBudgetBytes())) {
+            disconnect(DisconnectReason.UNAVAILABLE, "the gateway has its maximum number of connections");
+            return;
+        }
         state = State.LOGGING_IN;
         sessionId = identity.sessionId();
         accountId = identity.accountId();
@@ -139,6 +144,8 @@ public final class Session {
             recordLoginProgress();
             login = new SessionLogin(manager, this, request);
             login.requestGeneration();
+ manager.getBudget().recordGrowth((long) request.cursors().size() * SessionPair.SIZE_BYTES);
+ manager.getBudget().checkHeapUsage();
         }
     }
 
@@ -160,8 +167,8 @@ public final class Session {
         } else if (refusable && !sessionPair.channel.tryAdmitOrder()) {
             refuseCommand(command, RefusalReason.OVERLOADED);
         } else {
-            sessionPair.channel.submitEntry(sessionPair, command, refusable);
-        }
+            sessionPair.channel.submitEntry(sessionPair, command, refusable); }
+ manager.getBudget().checkHeapUsage();
     }
 
     /** Records one message that was sent or held. Disconnects a client whose undelivered data is above its limit. */
@@ -244,17 +251,6 @@ public final class Session {
                 "the gateway lost contact with the owner of pairId=" + pairId + ", so cancel-on-disconnect applies");
     }
 
-    /**
-     * Returns whether a forwarded entry must not be sent again. The login of a closed connection could supersede the
-     * client's next one, and a command could trade after cancel-on-disconnect has applied on another pair.
-     */
-    boolean isAbandoned(Slot entry) {
-        return isClosed()
-                && (entry.pairId == Records.SESSION_REGISTRY_PAIR_ID
-                        || (cancelOnDisconnect
-                                && RequestSequences.getCounter(entry.requestSequence) != RequestSequences.MAX_COUNTER));
-    }
-
     /** Applies the current revocations and disabled accounts. */
     void checkAccess() {
         accountDisabled = manager.getAccessControl().isAccountDisabled(accountId);
@@ -287,8 +283,9 @@ public final class Session {
     }
 
     void activate() {
-        state = State.ACTIVE;
-        login = null;
+        state = State.ACTIVE; login = null;
+ if (pairsById.capacity() > 4 * Math.max(8, pairsById.size())) { pairsById.compact(); // A login without state has fenced every pair.
+}
     }
 
     void submitControlEntry(PairChannel channel, CommandFields fields) {
@@ -332,9 +329,8 @@ public final class Session {
         if (login == null) {
             reorderBuffer.addReport(sessionPair, partitionId, epoch, buffer, offset);
         } else {
-            login.deferReport(pairId, partitionId, epoch, buffer, offset);
-        }
-        recordOutput();
+            login.deferReport(pairId, partitionId, epoch, buffer, offset); } recordOutput();
+ manager.getBudget().checkHeapUsage();
     }
 
     void refuseCommand(Slot command, RefusalReason reason) {
@@ -370,6 +366,7 @@ public final class Session {
     private SessionPair addPair(PairChannel channel) {
         SessionPair sessionPair = new SessionPair(this, channel);
         pairsById.put(channel.getPairId(), sessionPair);
+ manager.getBudget().recordGrowth(SessionPair.SIZE_BYTES);
         return sessionPair;
     }
 

@@ -50,7 +50,9 @@ final class SessionLogin {
         return deferredReports.getSlotCount() + (replay == null ? 0 : replay.getSlotCount());
     }
 
-    boolean isAbandoned() {
+    int getCursorCount() { return request.cursors().size() + unnamedCursors.size(); }
+
+ boolean isAbandoned() {
         return session.isClosed();
     }
 

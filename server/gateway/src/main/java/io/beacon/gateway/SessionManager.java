@@ -9,7 +9,7 @@ import java.util.List;
 final class SessionManager {
     static final int TICK_MILLIS = 100;
 
-    private record BufferUsage(Session session, long bytes) {}
+    
 
     private final ShardResources resources;
     private final Router router;
@@ -19,13 +19,15 @@ final class SessionManager {
     private final boolean hasOtherGateway;
     private final CommandFields controlFields = new CommandFields();
     private final SessionSweep sweep;
+ private final BufferBudget budget;
 
     SessionManager(ShardResources resources, Router router, ApiKeys apiKeys, boolean hasOtherGateway) {
         this.resources = resources;
         this.hasOtherGateway = hasOtherGateway;
         isolation = new IsolationDetector(router.getPartitionLinks());
         this.router = router;
-        sweep = new SessionSweep(resources.environment(), this::enforceBufferLimit);
+        budget = new BufferBudget(resources, router);
+ sweep = new SessionSweep(resources.environment(), budget::onSweep);
         accessControl = new AccessControl(apiKeys);
         loginScheduler = new LoginScheduler(resources.settings());
         router.getPartitionLinks().setAccessListener(this::applyAccessLists);
@@ -42,7 +44,9 @@ final class SessionManager {
         return resources;
     }
 
-    Router getRouter() {
+    BufferBudget getBudget() { return budget; }
+
+ Router getRouter() {
         return router;
     }
 
@@ -79,27 +83,5 @@ final class SessionManager {
         }
         sweep.startSweep();
         loginScheduler.removeAbandonedLogins();
-    }
-
-    /** sweptBytes was summed over several rounds, so the sessions are measured again before one is disconnected. */
-    private void enforceBufferLimit(long sweptBytes) {
-        long maxBytes = resources.settings().maxShardBufferBytes();
-        if (sweptBytes <= maxBytes) {
-            return;
-        }
-        List<BufferUsage> usages = resources.sessionTable().copySessions().stream()
-                .map(session -> new BufferUsage(session, session.getBufferedBytes()))
-                .sorted(Comparator.comparingLong(BufferUsage::bytes).reversed())
-                .toList();
-        long excessBytes = usages.stream().mapToLong(BufferUsage::bytes).sum() - maxBytes;
-        long freedBytes = 0;
-        for (int index = 0; index < usages.size() && freedBytes < excessBytes; index++) {
-            BufferUsage usage = usages.get(index);
-            usage.session()
-                    .disconnect(
-                            DisconnectReason.SLOW_CONSUMER,
-                            "gateway buffers are full: sessionBufferedBytes=" + usage.bytes());
-            freedBytes += usage.bytes();
-        }
     }
 }

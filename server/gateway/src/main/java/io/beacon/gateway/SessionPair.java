@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
  * leave in submission order.
  */
 final class SessionPair {
-    final Session session;
+    /** The heap memory of this object or of a login's cursor, for buffer limits. */
+ static final int SIZE_BYTES = 192;
+
+ final Session session;
     final PairChannel channel;
     final SlotQueue refusableCommands = new SlotQueue();
     final SlotQueue unrefusableCommands = new SlotQueue();

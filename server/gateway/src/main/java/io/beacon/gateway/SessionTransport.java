@@ -10,6 +10,11 @@ import org.agrona.DirectBuffer;
  * blocks or calls the session.
  */
 public interface SessionTransport {
+    /** See {@link io.beacon.runtime.Connection#tryAdmit}. The default suits a protocol that has authenticated before. */
+    default boolean tryAdmit(long outputBudgetBytes) {
+        return true;
+    }
+
     /** cursors are the chain ends of the pairs that the login request did not name. */
     void sendLoginAccepted(Session session, List<PairCursor> cursors);
 

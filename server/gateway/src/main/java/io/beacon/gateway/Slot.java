@@ -1,4 +1,6 @@
 package io.beacon.gateway;
+import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.Records;
 
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
@@ -74,6 +76,19 @@ final class Slot {
         }
         return entryType == EntryType.LIST_ORDERS.value()
                 && record.getLong(EntryDecoder.clientOrderIdEncodingOffset()) == 0;
+    }
+
+    /** Returns whether no client waits for this entry, and it is not a SESSION_END. */
+    boolean isOrphaned() {
+        return getSessionPair().session.isClosed() && RequestSequences.getCounter(requestSequence) != RequestSequences.MAX_COUNTER;
+    }
+
+    /**
+     * Returns whether the entry must not be sent again. The login of a closed connection could supersede the client's
+     * next one, and a command could trade after cancel-on-disconnect has applied on another pair.
+     */
+    boolean isAbandoned() {
+        return isOrphaned() && (pairId == Records.SESSION_REGISTRY_PAIR_ID || getSessionPair().session.hasCancelOnDisconnect());
     }
 
     void storeOutcome(int outcomePairId, int outcomePartitionId, long outcomeEpoch, DirectBuffer buffer, int offset) {

@@ -27,7 +27,8 @@ public final class MonitoringServer implements AutoCloseable {
         // The JDK's server reads its limits only from system properties. The times are in seconds.
         System.setProperty("sun.net.httpserver.maxReqTime", "5");
         System.setProperty("sun.net.httpserver.maxRspTime", "10");
-        System.setProperty("sun.net.httpserver.nodelay", "true");
+        System.setProperty("sun.net.httpserver.maxReqHeaderSize", "32768");
+ System.setProperty("sun.net.httpserver.nodelay", "true");
         System.setProperty("jdk.httpserver.maxConnections", "64");
     }
 

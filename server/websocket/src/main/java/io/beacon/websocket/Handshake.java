@@ -31,8 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** The HTTP upgrade of one {@link WebSocketStream}, as a server or as a client. It writes to the stream's channel. */
 @SuppressWarnings("FutureReturnValueIgnored") // A write to a channel without a socket completes at once.
 final class Handshake {
-    /** Heap buffers are parsed in place, and need no pool. */
-    private static final ByteBufAllocator ALLOCATOR = new UnpooledByteBufAllocator(false, true);
+    
 
     private static final String VERSION = WebSocketVersion.V13.toHttpHeaderValue();
     private static final int MAX_BODY_BYTES = 1024;
@@ -67,7 +66,6 @@ final class Handshake {
     }
 
     void startHandshake(Channel channel) {
-        channel.config().setAllocator(ALLOCATOR);
         channel.pipeline()
                 .addLast(client == null ? new HttpServerCodec() : new HttpClientCodec())
                 .addLast(new HttpObjectAggregator(MAX_BODY_BYTES));

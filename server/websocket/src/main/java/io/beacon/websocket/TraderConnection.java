@@ -95,7 +95,10 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
     }
 
     @Override
-    public void sendLoginAccepted(Session acceptedSession, List<PairCursor> cursors) {
+ public boolean tryAdmit(long outputBudgetBytes) { return stream.tryAdmit(outputBudgetBytes); }
+
+ @Override
+ public void sendLoginAccepted(Session acceptedSession, List<PairCursor> cursors) {
         loggedIn = true;
         output.beginMessage("login_accepted")
                 .writeInteger(Field.SESSION_ID, session.getSessionId())

@@ -1,4 +1,5 @@
 package io.beacon.websocket;
+import io.netty.buffer.UnpooledByteBufAllocator;
 
 import static java.nio.ByteOrder.BIG_ENDIAN;
 
@@ -77,6 +78,15 @@ final class WebSocketStream extends ChannelInboundHandlerAdapter implements Conn
     /** A closing connection is in no memory budget, so one with more unsent output is closed at once. */
     private static final int MAX_CLOSING_QUEUED_BYTES = 256 << 10;
 
+    /** Beyond this count, the fragments of a message are copied to one buffer. */
+    private static final int MAX_FRAGMENT_BUFFER_COUNT = 32;
+
+    /** The heap memory that one byte of the shortest HTTP headers takes once they are parsed. */
+    private static final int PARSED_HEADER_FACTOR = 48;
+
+    /** Heap buffers are parsed in place, and need no pool. Each stream has an allocator, which measures its buffers. */
+    private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(false, true);
+
     private final Environment environment;
     private final Handshake handshake;
     private final Listener listener;
@@ -86,7 +96,8 @@ final class WebSocketStream extends ChannelInboundHandlerAdapter implements Conn
     private @Nullable Connection connection;
     private State state = State.HANDSHAKE;
     private WebSocketCloseStatus closeStatus = WebSocketCloseStatus.POLICY_VIOLATION;
-    private boolean inputFailed;
+    private long receivedBytes;
+ private boolean inputFailed;
     private @Nullable Throwable listenerFailure;
 
     WebSocketStream(Environment environment, Handshake handshake, Listener listener) {
@@ -100,7 +111,9 @@ final class WebSocketStream extends ChannelInboundHandlerAdapter implements Conn
         sendFrame(TEXT_OPCODE, bytes, length);
     }
 
-    long getQueuedBytes() {
+    boolean tryAdmit(long outputBudgetBytes) { return connection != null && connection.tryAdmit(outputBudgetBytes); }
+
+ long getQueuedBytes() {
         return connection == null ? 0 : connection.getQueuedBytes();
     }
 
@@ -128,7 +141,8 @@ final class WebSocketStream extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void onOpen(Connection opened) {
         connection = opened;
-        handshake.startHandshake(decoders);
+        decoders.config().setAllocator(allocator);
+ handshake.startHandshake(decoders);
         decoders.pipeline().addLast(this);
         sendHandshakeBytes(opened);
         listener.onConnected();
@@ -139,7 +153,8 @@ final class WebSocketStream extends ChannelInboundHandlerAdapter implements Conn
         if (inputFailed) {
             return;
         }
-        ByteBuf input = decoders.alloc().heapBuffer(length);
+        receivedBytes += length;
+ ByteBuf input = allocator.heapBuffer(length);
         buffer.getBytes(offset, input.array(), input.arrayOffset(), length);
         decoders.pipeline().fireChannelRead(input.writerIndex(length));
         // The environment decides what a defect in the listener stops; the pipeline would report it as bad input.
@@ -148,6 +163,11 @@ final class WebSocketStream extends ChannelInboundHandlerAdapter implements Conn
         } else if (listenerFailure instanceof RuntimeException exception) {
             throw exception;
         }
+    }
+
+    @Override
+    public long getBufferedBytes() {
+        return allocator.metric().usedHeapMemory() + (state == State.HANDSHAKE ? receivedBytes * PARSED_HEADER_FACTOR : 0);
     }
 
     @Override
@@ -200,10 +220,11 @@ final class WebSocketStream extends ChannelInboundHandlerAdapter implements Conn
         }
     }
 
-    private void finishHandshake(Connection source, ChannelHandlerContext context, FullHttpMessage message) {
-        context.pipeline()
+    private void finishHandshake(Connection source, ChannelHandlerContext context, FullHttpMessage message) { WebSocketFrameAggregator aggregator = new WebSocketFrameAggregator(handshake.getMaxMessageBytes());
+ aggregator.setMaxCumulationBufferComponents(MAX_FRAGMENT_BUFFER_COUNT);
+ context.pipeline()
                 .addBefore(context.name(), null, new Utf8FrameValidator(false))
-                .addBefore(context.name(), null, new WebSocketFrameAggregator(handshake.getMaxMessageBytes()));
+                .addBefore(context.name(), null, aggregator);
         boolean accepted = handshake.finishHandshake(decoders, message);
         sendHandshakeBytes(source);
         if (accepted && state == State.HANDSHAKE) {

@@ -1,0 +1,50 @@
+package io.beacon.runtime;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Counts the connections in all {@link ConnectionBudget}s of a process. Thread safe. */
+final class ConnectionLimit {
+    /** Four times the heap memory of an idle WebSocket connection, which is the largest kind. */
+    private static final int HEAP_BYTES_PER_CONNECTION = 32 << 10;
+
+    static final ConnectionLimit PROCESS_LIMIT = new ConnectionLimit(computeMaxCount());
+
+    private final long maxCount;
+    private final AtomicInteger openCount = new AtomicInteger();
+    private final AtomicInteger admittedCount = new AtomicInteger();
+
+    ConnectionLimit(long maxCount) {
+        this.maxCount = maxCount;
+    }
+
+    long getMaxCount() {
+        return maxCount;
+    }
+
+    boolean isExceeded() {
+        return openCount.get() > maxCount;
+    }
+
+    void addConnection() {
+        openCount.incrementAndGet();
+    }
+
+    boolean tryAdmitConnection() {
+        return admittedCount.getAndUpdate(count -> count < maxCount ? count + 1 : count) < maxCount;
+    }
+
+    void removeConnection(boolean admitted) {
+        openCount.decrementAndGet();
+        admittedCount.addAndGet(admitted ? -1 : 0);
+    }
+
+    /** Leaves a tenth of the file descriptors for files and for links between nodes. */
+    private static long computeMaxCount() {
+        long heapCount = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? Math.min(heapCount, system.getMaxFileDescriptorCount() / 10 * 9)
+                : heapCount;
+    }
+}
