@@ -38,6 +38,7 @@
       <validValue name="PAIR_CONFIGURATION">12</validValue>
       <validValue name="TRADING_STATUS">13</validValue>
       <validValue name="CANCEL_ACCOUNT">14</validValue>
+      <validValue name="REVOKE_SESSION">15</validValue>
     </enum>
     <enum name="Side" encodingType="uint8">
       <validValue name="NONE">0</validValue>
@@ -73,7 +74,8 @@
       <validValue name="REPLACED">8</validValue>
       <validValue name="OPEN_ORDER">9</validValue>
     </enum>
-    <!-- Why a command was rejected (up to ACCOUNT_MISMATCH) or an order was cancelled (from REQUESTED). -->
+    <!-- Why a command was rejected (up to ACCOUNT_MISMATCH) or an order was cancelled (from REQUESTED).
+         KEY_REVOKED is both. -->
     <enum name="OutcomeReason" encodingType="uint8">
       <validValue name="NONE">0</validValue>
       <validValue name="INVALID_ENTRY_TYPE">1</validValue>
@@ -100,6 +102,7 @@
       <validValue name="MASS_CANCEL">22</validValue>
       <validValue name="DISCONNECTED">23</validValue>
       <validValue name="OPERATOR">24</validValue>
+      <validValue name="KEY_REVOKED">25</validValue>
     </enum>
     <enum name="RefusalReason" encodingType="uint8">
       <validValue name="OVERLOADED">1</validValue>

@@ -34,12 +34,8 @@ final class AccountScan {
         start(account, reason, side, NO_RECORD);
     }
 
-    void startSessionCancel(int ownerIndex) {
-        start(
-                sessions.getAccount(sessions.getAddress(ownerIndex)),
-                OutcomeReason.DISCONNECTED,
-                EntryRecord.NO_SIDE,
-                ownerIndex);
+    void startSessionCancel(int ownerIndex, OutcomeReason reason) {
+        start(sessions.getAccount(sessions.getAddress(ownerIndex)), reason, EntryRecord.NO_SIDE, ownerIndex);
     }
 
     void startListing(int requesterIndex) {

@@ -29,7 +29,7 @@ final class EntryProcessor {
         this.outcomes = outcomes;
         incomingOrder = new IncomingOrder(book, outcomes);
         accountScan = new AccountScan(book, sessions, outcomes);
-        sessionProcessor = new SessionProcessor(sessions, accountScan, outcomes);
+        sessionProcessor = new SessionProcessor(controls, sessions, accountScan, outcomes);
         handlers[EntryType.NEW_ORDER.value()] = new NewOrderHandler(controls, sessions, book, outcomes, incomingOrder);
         handlers[EntryType.CANCEL.value()] = new CancelHandler(controls, sessions, book, outcomes);
         handlers[EntryType.REPLACE.value()] = new ReplaceHandler(controls, sessions, book, outcomes, incomingOrder);
@@ -80,6 +80,9 @@ final class EntryProcessor {
         if (!sessionProcessor.admitEntry(entry, session)) {
             return false;
         }
+        if (SessionTable.isRevoked(session)) {
+            return handlers[type].rejectEntry(entry, session, OutcomeReason.KEY_REVOKED);
+        }
         // Hashing the entry's accountId does not wait for the session record, and the two are normally equal.
         if (SessionTable.getAccountId(session) != EntryRecord.getAccountId(entry)) {
             locator = book.locateKey(SessionTable.getAccountId(session), EntryRecord.getClientOrderId(entry));
@@ -108,6 +111,9 @@ final class EntryProcessor {
             case TRADING_STATUS -> controls.applyTradingStatus(entry);
             case EPOCH_START -> controls.applyEpochStart(entry);
             case CANCEL_ACCOUNT -> startAccountCancel(EntryRecord.getAccountId(entry));
+            case REVOKE_SESSION -> {
+                return sessionProcessor.startRevocation(entry);
+            }
             case SEAL -> {}
             default -> {
                 return OutcomeReason.INVALID_ENTRY_TYPE;

@@ -144,6 +144,15 @@ public final class PairState implements AutoCloseable {
         sessions.forEachCancelOnDisconnectGateway(consumer);
     }
 
+    /**
+     * Visits up to maxSessionCount sessions from cursor on, and passes the sessionId of each that has had no
+     * REVOKE_SESSION. The first cursor is 0. Returns the next cursor, which also precedes all sessions added later.
+     */
+    public int visitUnrevokedSessions(int cursor, int maxSessionCount, IntConsumer sessionIdConsumer) {
+        requireOpen();
+        return sessions.visitUnrevokedSessions(cursor, maxSessionCount, sessionIdConsumer);
+    }
+
     /** Captures the state in constant time. It must be between entries and have no open snapshot. */
     public Snapshot freeze() {
         requireOpen();

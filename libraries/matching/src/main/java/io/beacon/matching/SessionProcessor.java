@@ -8,6 +8,7 @@ import io.beacon.protocol.codec.OutcomeReason;
 
 /** Applies the section "Sessions" of docs/matching-rules.md. */
 final class SessionProcessor {
+    private final PairControls controls;
     private final SessionTable sessions;
     private final AccountScan accountScan;
     private final OutcomeWriter outcomes;
@@ -15,7 +16,8 @@ final class SessionProcessor {
     /** The next session that a GATEWAY_LOST entry visits, or NO_RECORD. */
     private int nextScannedIndex;
 
-    SessionProcessor(SessionTable sessions, AccountScan accountScan, OutcomeWriter outcomes) {
+    SessionProcessor(PairControls controls, SessionTable sessions, AccountScan accountScan, OutcomeWriter outcomes) {
+        this.controls = controls;
         this.sessions = sessions;
         this.accountScan = accountScan;
         this.outcomes = outcomes;
@@ -29,7 +31,7 @@ final class SessionProcessor {
             long outcome = outcomes.appendControl(entry, OutcomeReason.NONE);
             OutcomeWriter.setPreviousSessionSequence(outcome, SessionTable.getChainEnd(session));
             if (hadCancelOnDisconnect) {
-                accountScan.startSessionCancel(index);
+                accountScan.startSessionCancel(index, OutcomeReason.DISCONNECTED);
             }
         }
     }
@@ -39,7 +41,7 @@ final class SessionProcessor {
         if (admitEntry(entry, sessions.getAddress(index))) {
             outcomes.appendControl(entry, OutcomeReason.NONE);
             if (EntryRecord.hasCancelOnDisconnect(entry)) {
-                disconnectSession(index);
+                disconnectSession(index, OutcomeReason.DISCONNECTED);
             }
         }
     }
@@ -67,6 +69,17 @@ final class SessionProcessor {
         }
     }
 
+    /** Returns the reason of the entry's head outcome. */
+    OutcomeReason startRevocation(long entry) {
+        if (controls.getRulesVersion() < 2) {
+            return OutcomeReason.INVALID_ENTRY_TYPE;
+        }
+        int index = findOrAddSession(entry);
+        sessions.setRevoked(sessions.getWritableAddress(index));
+        disconnectSession(index, OutcomeReason.KEY_REVOKED);
+        return OutcomeReason.NONE;
+    }
+
     void applyGatewayLost(long entry) {
         outcomes.appendControl(entry, OutcomeReason.NONE);
         lostGatewayId = EntryRecord.getGatewayId(entry);
@@ -88,7 +101,7 @@ final class SessionProcessor {
             if (!RecordPool.isPageHeader(index)
                     && SessionTable.getGatewayId(session) == lostGatewayId
                     && SessionTable.hasCancelOnDisconnect(session)) {
-                disconnectSession(index);
+                disconnectSession(index, OutcomeReason.DISCONNECTED);
             }
         }
         return remainingBudget;
@@ -117,10 +130,10 @@ final class SessionProcessor {
         return false;
     }
 
-    private void disconnectSession(int index) {
+    private void disconnectSession(int index, OutcomeReason reason) {
         long session = sessions.getAddress(index);
         sessions.prepareWrite(session);
         sessions.setConnection(session, SessionTable.getGatewayId(session), false);
-        accountScan.startSessionCancel(index);
+        accountScan.startSessionCancel(index, reason);
     }
 }

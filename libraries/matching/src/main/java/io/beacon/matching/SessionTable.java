@@ -35,6 +35,7 @@ final class SessionTable extends RecordPool {
     private static final int ACCOUNT_INDEX = 48;
     private static final int FLAG_CANCEL_ON_DISCONNECT = 1;
     private static final int FLAG_HAS_NONCE = 2;
+    private static final int FLAG_REVOKED = 4;
 
     private static final long REQUEST_SEQUENCE_FACTOR = 0xC2B2AE3D27D4EB4FL;
     private static final long CHAIN_END_FACTOR = 0x165667B19E3779F9L;
@@ -121,6 +122,14 @@ final class SessionTable extends RecordPool {
         return (getInt(session + FLAGS) & FLAG_HAS_NONCE) != 0 && getLong(session + LOGIN_NONCE) == nonce;
     }
 
+    static boolean isRevoked(long session) {
+        return (getInt(session + FLAGS) & FLAG_REVOKED) != 0;
+    }
+
+    void setRevoked(long session) {
+        replaceInt(session, FLAGS, FLAGS_FACTOR, getInt(session + FLAGS) | FLAG_REVOKED);
+    }
+
     void setRequestSequence(long session, long requestSequence) {
         replaceLong(session, REQUEST_SEQUENCE, REQUEST_SEQUENCE_FACTOR, requestSequence);
     }
@@ -149,6 +158,17 @@ final class SessionTable extends RecordPool {
         if (!flaggedSessionCounts.isEmpty()) {
             flaggedSessionCounts.forEach((gatewayId, sessionCount) -> consumer.accept(gatewayId));
         }
+    }
+
+    /** Implements {@link PairState#visitUnrevokedSessions}; a cursor is a record index. */
+    int visitUnrevokedSessions(int cursor, int maxSessionCount, IntConsumer sessionIdConsumer) {
+        int endCursor = (int) Math.min(getEndIndex(), (long) cursor + maxSessionCount);
+        for (int index = cursor; index < endCursor; index++) {
+            if (!isPageHeader(index) && !isRevoked(getAddress(index))) {
+                sessionIdConsumer.accept(getSessionId(getAddress(index)));
+            }
+        }
+        return endCursor;
     }
 
     @Override

@@ -30,6 +30,12 @@ final class Entries {
         return entry;
     }
 
+    static EntryEncoder createUnlimitedConfiguration(int rulesVersion) {
+        EntryEncoder entry = createUnlimitedConfiguration();
+        new ConfigurationEntryEncoder().wrap(entry.buffer(), 0).rulesVersion((short) rulesVersion);
+        return entry;
+    }
+
     static EntryEncoder createUnlimitedConfiguration() {
         return createConfiguration(Long.MAX_VALUE, 1, Integer.MAX_VALUE, Integer.MAX_VALUE);
     }

@@ -9,6 +9,7 @@ import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -53,6 +54,8 @@ final class EntryGenerator {
     private final Profile profile;
     private final long[] requestSequences;
     private final int[] gatewayIds;
+    /** A trader whose key is revoked continues with another sessionId. */
+    private final int[] sessionIds;
     /** Spreads client order identifiers over the bits of a long. */
     private final int clientOrderIdShift;
 
@@ -63,6 +66,7 @@ final class EntryGenerator {
         this.profile = profile;
         requestSequences = new long[profile.sessionCount()];
         gatewayIds = random.ints(profile.sessionCount(), 0, GATEWAY_COUNT).toArray();
+        sessionIds = IntStream.range(0, profile.sessionCount()).toArray();
         clientOrderIdShift = random.nextInt(44);
     }
 
@@ -77,7 +81,7 @@ final class EntryGenerator {
     private EntryEncoder createEntry() {
         // Some commands precede the configuration.
         if (++entryCount == 8) {
-            return Entries.createUnlimitedConfiguration();
+            return Entries.createUnlimitedConfiguration(random.nextInt(3) == 0 ? 1 : 2);
         }
         int session = random.nextInt(profile.sessionCount());
         EntryEncoder entry = createCommand(session);
@@ -106,7 +110,7 @@ final class EntryGenerator {
                 .selfTradePrevention(SelfTradePrevention.get((short) random.nextInt(3)))
                 .cancelOnDisconnect(session % 3 == 0 ? BooleanType.FALSE : BooleanType.TRUE)
                 .gatewayId(gatewayIds[session])
-                .sessionId(session)
+                .sessionId(sessionIds[session])
                 .accountId(session % profile.accountCount())
                 .requestSequence(++requestSequences[session])
                 .clientOrderId(createClientOrderId())
@@ -125,7 +129,7 @@ final class EntryGenerator {
     }
 
     private void invalidateField(EntryEncoder entry, int session) {
-        switch (random.nextInt(9)) {
+        switch (random.nextInt(10)) {
             case 0 -> entry.price(createExtremeValue());
             case 1 -> entry.quantity(createExtremeValue());
             case 2 -> entry.price(createExtremeValue()).quantity(createExtremeValue());
@@ -134,12 +138,13 @@ final class EntryGenerator {
             case 5 -> entry.accountId(random.nextInt(-1, profile.accountCount()));
             case 6 -> entry.requestSequence(requestSequences[session] - random.nextInt(4));
             case 7 -> entry.requestSequence(requestSequences[session] - RequestSequences.MAX_COUNTER);
+            case 8 -> entry.sessionId(Math.max(session, sessionIds[session] - profile.sessionCount()));
             default -> entry.buffer().putByte(random.nextInt(1, 8), (byte) random.nextInt(-2, 7));
         }
     }
 
     private EntryEncoder convertToDisruption(EntryEncoder entry, int session) {
-        return switch (random.nextInt(12)) {
+        return switch (random.nextInt(13)) {
             case 0 -> entry.entryType(EntryType.MASS_CANCEL).side(Side.get((short) random.nextInt(4)));
             case 1 -> entry.entryType(EntryType.LIST_ORDERS).clientOrderId(0);
             case 2 -> entry.entryType(EntryType.SESSION_FENCE).requestSequence(startLogin(session));
@@ -158,12 +163,16 @@ final class EntryGenerator {
             }
             case 10 ->
                 random.nextInt(3) > 0
-                        ? Entries.createUnlimitedConfiguration()
+                        ? Entries.createUnlimitedConfiguration(random.nextInt(3) == 0 ? 1 : 2)
                         : Entries.createConfiguration(
                                 random.nextInt(8) == 0 ? createExtremeValue() : profile.levelCount() + 20,
                                 random.nextInt(-1, 4),
                                 random.nextInt(-1, 30),
                                 random.nextInt(-1, 100));
+            case 11 -> {
+                sessionIds[session] += profile.sessionCount();
+                yield entry.entryType(EntryType.REVOKE_SESSION);
+            }
             default -> randomizeBytes(entry);
         };
     }

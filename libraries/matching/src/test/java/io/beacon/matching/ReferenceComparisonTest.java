@@ -55,7 +55,7 @@ class ReferenceComparisonTest {
         compareWithReference(new SplittableRandom(1), new Profile(12, 4, 32, 5, 50_000), 50_000);
 
         assertThat(observedTypes).isEqualTo(EnumSet.range(OutcomeType.ACCEPTED, OutcomeType.OPEN_ORDER));
-        assertThat(observedReasons).isEqualTo(EnumSet.range(OutcomeReason.NONE, OutcomeReason.OPERATOR));
+        assertThat(observedReasons).isEqualTo(EnumSet.range(OutcomeReason.NONE, OutcomeReason.KEY_REVOKED));
     }
 
     private void compareWithReference(SplittableRandom random, Profile profile, int journalLength)

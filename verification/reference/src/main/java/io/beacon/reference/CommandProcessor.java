@@ -49,6 +49,9 @@ final class CommandProcessor {
 
     private OutcomeReason tryCommand(long entrySequence, Session session) {
         EntryType entryType = entry.entryType();
+        if (session.revoked) {
+            return OutcomeReason.KEY_REVOKED;
+        }
         if (limits == null) {
             return OutcomeReason.PAIR_NOT_CONFIGURED;
         }

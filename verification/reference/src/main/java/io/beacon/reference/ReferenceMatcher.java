@@ -28,6 +28,8 @@ public final class ReferenceMatcher {
     /** In the order in which the pair first saw them. */
     private final List<Session> sessions = new ArrayList<>();
 
+    private int rulesVersion;
+
     /** Applies the entry at offset and returns its outcomes; a duplicate has none. */
     public List<byte[]> applyEntry(long entrySequence, DirectBuffer buffer, int offset) {
         List<byte[]> outcomes = new ArrayList<>();
@@ -54,6 +56,7 @@ public final class ReferenceMatcher {
             case TRADING_STATUS ->
                 applyTradingStatus(new StatusEntryDecoder().wrap(buffer, offset).tradingStatus());
             case CANCEL_ACCOUNT -> applyCancelAccount();
+            case REVOKE_SESSION -> applyRevokeSession();
             case SBE_UNKNOWN, NULL_VAL -> publishControl(OutcomeReason.INVALID_ENTRY_TYPE);
         }
     }
@@ -127,7 +130,7 @@ public final class ReferenceMatcher {
             publisher.beginHead(OutcomeType.CONTROL).previousSessionSequence(session.chainEndSequence);
             publisher.publishOutsideChain();
             if (previousCancelOnDisconnect) {
-                cancelSessionOrders(session);
+                cancelSessionOrders(session, OutcomeReason.DISCONNECTED);
             }
         }
     }
@@ -143,25 +146,39 @@ public final class ReferenceMatcher {
     private void applyGatewayLost() {
         publishControl(OutcomeReason.NONE);
         for (Session session : sessions) {
-            if (session.gatewayId == entry.gatewayId()) {
-                disconnectSession(session);
+            if (session.gatewayId != entry.gatewayId() || !session.cancelOnDisconnect) {
+                continue;
             }
+            disconnectSession(session);
         }
+    }
+
+    private void applyRevokeSession() {
+        if (rulesVersion < 2) {
+            publishControl(OutcomeReason.INVALID_ENTRY_TYPE);
+            return;
+        }
+        publishControl(OutcomeReason.NONE);
+        Session session = getOrCreateSession();
+        session.revoked = true;
+        session.cancelOnDisconnect = false;
+        cancelSessionOrders(session, OutcomeReason.KEY_REVOKED);
     }
 
     private void disconnectSession(Session session) {
         if (session.cancelOnDisconnect) {
             session.cancelOnDisconnect = false;
-            cancelSessionOrders(session);
+            cancelSessionOrders(session, OutcomeReason.DISCONNECTED);
         }
     }
 
-    private void cancelSessionOrders(Session session) {
-        executor.cancelAccountOrders(session.accountId, order -> order.session == session, OutcomeReason.DISCONNECTED);
+    private void cancelSessionOrders(Session session, OutcomeReason reason) {
+        executor.cancelAccountOrders(session.accountId, order -> order.session == session, reason);
     }
 
     private void applyConfiguration(ConfigurationEntryDecoder configuration) {
         publishControl(OutcomeReason.NONE);
+        rulesVersion = configuration.rulesVersion();
         commands.setLimits(new PairLimits(
                 configuration.maxPrice(),
                 configuration.minQuantity(),

@@ -10,6 +10,7 @@ final class Session {
     long highestRequestSequence;
     int gatewayId;
     boolean cancelOnDisconnect;
+    boolean revoked;
     long chainEndSequence;
 
     @Nullable

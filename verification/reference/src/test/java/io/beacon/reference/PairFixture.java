@@ -16,11 +16,21 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Applies entries to a reference matcher. Session 12 has the account 1 and the gateway 112, and so on. */
 final class PairFixture {
     final ReferenceMatcher matcher = new ReferenceMatcher();
+    private final short rulesVersion;
     private long entrySequence;
+
+    PairFixture() {
+        this(1);
+    }
+
+    PairFixture(int rulesVersion) {
+        this.rulesVersion = (short) rulesVersion;
+    }
 
     void configurePair(long maxPrice, int maxAccountOrderCount, int maxRestingOrderCount) {
         applyEntry(EntryType.PAIR_CONFIGURATION, 0, entry -> new ConfigurationEntryEncoder()
                 .wrap(entry.buffer(), 0)
+                .rulesVersion(rulesVersion)
                 .maxPrice(maxPrice)
                 .minQuantity(2)
                 .maxQuantity(1_000)
