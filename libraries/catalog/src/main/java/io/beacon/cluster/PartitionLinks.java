@@ -256,7 +256,7 @@ public final class PartitionLinks {
         }
 
         private void onRoute(RouteDecoder route) {
- gatewayLossMillis = route.gatewayLossMillis();
+            gatewayLossMillis = route.gatewayLossMillis();
             accessListsConfirmed = true;
             boolean newer = storeRoute(route.pairId(), route.partitionId(), route.epoch());
             PairSubscription subscription = subscriptionsByPairId.get(route.pairId());

@@ -101,12 +101,12 @@ final class OutcomeWriter {
         return outcome;
     }
 
-    void appendSuperseded(int sessionId, int gatewayId, long requestSequence) {
+    void appendSuperseded(int sessionId, int gatewayId, long requestSequence, OutcomeReason reason) {
         reserveOutcome();
         long outcome = claimOutcome();
         NativeMemory.clearBytes(outcome + OutcomeEncoder.requestSequenceEncodingOffset(), 5 * Long.BYTES);
         clearResultFields(outcome);
-        putLong(outcome, entryType | packType(OutcomeType.SESSION_SUPERSEDED, OutcomeReason.NONE));
+        putLong(outcome, entryType | packType(OutcomeType.SESSION_SUPERSEDED, reason));
         setRecipient(outcome, gatewayId, sessionId, 0);
         setRequestSequence(outcome, requestSequence);
     }

@@ -1,7 +1,9 @@
 package io.beacon.matching;
 
 import static io.beacon.matching.RecordPool.NO_RECORD;
+import static io.beacon.protocol.RequestSequences.MAX_COUNTER;
 import static io.beacon.protocol.RequestSequences.createRequestSequence;
+import static io.beacon.protocol.RequestSequences.getCounter;
 import static io.beacon.protocol.RequestSequences.getGeneration;
 
 import io.beacon.protocol.codec.OutcomeReason;
@@ -65,7 +67,8 @@ final class SessionProcessor {
         sessions.setConnection(session, EntryRecord.getGatewayId(entry), SessionTable.hasCancelOnDisconnect(session));
         OutcomeWriter.setRequestSequence(outcomes.appendControl(entry, OutcomeReason.NONE), requestSequence);
         if (previousGeneration > 0) {
-            outcomes.appendSuperseded(SessionTable.getSessionId(session), previousGatewayId, requestSequence);
+            outcomes.appendSuperseded(
+                    SessionTable.getSessionId(session), previousGatewayId, requestSequence, OutcomeReason.NONE);
         }
     }
 
@@ -101,6 +104,7 @@ final class SessionProcessor {
             if (!RecordPool.isPageHeader(index)
                     && SessionTable.getGatewayId(session) == lostGatewayId
                     && SessionTable.hasCancelOnDisconnect(session)) {
+                endLostLogin(session);
                 disconnectSession(index, OutcomeReason.DISCONNECTED);
             }
         }
@@ -125,9 +129,29 @@ final class SessionProcessor {
             outcomes.appendSuperseded(
                     EntryRecord.getSessionId(entry),
                     EntryRecord.getGatewayId(entry),
-                    createRequestSequence(getGeneration(storedSequence), 0));
+                    createRequestSequence(getGeneration(storedSequence), 0),
+                    OutcomeReason.NONE);
+        } else if (controls.getRulesVersion() >= 2 && getCounter(storedSequence) == MAX_COUNTER) {
+            outcomes.appendSuperseded(
+                    EntryRecord.getSessionId(entry),
+                    EntryRecord.getGatewayId(entry),
+                    storedSequence,
+                    OutcomeReason.DISCONNECTED);
         }
         return false;
+    }
+
+    /** A session whose chain is empty has no order here, so its login continues. */
+    private void endLostLogin(long session) {
+        if (controls.getRulesVersion() >= 2 && SessionTable.getChainEnd(session) != 0) {
+            long endSequence = SessionTable.getRequestSequence(session) | MAX_COUNTER;
+            sessions.setRequestSequence(sessions.prepareWrite(session), endSequence);
+            outcomes.appendSuperseded(
+                    SessionTable.getSessionId(session),
+                    SessionTable.getGatewayId(session),
+                    endSequence,
+                    OutcomeReason.DISCONNECTED);
+        }
     }
 
     private void disconnectSession(int index, OutcomeReason reason) {

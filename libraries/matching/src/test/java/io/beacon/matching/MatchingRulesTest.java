@@ -179,7 +179,9 @@ class MatchingRulesTest {
         assertThat(applyEntry(Entries.createEntry(EntryType.GATEWAY_LOST).gatewayId(GATEWAY_ID)))
                 .containsExactly(
                         "CONTROL 0#0 0@0 0 NONE",
+                        "SESSION_SUPERSEDED DISCONNECTED 20#0 0@0 0 NONE",
                         "CANCELLED DISCONNECTED 20#1 5@99 0 RESTING",
+                        "SESSION_SUPERSEDED DISCONNECTED 10#0 0@0 0 NONE",
                         "CANCELLED DISCONNECTED 10#2 5@99 0 RESTING");
         assertThat(listCancelOnDisconnectGateways()).containsExactly(6);
     }

@@ -3,7 +3,7 @@ package io.beacon.protocol;
 /**
  * A request sequence is (login generation, counter) in one number. Every command of a later login is therefore above
  * every command of an earlier one, and a pair's highest applied request sequence both filters resends and fences old
- * logins. Counter 0 is the login's SESSION_FENCE, and the highest counter is its SESSION_END.
+ * logins. Counter 0 is the login's SESSION_FENCE, and the highest counter is its end.
  */
 public final class RequestSequences {
     private static final int COUNTER_BITS = 36;

@@ -41,7 +41,8 @@ final class ConnectionBudget {
     }
 
     /** evictConnection closes the connection and frees its memory at once. */
- Account openAccount(LongSupplier getQueuedBytes, Runnable evictConnection) { Account account = new Account(getQueuedBytes, evictConnection);
+    Account openAccount(LongSupplier getQueuedBytes, Runnable evictConnection) {
+        Account account = new Account(getQueuedBytes, evictConnection);
         anonymousAccounts.add(account);
         limit.addConnection();
         enforceConnectionLimit();
@@ -78,7 +79,7 @@ final class ConnectionBudget {
         List<Account> candidates = new ArrayList<>(accounts);
         candidates.forEach(account -> account.setOutputBytes(account.getQueuedBytes.getAsLong()));
         candidates.removeIf(account -> getCharge.applyAsLong(account) == 0);
- candidates.sort(Comparator.comparingLong(getCharge).reversed());
+        candidates.sort(Comparator.comparingLong(getCharge).reversed());
         for (int index = 0; index < candidates.size() && getTotalBytes.getAsLong() > maxBytes - maxBytes / 8; index++) {
             candidates.get(index).closeConnection();
         }
@@ -94,13 +95,15 @@ final class ConnectionBudget {
     /** The charges of one connection. No method has an effect after {@link #close}. */
     final class Account {
         private final LongSupplier getQueuedBytes;
- private final Runnable evictConnection;
+        private final Runnable evictConnection;
         private long inputBytes;
         private long outputBytes;
         private boolean admitted;
         private boolean closed;
 
-        private Account(LongSupplier getQueuedBytes, Runnable evictConnection) { this.getQueuedBytes = getQueuedBytes; this.evictConnection = evictConnection;
+        private Account(LongSupplier getQueuedBytes, Runnable evictConnection) {
+            this.getQueuedBytes = getQueuedBytes;
+            this.evictConnection = evictConnection;
         }
 
         boolean tryAdmit(long outputBudgetBytes) {

@@ -16,7 +16,7 @@ final class FrameReader {
 
     private static final int MAX_RETAINED_CLIENT_BYTES = 128 << 10;
     private static final int MAX_IDLE_BYTES = 256;
- private static final byte[] EMPTY = new byte[0];
+    private static final byte[] EMPTY = new byte[0];
 
     interface Listener {
         /** The buffer ends where the frame does. Returns false to discard the remaining input. */
@@ -126,9 +126,14 @@ final class FrameReader {
     private void clearPartial() {
         partialLength = 0;
         if (kind == ConnectionKind.CLIENT && partialBytes.length > MAX_RETAINED_CLIENT_BYTES) {
-            releaseBuffer(); } }
+            releaseBuffer();
+        }
+    }
 
     /** Also discards incomplete input. */
- void releaseBuffer() { partialLength = 0; partialBytes = EMPTY; partialView.wrap(EMPTY);
+    void releaseBuffer() {
+        partialLength = 0;
+        partialBytes = EMPTY;
+        partialView.wrap(EMPTY);
     }
 }

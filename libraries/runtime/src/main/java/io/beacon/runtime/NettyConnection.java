@@ -88,7 +88,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             }
             writer.writeBytes(message, 0, length);
             writer.writeBytes(payload, payloadOffset, payloadLength);
- if (account != null) { account.addOutputBytes((long) length + payloadLength); }
+            if (account != null) {
+                account.addOutputBytes((long) length + payloadLength);
+            }
             sentInInterval = true;
             requestFlush();
         }
@@ -99,7 +101,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         if (open) {
             writePendingBlock();
             writer.flush();
- if (account != null) { account.setOutputBytes(writer.getQueuedBytes()); } } }
+            if (account != null) {
+                account.setOutputBytes(writer.getQueuedBytes());
+            }
+        }
+    }
 
     @Override
     public boolean tryAdmit(long outputBudgetBytes) {
@@ -140,7 +146,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
         network.loop.markBusy();
         open = true;
- account = channel.parent() == null ? null : network.getBudget().openAccount(writer::getQueuedBytes, this::evictConnection);
+        account = channel.parent() == null
+                ? null
+                : network.getBudget().openAccount(writer::getQueuedBytes, this::evictConnection);
         if (setup != null) {
             setup.onConnected();
             createHandlerAfterSetup();
@@ -171,8 +179,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             if (input instanceof PooledBuffer pooled) {
                 readInput(pooled);
             } else {
-                readDecryptedInput(input); }
- chargeInput();
+                readDecryptedInput(input);
+            }
+            chargeInput();
         } catch (RuntimeException | Error e) {
             handleException(e);
         } finally {
@@ -218,7 +227,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     public void channelInactive(ChannelHandlerContext context) {
         open = false;
         writer.discardBuffer();
- closeAccount();
+        closeAccount();
         network.internalConnections.remove(this);
         if (setup != null) {
             setup.onClosed();
@@ -308,7 +317,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         handler = null;
     }
 
-    private void closeAccount() { if (account != null) { reader.releaseBuffer();
+    private void closeAccount() {
+        if (account != null) {
+            reader.releaseBuffer();
             account.close();
             account = null;
         }
@@ -323,7 +334,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         updateDirectAccess();
         if (kind == ConnectionKind.INTERNAL) {
             closeAccount();
- network.internalConnections.add(this);
+            network.internalConnections.add(this);
             outputBlocks = network.isRemote(channel) ? getBlocks() : null;
         }
         try {

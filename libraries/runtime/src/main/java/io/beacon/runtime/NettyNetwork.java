@@ -51,7 +51,7 @@ final class NettyNetwork {
     private volatile NetworkSecurity security = NetworkSecurity.NONE;
     private ReadAllocator internalReadAllocator;
     private @Nullable Worker resolver;
- private @Nullable ConnectionBudget budget;
+    private @Nullable ConnectionBudget budget;
     private BlockStream.@Nullable Codec blockCodec;
     private boolean loopbackRemote;
     private BiConsumer<Address, Channel> outgoingChannelInitializer = (address, channel) -> {};
@@ -188,8 +188,10 @@ final class NettyNetwork {
                 hasDrained |= next.flushAfterRound();
             }
         }
-        if (budget != null) { budget.enforceByteLimits(); }
- return hasDrained;
+        if (budget != null) {
+            budget.enforceByteLimits();
+        }
+        return hasDrained;
     }
 
     private @Nullable NettyConnection pollDirtyConnection() {

@@ -1,5 +1,4 @@
 package io.beacon.runtime;
-import io.netty.handler.ssl.SslHandler;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -10,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -53,7 +53,8 @@ public final class ServerTls {
 
     /** Puts TLS at the start of an accepted channel's pipeline, before the channel reads. */
     public void addHandlers(ChannelPipeline pipeline) {
-        SslHandler tlsHandler = TlsProtocol.createHandler(contexts.channelContext(), pipeline.channel().alloc(), null);
+        SslHandler tlsHandler = TlsProtocol.createHandler(
+                contexts.channelContext(), pipeline.channel().alloc(), null);
         pipeline.addFirst(new PlaintextDetector(), new HandshakeInputLimit(tlsHandler), tlsHandler);
     }
 

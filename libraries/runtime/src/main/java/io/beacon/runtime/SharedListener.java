@@ -53,7 +53,7 @@ final class SharedListener extends ChannelInboundHandlerAdapter {
 
     /** Throws UncheckedIOException if the address cannot be bound. Called on the share's thread. */
     static void addShare(Address address, Share share) {
- share.network().getBudget(); // Its first use loads classes, which would delay the first connection.
+        share.network().getBudget(); // Its first use loads classes, which would delay the first connection.
         synchronized (LISTENERS) {
             LISTENERS
                     .computeIfAbsent(address, key -> bindListener(key, share.network()))
@@ -63,7 +63,7 @@ final class SharedListener extends ChannelInboundHandlerAdapter {
     }
 
     static void removeShares(NettyNetwork network) {
- network.releaseBudget();
+        network.releaseBudget();
         synchronized (LISTENERS) {
             LISTENERS.values().removeIf(listener -> listener.owner == network);
             LISTENERS.values().forEach(listener -> listener.shares.removeIf(share -> share.network() == network));

@@ -1,7 +1,4 @@
 package io.beacon.runtime;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ThreadPoolExecutor;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.NotSslRecordException;
@@ -21,7 +18,9 @@ import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.concurrent.Executor;
-
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -36,13 +35,19 @@ public final class TlsProtocol {
     /** A peer that does not read must not delay the end of its connection. */
     private static final long CLOSE_NOTIFY_TIMEOUT_MILLIS = 10;
 
-    private static final int HANDSHAKE_THREAD_COUNT = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+    private static final int HANDSHAKE_THREAD_COUNT =
+            Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
 
     /** A task outlives its connection. A handshake that finds the queue full fails. */
     private static final int MAX_QUEUED_HANDSHAKE_COUNT = 16_384;
 
     /** Public key operations take milliseconds, and would delay the orders of an event loop's other connections. */
-    private static final Executor HANDSHAKE_THREADS = new ThreadPoolExecutor(HANDSHAKE_THREAD_COUNT, HANDSHAKE_THREAD_COUNT, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(MAX_QUEUED_HANDSHAKE_COUNT),
+    private static final Executor HANDSHAKE_THREADS = new ThreadPoolExecutor(
+            HANDSHAKE_THREAD_COUNT,
+            HANDSHAKE_THREAD_COUNT,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(MAX_QUEUED_HANDSHAKE_COUNT),
             new DefaultThreadFactory("tls-handshake", true));
 
     private TlsProtocol() {}

@@ -1,10 +1,10 @@
 package io.beacon.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import java.util.List;
 import java.util.stream.Stream;
-import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.Test;
 
 class ConnectionBudgetTest {
     private static final int MAX_CONNECTION_COUNT = 100;
@@ -17,16 +17,20 @@ class ConnectionBudgetTest {
     void shouldCloseOldestAnonymousConnectionAtConnectionLimit() {
         Client admitted = createAdmittedClient();
 
-        List<Client> clients = Stream.generate(() -> new Client(budget)).limit(1000).toList();
+        List<Client> clients =
+                Stream.generate(() -> new Client(budget)).limit(1000).toList();
 
         assertThat(admitted.open).isTrue();
         assertThat(clients.stream().filter(Client::isOpen)).containsExactlyElementsOf(clients.subList(901, 1000));
-        assertThat(new Client(new ConnectionBudget(limit)).account.tryAdmit(OUTPUT_BUDGET_BYTES)).isTrue();
+        assertThat(new Client(new ConnectionBudget(limit)).account.tryAdmit(OUTPUT_BUDGET_BYTES))
+                .isTrue();
     }
 
     @Test
     void shouldRefuseAdmissionUntilAdmittedConnectionCloses() {
-        List<Client> clients = Stream.generate(this::createAdmittedClient).limit(MAX_CONNECTION_COUNT).toList();
+        List<Client> clients = Stream.generate(this::createAdmittedClient)
+                .limit(MAX_CONNECTION_COUNT)
+                .toList();
         Client waiting = new Client(budget);
 
         assertThat(waiting.account.tryAdmit(OUTPUT_BUDGET_BYTES)).isFalse();
@@ -55,7 +59,8 @@ class ConnectionBudgetTest {
         Client drained = createAdmittedClient();
         drained.queueOutput(OUTPUT_BUDGET_BYTES);
         drained.queuedBytes = 0;
-        List<Client> clients = Stream.generate(this::createAdmittedClient).limit(80).toList();
+        List<Client> clients =
+                Stream.generate(this::createAdmittedClient).limit(80).toList();
 
         clients.forEach(client -> client.queueOutput(OUTPUT_BUDGET_BYTES / 8));
 
@@ -86,4 +91,8 @@ class ConnectionBudgetTest {
             budget.enforceByteLimits();
         }
 
-boolean isOpen() { return open; } } }
+        boolean isOpen() {
+            return open;
+        }
+    }
+}

@@ -61,7 +61,7 @@ final class AdminServer implements AutoCloseable {
     private final EventLoopGroup group =
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("admin-http", true), NioIoHandler.newFactory());
     private final AdminConnectionLimit connectionLimit = new AdminConnectionLimit();
- private final AdminService admin;
+    private final AdminService admin;
     private final Executor environmentThread;
     private final byte[] expectedAuthorization;
     private final NodeMonitor monitor;
@@ -98,7 +98,8 @@ final class AdminServer implements AutoCloseable {
                     protected void initChannel(Channel channel) {
                         channel.pipeline()
                                 .addLast(
-                                        connectionLimit, new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
+                                        connectionLimit,
+                                        new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
                                         new HttpServerCodec(),
                                         new HttpServerKeepAliveHandler(),
                                         new HttpObjectAggregator(MAX_BODY_BYTES),

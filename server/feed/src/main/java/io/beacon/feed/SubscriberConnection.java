@@ -33,9 +33,9 @@ final class SubscriberConnection implements ConnectionHandler {
     private static final int MAX_QUEUED_BYTES = 1 << 20;
 
     /** The unsent output of all subscribers. */
- private static final long OUTPUT_BUDGET_BYTES = 512 << 20;
+    private static final long OUTPUT_BUDGET_BYTES = 512 << 20;
 
- private static final int MAX_SUBSCRIPTION_COUNT = 4096;
+    private static final int MAX_SUBSCRIPTION_COUNT = 4096;
     private static final int MAX_API_KEY_LENGTH = 256;
     private static final int LOGIN_TIMEOUT_SECONDS = 5;
     private static final int SILENCE_TIMEOUT_SECONDS = 30;
@@ -204,8 +204,11 @@ final class SubscriberConnection implements ConnectionHandler {
             disconnect(DisconnectReason.AUTHENTICATION_FAILED, false, "apiKey is not a privileged key of this cluster");
             return;
         }
-        if (!getConnection().tryAdmit(OUTPUT_BUDGET_BYTES)) { disconnect(DisconnectReason.UNAVAILABLE, true, "the feed has its maximum number of connections"); return; }
- identity = claimed;
+        if (!getConnection().tryAdmit(OUTPUT_BUDGET_BYTES)) {
+            disconnect(DisconnectReason.UNAVAILABLE, true, "the feed has its maximum number of connections");
+            return;
+        }
+        identity = claimed;
         disconnectIfRevoked();
     }
 

@@ -31,8 +31,8 @@ final class FixConnection implements ConnectionHandler {
     private static final Logger LOG = LoggerFactory.getLogger(FixConnection.class);
     private static final int MAX_HEARTBEAT_SECONDS = 300;
 
- /** The unsent output of a thread's connections, resent messages included. */
- private static final long OUTPUT_BUDGET_BYTES = 512 << 20;
+    /** The unsent output of a thread's connections, resent messages included. */
+    private static final long OUTPUT_BUDGET_BYTES = 512 << 20;
 
     /** Whether the acceptor's queue of connections to poll contains this one. */
     boolean pollScheduled;
@@ -68,10 +68,12 @@ final class FixConnection implements ConnectionHandler {
     }
 
     @Override
- public long getBufferedBytes() { return framer.trimBuffer(); }
+    public long getBufferedBytes() {
+        return framer.trimBuffer();
+    }
 
- @Override
- public void onClose(Connection source) {
+    @Override
+    public void onClose(Connection source) {
         closed = true;
         acceptor.removeConnection(this);
         acceptor.connectedSessionIds.remove(connectedSessionId);
@@ -215,7 +217,10 @@ final class FixConnection implements ConnectionHandler {
         try {
             sessionId = acceptor.logonHandler.authenticateLogon(logon);
             checkLogon(logon);
- if (!requireNonNull(connection).tryAdmit(OUTPUT_BUDGET_BYTES)) { throw new LogonHandler.LogonException("UNAVAILABLE retryable=true: the gateway has its maximum number of connections", true); }
+            if (!requireNonNull(connection).tryAdmit(OUTPUT_BUDGET_BYTES)) {
+                throw new LogonHandler.LogonException(
+                        "UNAVAILABLE retryable=true: the gateway has its maximum number of connections", true);
+            }
             if (!acceptor.connectedSessionIds.add(sessionId)) {
                 throw new LogonHandler.LogonException("the session has another connection to this gateway", false);
             }

@@ -1,8 +1,8 @@
 package io.beacon.fix;
-import java.util.Arrays;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +29,9 @@ final class FixFramer {
     private static final int TRAILER_LENGTH = "10=000|".length();
 
     private static final int INITIAL_CAPACITY = 512;
- private static final int MAX_IDLE_CAPACITY = 8 << 10;
+    private static final int MAX_IDLE_CAPACITY = 8 << 10;
 
- private final int maxBodyLength;
+    private final int maxBodyLength;
     private byte[] bytes = new byte[INITIAL_CAPACITY];
     private int start;
     private int end;

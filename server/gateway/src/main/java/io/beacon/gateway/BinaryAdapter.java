@@ -100,10 +100,12 @@ final class BinaryAdapter {
         }
 
         @Override
- public boolean tryAdmit(long outputBudgetBytes) { return connection.tryAdmit(outputBudgetBytes); }
+        public boolean tryAdmit(long outputBudgetBytes) {
+            return connection.tryAdmit(outputBudgetBytes);
+        }
 
- @Override
- public void sendLoginAccepted(Session acceptedSession, List<PairCursor> cursors) {
+        @Override
+        public void sendLoginAccepted(Session acceptedSession, List<PairCursor> cursors) {
             encoder.sendLoginAccepted(connection, acceptedSession, cursors);
         }
 

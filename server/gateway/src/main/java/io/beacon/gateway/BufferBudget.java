@@ -12,12 +12,13 @@ final class BufferBudget {
     private record Usage(Session session, long bytes) {}
 
     private final Router router;
- private final SlotPool slotPool;
+    private final SlotPool slotPool;
     private final SessionTable sessionTable;
     private final long maxBytes;
     private long unmeasuredBytes;
 
-    BufferBudget(ShardResources resources, Router router) { this.router = router;
+    BufferBudget(ShardResources resources, Router router) {
+        this.router = router;
         slotPool = resources.slotPool();
         sessionTable = resources.sessionTable();
         maxBytes = resources.settings().maxShardBufferBytes();
@@ -51,8 +52,10 @@ final class BufferBudget {
     /** Frees a sixteenth of maxBytes in addition, so that one sort serves many further commands. */
     private void disconnectLargest() {
         unmeasuredBytes = 0;
- if (getSlotBytes() > maxBytes) { router.getTradingChannels().forEach(channel -> channel.dropEntries(Slot::isOrphaned)); }
- List<Usage> usages = sessionTable.copySessions().stream()
+        if (getSlotBytes() > maxBytes) {
+            router.getTradingChannels().forEach(channel -> channel.dropEntries(Slot::isOrphaned));
+        }
+        List<Usage> usages = sessionTable.copySessions().stream()
                 .map(session -> new Usage(session, session.getBufferedBytes()))
                 .sorted(Comparator.comparingLong(Usage::bytes).reversed())
                 .toList();

@@ -178,7 +178,7 @@ public final class GatewayNode {
     private boolean poll() {
         boolean workRemains = sessionManager.getLoginScheduler().pollLogins();
         sessionManager.getBudget().checkHeapUsage();
- router.pollChannels();
+        router.pollChannels();
         resources.clock().endRound();
         return workRemains;
     }

@@ -1,6 +1,7 @@
 package io.beacon.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.beacon.cluster.PairSubscription;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.runtime.TransportTimeouts;

@@ -1,6 +1,4 @@
 package io.beacon.gateway;
-import java.util.function.Predicate;
-import io.beacon.protocol.codec.OutcomeReason;
 
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
@@ -15,8 +13,10 @@ import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.RefusalReason;
 import java.util.ArrayDeque;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +58,8 @@ final class PairChannel implements PairSubscription.Listener {
         this.resources = resources;
         this.pairId = pairId;
         subscription = partitionLinks.subscribe(pairId, Records.NEWEST_CURSOR, this);
- ownerContact = new OwnerContact(partitionLinks, subscription, resources.environment().getMonotonicNanos());
+        ownerContact = new OwnerContact(
+                partitionLinks, subscription, resources.environment().getMonotonicNanos());
     }
 
     int getPairId() {
@@ -296,7 +297,7 @@ final class PairChannel implements PairSubscription.Listener {
     private void onSessionSuperseded() {
         int generation = RequestSequences.getGeneration(outcome.requestSequence());
         int lastEndedGeneration = outcome.reason() == OutcomeReason.DISCONNECTED ? generation : generation - 1;
- Session current = resources.sessionTable().findSession(outcome.sessionId());
+        Session current = resources.sessionTable().findSession(outcome.sessionId());
         if (current != null && current.getGeneration() < generation) {
             current.supersede(generation);
         } else if (current != null && current.getGeneration() == lastEndedGeneration) {
@@ -319,9 +320,13 @@ final class PairChannel implements PairSubscription.Listener {
         Slot previous = null;
         for (Slot slot = window.peekFirst(); slot != null; slot = slot.next) {
             if (isAnsweredByOutcome(slot)) {
-                return removeFromWindow(previous); }
- if (pairId != Records.SESSION_REGISTRY_PAIR_ID && !slot.getSessionPair().session.isClosed()) { return null; // Outcomes arrive in window order, so this one is for a dropped entry.
- } previous = slot;
+                return removeFromWindow(previous);
+            }
+            if (pairId != Records.SESSION_REGISTRY_PAIR_ID
+                    && !slot.getSessionPair().session.isClosed()) {
+                return null; // Outcomes arrive in window order, so this one is for a dropped entry.
+            }
+            previous = slot;
         }
         return null;
     }
@@ -349,11 +354,15 @@ final class PairChannel implements PairSubscription.Listener {
     }
 
     /** Forgets forwarded entries of closed sessions. Their clients learn the results when they resume. */
- void dropEntries(Predicate<Slot> shouldDrop) {
+    void dropEntries(Predicate<Slot> shouldDrop) {
         Slot previous = null;
-        for (Slot slot = window.peekFirst(); slot != null; slot = previous == null ? window.peekFirst() : previous.next) {
+        for (Slot slot = window.peekFirst();
+                slot != null;
+                slot = previous == null ? window.peekFirst() : previous.next) {
             if (shouldDrop.test(slot)) {
-                resources.slotPool().releaseSlot(removeFromWindow(previous)); } else { previous = slot;
+                resources.slotPool().releaseSlot(removeFromWindow(previous));
+            } else {
+                previous = slot;
             }
         }
     }

@@ -104,7 +104,7 @@ public final class Session {
         }
         long slotCount = (long) reorderBuffer.getSlotCount() + (login == null ? 0 : login.getSlotCount());
         long pairCount = (long) pairsById.size() + (login == null ? 0 : login.getCursorCount());
- return slotCount * Slot.SIZE_BYTES + pairCount * SessionPair.SIZE_BYTES + transport.getQueuedBytes();
+        return slotCount * Slot.SIZE_BYTES + pairCount * SessionPair.SIZE_BYTES + transport.getQueuedBytes();
     }
 
     /** Records one message from the client, of any type. */
@@ -144,8 +144,8 @@ public final class Session {
             recordLoginProgress();
             login = new SessionLogin(manager, this, request);
             login.requestGeneration();
- manager.getBudget().recordGrowth((long) request.cursors().size() * SessionPair.SIZE_BYTES);
- manager.getBudget().checkHeapUsage();
+            manager.getBudget().recordGrowth((long) request.cursors().size() * SessionPair.SIZE_BYTES);
+            manager.getBudget().checkHeapUsage();
         }
     }
 
@@ -167,8 +167,9 @@ public final class Session {
         } else if (refusable && !sessionPair.channel.tryAdmitOrder()) {
             refuseCommand(command, RefusalReason.OVERLOADED);
         } else {
-            sessionPair.channel.submitEntry(sessionPair, command, refusable); }
- manager.getBudget().checkHeapUsage();
+            sessionPair.channel.submitEntry(sessionPair, command, refusable);
+        }
+        manager.getBudget().checkHeapUsage();
     }
 
     /** Records one message that was sent or held. Disconnects a client whose undelivered data is above its limit. */
@@ -283,9 +284,11 @@ public final class Session {
     }
 
     void activate() {
-        state = State.ACTIVE; login = null;
- if (pairsById.capacity() > 4 * Math.max(8, pairsById.size())) { pairsById.compact(); // A login without state has fenced every pair.
-}
+        state = State.ACTIVE;
+        login = null;
+        if (pairsById.capacity() > 4 * Math.max(8, pairsById.size())) {
+            pairsById.compact(); // A login without state has fenced every pair.
+        }
     }
 
     void submitControlEntry(PairChannel channel, CommandFields fields) {
@@ -329,8 +332,10 @@ public final class Session {
         if (login == null) {
             reorderBuffer.addReport(sessionPair, partitionId, epoch, buffer, offset);
         } else {
-            login.deferReport(pairId, partitionId, epoch, buffer, offset); } recordOutput();
- manager.getBudget().checkHeapUsage();
+            login.deferReport(pairId, partitionId, epoch, buffer, offset);
+        }
+        recordOutput();
+        manager.getBudget().checkHeapUsage();
     }
 
     void refuseCommand(Slot command, RefusalReason reason) {
@@ -366,7 +371,7 @@ public final class Session {
     private SessionPair addPair(PairChannel channel) {
         SessionPair sessionPair = new SessionPair(this, channel);
         pairsById.put(channel.getPairId(), sessionPair);
- manager.getBudget().recordGrowth(SessionPair.SIZE_BYTES);
+        manager.getBudget().recordGrowth(SessionPair.SIZE_BYTES);
         return sessionPair;
     }
 

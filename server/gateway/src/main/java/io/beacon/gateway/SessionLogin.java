@@ -50,9 +50,11 @@ final class SessionLogin {
         return deferredReports.getSlotCount() + (replay == null ? 0 : replay.getSlotCount());
     }
 
-    int getCursorCount() { return request.cursors().size() + unnamedCursors.size(); }
+    int getCursorCount() {
+        return request.cursors().size() + unnamedCursors.size();
+    }
 
- boolean isAbandoned() {
+    boolean isAbandoned() {
         return session.isClosed();
     }
 

@@ -2,14 +2,10 @@ package io.beacon.gateway;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.protocol.codec.DisconnectReason;
-import java.util.Comparator;
-import java.util.List;
 
 /** Opens the sessions of a shard for the protocol adapters, and enforces the limits that span sessions. */
 final class SessionManager {
     static final int TICK_MILLIS = 100;
-
-    
 
     private final ShardResources resources;
     private final Router router;
@@ -19,7 +15,7 @@ final class SessionManager {
     private final boolean hasOtherGateway;
     private final CommandFields controlFields = new CommandFields();
     private final SessionSweep sweep;
- private final BufferBudget budget;
+    private final BufferBudget budget;
 
     SessionManager(ShardResources resources, Router router, ApiKeys apiKeys, boolean hasOtherGateway) {
         this.resources = resources;
@@ -27,7 +23,7 @@ final class SessionManager {
         isolation = new IsolationDetector(router.getPartitionLinks());
         this.router = router;
         budget = new BufferBudget(resources, router);
- sweep = new SessionSweep(resources.environment(), budget::onSweep);
+        sweep = new SessionSweep(resources.environment(), budget::onSweep);
         accessControl = new AccessControl(apiKeys);
         loginScheduler = new LoginScheduler(resources.settings());
         router.getPartitionLinks().setAccessListener(this::applyAccessLists);
@@ -44,9 +40,11 @@ final class SessionManager {
         return resources;
     }
 
-    BufferBudget getBudget() { return budget; }
+    BufferBudget getBudget() {
+        return budget;
+    }
 
- Router getRouter() {
+    Router getRouter() {
         return router;
     }
 

@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SessionPair {
     /** The heap memory of this object or of a login's cursor, for buffer limits. */
- static final int SIZE_BYTES = 192;
+    static final int SIZE_BYTES = 192;
 
- final Session session;
+    final Session session;
     final PairChannel channel;
     final SlotQueue refusableCommands = new SlotQueue();
     final SlotQueue unrefusableCommands = new SlotQueue();

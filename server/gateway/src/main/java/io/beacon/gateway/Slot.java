@@ -1,9 +1,9 @@
 package io.beacon.gateway;
-import io.beacon.protocol.RequestSequences;
-import io.beacon.protocol.Records;
 
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
+import io.beacon.protocol.Records;
+import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
@@ -80,7 +80,8 @@ final class Slot {
 
     /** Returns whether no client waits for this entry, and it is not a SESSION_END. */
     boolean isOrphaned() {
-        return getSessionPair().session.isClosed() && RequestSequences.getCounter(requestSequence) != RequestSequences.MAX_COUNTER;
+        return getSessionPair().session.isClosed()
+                && RequestSequences.getCounter(requestSequence) != RequestSequences.MAX_COUNTER;
     }
 
     /**
@@ -88,7 +89,9 @@ final class Slot {
      * next one, and a command could trade after cancel-on-disconnect has applied on another pair.
      */
     boolean isAbandoned() {
-        return isOrphaned() && (pairId == Records.SESSION_REGISTRY_PAIR_ID || getSessionPair().session.hasCancelOnDisconnect());
+        return isOrphaned()
+                && (pairId == Records.SESSION_REGISTRY_PAIR_ID
+                        || getSessionPair().session.hasCancelOnDisconnect());
     }
 
     void storeOutcome(int outcomePairId, int outcomePartitionId, long outcomeEpoch, DirectBuffer buffer, int offset) {

@@ -1,15 +1,17 @@
 package io.beacon.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class BufferBudgetTest {
     private static final int MAX_SLOT_COUNT = 400;
 
-    private final ScriptedCluster cluster = new ScriptedCluster(1, Map.of("max_shard_buffer_bytes", MAX_SLOT_COUNT * Slot.SIZE_BYTES));
+    private final ScriptedCluster cluster =
+            new ScriptedCluster(1, Map.of("max_shard_buffer_bytes", MAX_SLOT_COUNT * Slot.SIZE_BYTES));
 
     /** Each session stays far below its own limit, and the commands arrive between two sweeps. */
     @Test
@@ -22,7 +24,6 @@ class BufferBudgetTest {
         clients.forEach(client -> client.sendOrders(1, 100));
         cluster.runForMillis(5);
 
-        
         assertThat(cluster.gateways[0].getBufferedRecordCount()).isLessThanOrEqualTo(MAX_SLOT_COUNT);
         cluster.getPair(1).committing = true;
         cluster.runForMillis(100);

@@ -100,7 +100,8 @@ final class ScriptedPartition {
         message.beginMessage(new RouteEncoder())
                 .pairId(pairId)
                 .partitionId(ownerPartitionId)
-                .epoch(epoch).gatewayLossMillis(1000);
+                .epoch(epoch)
+                .gatewayLossMillis(1000);
         connection.send(message.getBuffer(), message.getLength());
     }
 

@@ -65,7 +65,7 @@ final class PartitionContext {
             CoordinatorClient.Listener coordinatorListener) {
         this.environment = environment;
         this.settings = settings;
- routes = new RouteAnnouncer(settings.gatewayLossMillis());
+        routes = new RouteAnnouncer(settings.gatewayLossMillis());
         this.observer = observer;
         partitionId = member.index();
         incarnation = environment.getRandom().nextLong(1, Long.MAX_VALUE);

@@ -27,7 +27,7 @@ final class RouteAnnouncer {
     private final SubscriptionRejectedEncoder rejectionEncoder = new SubscriptionRejectedEncoder();
 
     private final int gatewayLossMillis;
- private @Nullable AccessLists accessLists;
+    private @Nullable AccessLists accessLists;
 
     RouteAnnouncer(int gatewayLossMillis) {
         this.gatewayLossMillis = gatewayLossMillis;
@@ -82,7 +82,8 @@ final class RouteAnnouncer {
         message.beginMessage(routeEncoder)
                 .pairId(pairId)
                 .partitionId(route.partitionId())
-                .epoch(route.epoch()).gatewayLossMillis(gatewayLossMillis);
+                .epoch(route.epoch())
+                .gatewayLossMillis(gatewayLossMillis);
         connection.send(message.getBuffer(), message.getLength());
     }
 

@@ -3,9 +3,7 @@ package io.beacon.websocket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.beacon.runtime.Address;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
@@ -31,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 /** The HTTP upgrade of one {@link WebSocketStream}, as a server or as a client. It writes to the stream's channel. */
 @SuppressWarnings("FutureReturnValueIgnored") // A write to a channel without a socket completes at once.
 final class Handshake {
-    
 
     private static final String VERSION = WebSocketVersion.V13.toHttpHeaderValue();
     private static final int MAX_BODY_BYTES = 1024;

@@ -15,9 +15,9 @@ final class SubscriberConnection implements WebSocketStream.Listener {
     private static final int MAX_QUEUED_BYTES = 512 << 10;
 
     /** The unsent output of all subscribers. */
- private static final long OUTPUT_BUDGET_BYTES = 512 << 20;
+    private static final long OUTPUT_BUDGET_BYTES = 512 << 20;
 
- private static final long SUBSCRIPTION_FIELDS =
+    private static final long SUBSCRIPTION_FIELDS =
             Field.createSet(Field.TYPE, Field.SYMBOL, Field.CHANNEL, Field.AFTER_SEQUENCE);
 
     private final MarketDataServer server;
@@ -58,7 +58,10 @@ final class SubscriberConnection implements WebSocketStream.Listener {
         if (!admitted) {
             onInvalidInput(
                     ErrorCode.UNAVAILABLE,
-                    "the feed has max_subscriber_count=" + server.settings.maxSubscriberCount() + " connections"); } else if (!stream.tryAdmit(OUTPUT_BUDGET_BYTES)) { onInvalidInput(ErrorCode.UNAVAILABLE, "the feed has its maximum number of connections"); }
+                    "the feed has max_subscriber_count=" + server.settings.maxSubscriberCount() + " connections");
+        } else if (!stream.tryAdmit(OUTPUT_BUDGET_BYTES)) {
+            onInvalidInput(ErrorCode.UNAVAILABLE, "the feed has its maximum number of connections");
+        }
     }
 
     @Override

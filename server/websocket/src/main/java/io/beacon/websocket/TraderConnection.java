@@ -95,10 +95,12 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
     }
 
     @Override
- public boolean tryAdmit(long outputBudgetBytes) { return stream.tryAdmit(outputBudgetBytes); }
+    public boolean tryAdmit(long outputBudgetBytes) {
+        return stream.tryAdmit(outputBudgetBytes);
+    }
 
- @Override
- public void sendLoginAccepted(Session acceptedSession, List<PairCursor> cursors) {
+    @Override
+    public void sendLoginAccepted(Session acceptedSession, List<PairCursor> cursors) {
         loggedIn = true;
         output.beginMessage("login_accepted")
                 .writeInteger(Field.SESSION_ID, session.getSessionId())

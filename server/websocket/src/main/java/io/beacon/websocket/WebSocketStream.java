@@ -1,5 +1,4 @@
 package io.beacon.websocket;
-import io.netty.buffer.UnpooledByteBufAllocator;
 
 import static java.nio.ByteOrder.BIG_ENDIAN;
 
@@ -8,6 +7,7 @@ import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -97,7 +97,7 @@ final class WebSocketStream extends ChannelInboundHandlerAdapter implements Conn
     private State state = State.HANDSHAKE;
     private WebSocketCloseStatus closeStatus = WebSocketCloseStatus.POLICY_VIOLATION;
     private long receivedBytes;
- private boolean inputFailed;
+    private boolean inputFailed;
     private @Nullable Throwable listenerFailure;
 
     WebSocketStream(Environment environment, Handshake handshake, Listener listener) {
@@ -111,9 +111,11 @@ final class WebSocketStream extends ChannelInboundHandlerAdapter implements Conn
         sendFrame(TEXT_OPCODE, bytes, length);
     }
 
-    boolean tryAdmit(long outputBudgetBytes) { return connection != null && connection.tryAdmit(outputBudgetBytes); }
+    boolean tryAdmit(long outputBudgetBytes) {
+        return connection != null && connection.tryAdmit(outputBudgetBytes);
+    }
 
- long getQueuedBytes() {
+    long getQueuedBytes() {
         return connection == null ? 0 : connection.getQueuedBytes();
     }
 
@@ -142,7 +144,7 @@ final class WebSocketStream extends ChannelInboundHandlerAdapter implements Conn
     public void onOpen(Connection opened) {
         connection = opened;
         decoders.config().setAllocator(allocator);
- handshake.startHandshake(decoders);
+        handshake.startHandshake(decoders);
         decoders.pipeline().addLast(this);
         sendHandshakeBytes(opened);
         listener.onConnected();
@@ -154,7 +156,7 @@ final class WebSocketStream extends ChannelInboundHandlerAdapter implements Conn
             return;
         }
         receivedBytes += length;
- ByteBuf input = allocator.heapBuffer(length);
+        ByteBuf input = allocator.heapBuffer(length);
         buffer.getBytes(offset, input.array(), input.arrayOffset(), length);
         decoders.pipeline().fireChannelRead(input.writerIndex(length));
         // The environment decides what a defect in the listener stops; the pipeline would report it as bad input.
@@ -167,7 +169,8 @@ final class WebSocketStream extends ChannelInboundHandlerAdapter implements Conn
 
     @Override
     public long getBufferedBytes() {
-        return allocator.metric().usedHeapMemory() + (state == State.HANDSHAKE ? receivedBytes * PARSED_HEADER_FACTOR : 0);
+        return allocator.metric().usedHeapMemory()
+                + (state == State.HANDSHAKE ? receivedBytes * PARSED_HEADER_FACTOR : 0);
     }
 
     @Override
@@ -220,9 +223,10 @@ final class WebSocketStream extends ChannelInboundHandlerAdapter implements Conn
         }
     }
 
-    private void finishHandshake(Connection source, ChannelHandlerContext context, FullHttpMessage message) { WebSocketFrameAggregator aggregator = new WebSocketFrameAggregator(handshake.getMaxMessageBytes());
- aggregator.setMaxCumulationBufferComponents(MAX_FRAGMENT_BUFFER_COUNT);
- context.pipeline()
+    private void finishHandshake(Connection source, ChannelHandlerContext context, FullHttpMessage message) {
+        WebSocketFrameAggregator aggregator = new WebSocketFrameAggregator(handshake.getMaxMessageBytes());
+        aggregator.setMaxCumulationBufferComponents(MAX_FRAGMENT_BUFFER_COUNT);
+        context.pipeline()
                 .addBefore(context.name(), null, new Utf8FrameValidator(false))
                 .addBefore(context.name(), null, aggregator);
         boolean accepted = handshake.finishHandshake(decoders, message);

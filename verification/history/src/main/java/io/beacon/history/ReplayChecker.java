@@ -3,6 +3,7 @@ package io.beacon.history;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeEncoder;
+import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.reference.OutcomeListener;
 import io.beacon.reference.Outcomes;
@@ -77,8 +78,10 @@ final class ReplayChecker implements OutcomeListener {
         entrySequence = head.entrySequence();
         // The bytes and order fields that a head outcome adds to its entry do not affect how the entry is applied.
         entry.putBytes(0, head.buffer(), head.offset(), Records.ENTRY_LENGTH);
-        if (head.outcomeType() == OutcomeType.SESSION_SUPERSEDED) {
+        if (head.outcomeType() == OutcomeType.SESSION_SUPERSEDED && head.reason() == OutcomeReason.NONE) {
             // This head hides its entry. Any generation below the session's has the same effect, so use generation 0.
+            // With the reason DISCONNECTED, the head has the generation of its entry, and any counter has the same
+            // effect.
             entry.putLong(OutcomeEncoder.requestSequenceEncodingOffset(), 0);
         }
         long headSequence = head.sequence();

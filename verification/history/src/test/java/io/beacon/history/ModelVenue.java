@@ -138,6 +138,11 @@ final class ModelVenue {
         return createEntry(sessionId, entryType, getSession(sessionId).nextRequestSequence++);
     }
 
+    /** Returns a resend with the last request sequence of the session's current login. */
+    byte[] createEndedCommand(int sessionId) {
+        return createEntry(sessionId, EntryType.MASS_CANCEL, getSession(sessionId).nextRequestSequence - 1);
+    }
+
     byte[] createOrder(int sessionId, Side side, long price, long quantity) {
         long clientOrderId = getSession(sessionId).nextRequestSequence * 2 + sessionId % 2;
         byte[] entry = createCommand(sessionId, EntryType.NEW_ORDER);

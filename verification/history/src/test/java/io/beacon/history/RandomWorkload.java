@@ -3,6 +3,7 @@ package io.beacon.history;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
@@ -73,7 +74,14 @@ final class RandomWorkload {
                 ModelVenue.editEntry(gatewayLost)
                         .entryType(EntryType.GATEWAY_LOST)
                         .gatewayId(random.nextInt(1, 4));
-                venue.appendEntry(pairId, gatewayLost);
+                for (HistoryEvent event : venue.appendEntry(pairId, gatewayLost)) {
+                    if (event.getOutcome().outcomeType() == OutcomeType.SESSION_SUPERSEDED) {
+                        int endedSessionId = event.getOutcome().sessionId();
+                        venue.appendEntry(pairId, venue.createEndedCommand(endedSessionId));
+                        venue.emitEvent(new HistoryEvent(RecordType.DISCONNECT, endedSessionId));
+                        venue.logIn(endedSessionId, true);
+                    }
+                }
             }
             default -> {
                 if (random.nextInt(3) == 0) {

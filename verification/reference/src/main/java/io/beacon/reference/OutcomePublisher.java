@@ -56,11 +56,15 @@ final class OutcomePublisher {
     }
 
     void publishSuperseded(Session session, int gatewayId) {
-        beginOutcome();
-        outcome.outcomeType(OutcomeType.SESSION_SUPERSEDED)
-                .sessionId(session.sessionId)
-                .gatewayId(gatewayId)
+        beginSuperseded(session, gatewayId)
                 .requestSequence(RequestSequences.createRequestSequence(session.getGeneration(), 0));
+        publishOutsideChain();
+    }
+
+    void publishLoginEnded(Session session, int gatewayId) {
+        beginSuperseded(session, gatewayId)
+                .reason(OutcomeReason.DISCONNECTED)
+                .requestSequence(session.highestRequestSequence);
         publishOutsideChain();
     }
 
@@ -73,6 +77,13 @@ final class OutcomePublisher {
     void publishOutsideChain() {
         outcome.sequence(++outcomeSequence);
         listener.onOutcome(buffer, 0);
+    }
+
+    private OutcomeEncoder beginSuperseded(Session session, int gatewayId) {
+        beginOutcome();
+        return outcome.outcomeType(OutcomeType.SESSION_SUPERSEDED)
+                .sessionId(session.sessionId)
+                .gatewayId(gatewayId);
     }
 
     private void beginOutcome() {

@@ -94,6 +94,9 @@ public final class ReferenceMatcher {
             return false;
         }
         if (entry.requestSequence() <= session.highestRequestSequence) {
+            if (rulesVersion >= 2 && session.hasLoginEnded()) {
+                publisher.publishLoginEnded(session, entry.gatewayId());
+            }
             return false;
         }
         session.highestRequestSequence = entry.requestSequence();
@@ -148,6 +151,11 @@ public final class ReferenceMatcher {
         for (Session session : sessions) {
             if (session.gatewayId != entry.gatewayId() || !session.cancelOnDisconnect) {
                 continue;
+            }
+            if (rulesVersion >= 2 && session.chainEndSequence != 0) {
+                session.highestRequestSequence =
+                        RequestSequences.createRequestSequence(session.getGeneration(), RequestSequences.MAX_COUNTER);
+                publisher.publishLoginEnded(session, session.gatewayId);
             }
             disconnectSession(session);
         }

@@ -21,6 +21,10 @@ final class Session {
         this.accountId = accountId;
     }
 
+    boolean hasLoginEnded() {
+        return RequestSequences.getCounter(highestRequestSequence) == RequestSequences.MAX_COUNTER;
+    }
+
     int getGeneration() {
         return RequestSequences.getGeneration(highestRequestSequence);
     }

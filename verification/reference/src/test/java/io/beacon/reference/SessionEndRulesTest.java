@@ -1,5 +1,6 @@
 package io.beacon.reference;
 
+import static io.beacon.protocol.RequestSequences.createRequestSequence;
 import static io.beacon.protocol.codec.Side.BUY;
 import static io.beacon.reference.PairFixture.createOrder;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +14,22 @@ import org.junit.jupiter.api.Test;
 
 /** Each test starts with order 1 of session 10, which has cancel-on-disconnect, and order 2 of session 11. */
 class SessionEndRulesTest {
+    @Test
+    void shouldEndLoginOfLostGateway() {
+        PairFixture pair = createBook(2);
+
+        assertThat(pair.describeOutcomes(EntryType.GATEWAY_LOST, 0, entry -> entry.gatewayId(110)))
+                .containsExactly(
+                        "CONTROL 0 #0 0@0 remaining=0",
+                        "SESSION_SUPERSEDED DISCONNECTED 10 #0 0@0 remaining=0",
+                        "CANCELLED DISCONNECTED 10 #1 5@100 remaining=0 RESTING");
+        assertThat(pair.submitOrder(10, createOrder(3, BUY, 5, 100)))
+                .containsExactly("SESSION_SUPERSEDED DISCONNECTED 10 #0 0@0 remaining=0");
+        pair.submitOrder(
+                10, createOrder(4, BUY, 5, 100).andThen(entry -> entry.requestSequence(createRequestSequence(1, 1))));
+        assertThat(pair.listOrders(11)).containsExactly(2L, 4L);
+    }
+
     @Test
     void shouldCancelOrdersAndRejectCommandsOfRevokedSessionWhileHalted() {
         PairFixture pair = createBook(2);

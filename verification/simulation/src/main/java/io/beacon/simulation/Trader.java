@@ -1,7 +1,4 @@
 package io.beacon.simulation;
-import java.util.HashMap;
-import java.util.Map;
-import io.beacon.protocol.codec.OutcomeReason;
 
 import io.beacon.client.ClientContext;
 import io.beacon.client.ClientSession;
@@ -15,6 +12,7 @@ import io.beacon.protocol.codec.ExecutionReportDecoder;
 import io.beacon.protocol.codec.LoginAcceptedDecoder;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalDecoder;
 import io.beacon.protocol.codec.SelfTradePrevention;
@@ -22,7 +20,9 @@ import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.Address;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,7 +55,7 @@ final class Trader implements SessionListener {
     private final SimulatedWorld world;
     private final HistoryWriter history;
     private final int clientId;
-    
+
     /** The entrySequence of the current login's first ack on each pair. An orderId is an entrySequence. */
     private final Map<Integer, Long> firstEntrySequencesByPairId = new HashMap<>();
 
@@ -154,13 +154,14 @@ final class Trader implements SessionListener {
     public void onLogin(LoginAcceptedDecoder login) {
         LOG.info("logged in: sessionId={}, generation={}", login.sessionId(), login.generation());
         firstEntrySequencesByPairId.clear();
- history.recordLoginMessage(clientId, getNanos(), login);
+        history.recordLoginMessage(clientId, getNanos(), login);
     }
 
     @Override
     public void onAck(long sentNanos, ExecutionReportDecoder report) {
         ackCount++;
- firstEntrySequencesByPairId.putIfAbsent(report.pairId(), report.outcome().entrySequence());
+        firstEntrySequencesByPairId.putIfAbsent(
+                report.pairId(), report.outcome().entrySequence());
         longestResultNanos = Math.max(longestResultNanos, getNanos() - sentNanos);
         onOrderReport(report);
     }

@@ -177,7 +177,7 @@ final class Workload {
 
     private final class StreamRecorder implements OutcomeSubscriber.Listener {
         private final int subscriberId;
- private final LostLoginCheck lostLogins = new LostLoginCheck();
+        private final LostLoginCheck lostLogins = new LostLoginCheck();
 
         StreamRecorder(int subscriberId) {
             this.subscriberId = subscriberId;
@@ -186,7 +186,7 @@ final class Workload {
         @Override
         public void onOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome) {
             lostLogins.checkOutcome(pairId, outcome);
- writer.recordStreamOutcome(
+            writer.recordStreamOutcome(
                     subscriberId,
                     world.getMonotonicNanos(),
                     pairId,

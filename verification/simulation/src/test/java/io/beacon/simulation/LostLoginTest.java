@@ -3,6 +3,7 @@ package io.beacon.simulation;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
@@ -28,7 +29,10 @@ class LostLoginTest {
     @ParameterizedTest
     @CsvSource({"CUT, 4500", "CUT_INCOMING, 4500", "CUT_OUTGOING, 7500"})
     void shouldEndLoginWhileOwnerIsUnreachable(NodeFault fault, long maxDelayMillis) {
-        run.cluster.catalog.getMembers(Role.COORDINATOR).forEach(member -> run.injectFault(member, NodeFault.KILL, 20 * SECOND));
+        run.cluster
+                .catalog
+                .getMembers(Role.COORDINATOR)
+                .forEach(member -> run.injectFault(member, NodeFault.KILL, 20 * SECOND));
 
         run.injectFault(gateway, fault, 20 * SECOND, List.of(run.source));
 
