@@ -148,7 +148,7 @@ class SnapshotTest {
         List<byte[]> extended = new ArrayList<>(chunks);
         extended.add(chunks.get(1));
         byte[] newerVersion = chunks.get(0).clone();
-        new UnsafeBuffer(newerVersion).putInt(SnapshotFormat.VERSION_OFFSET, 3);
+        new UnsafeBuffer(newerVersion).putInt(SnapshotFormat.VERSION_OFFSET, 4);
 
         assertRejected(PAIR_ID + 1, chunks, "pairId differs");
         assertRejected(PAIR_ID, swapped, "chunkIndex differs");
