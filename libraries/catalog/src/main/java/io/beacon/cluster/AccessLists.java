@@ -9,8 +9,10 @@ import io.beacon.protocol.codec.AccessUpdateEncoder;
 import io.beacon.runtime.Connection;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.IntHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -24,6 +26,13 @@ public record AccessLists(long catalogVersion, List<Integer> revokedSessionIds, 
 
     public boolean hasSameContent(AccessLists other) {
         return revokedSessionIds.equals(other.revokedSessionIds) && disabledAccountIds.equals(other.disabledAccountIds);
+    }
+
+    /** Returns a constant-time test of whether the key of a sessionId is revoked. */
+    public IntPredicate createRevocationPredicate() {
+        IntHashSet sessionIds = new IntHashSet();
+        sessionIds.addAll(revokedSessionIds);
+        return sessionIds::contains;
     }
 
     public void sendUpdate(Connection connection, MessageBuffer message) {

@@ -2,7 +2,6 @@ package io.beacon.coordinator;
 
 import io.beacon.cluster.Role;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,41 +13,36 @@ import java.util.TreeMap;
  */
 final class AccountCancellations {
     private static final int PASS_COUNT = 2;
-    private static final long PASS_INTERVAL_MILLIS = 250;
-    private static final long REPEAT_MILLIS = 500;
-    private static final long NO_REQUEST = 0;
 
-    private static final class PairProgress {
-        int passCount;
-        long requestId = NO_REQUEST;
-        long sentNanos = RunClock.NEVER;
-    }
-
-    private static final class Cancellation {
-        final Map<Integer, PairProgress> pairs = new HashMap<>();
+    private final class Cancellation {
+        final EntryBroadcast broadcast;
         final List<Runnable> callbacks = new ArrayList<>();
         /** The catalog that some gateway lacked during the passes, or 0. */
         long missedCatalogVersion;
+
+        Cancellation(int accountId) {
+            broadcast = new EntryBroadcast(
+                    context,
+                    PASS_COUNT,
+                    (owner, requestId) -> context.instructions.sendCancelAccount(owner, accountId, requestId));
+        }
     }
 
     private final CoordinatorContext context;
     private final ControlState control;
     private final CatalogKeeper catalogs;
     private final Map<Integer, Cancellation> cancellations = new TreeMap<>();
-    private long lastRequestId;
 
     AccountCancellations(CoordinatorContext context, ControlState control, CatalogKeeper catalogs) {
         this.context = context;
         this.control = control;
         this.catalogs = catalogs;
-        // Owners confirm to every coordinator, so each leader needs identifiers of its own.
-        lastRequestId = context.clock.getEpochNanos();
         context.unappliedRequestIds.clear();
-        control.cancellingAccountIds.forEach(accountId -> cancellations.put(accountId, new Cancellation()));
+        control.cancellingAccountIds.forEach(accountId -> cancellations.put(accountId, new Cancellation(accountId)));
     }
 
     void startCancellation(int accountId, Runnable onCancelled) {
-        Cancellation cancellation = cancellations.computeIfAbsent(accountId, key -> new Cancellation());
+        Cancellation cancellation = cancellations.computeIfAbsent(accountId, key -> new Cancellation(accountId));
         resetPasses(cancellation);
         cancellation.callbacks.add(onCancelled);
         control.cancellingAccountIds.add(accountId);
@@ -77,15 +71,7 @@ final class AccountCancellations {
             if (cancellation.missedCatalogVersion == 0 && !haveAllGatewaysReceived(version)) {
                 cancellation.missedCatalogVersion = version;
             }
-            boolean finished = true;
-            for (PairView pair : context.view.pairs) {
-                if (pair.definition.isTradingPair()) {
-                    PairProgress progress = cancellation.pairs.computeIfAbsent(pair.getId(), id -> new PairProgress());
-                    advancePair(accountId, pair, progress);
-                    finished &= progress.passCount == PASS_COUNT;
-                }
-            }
-            if (!finished) {
+            if (!cancellation.broadcast.advancePasses(pair -> true)) {
                 return false;
             }
             cancellation.callbacks.forEach(Runnable::run);
@@ -109,28 +95,7 @@ final class AccountCancellations {
     }
 
     private void resetPasses(Cancellation cancellation) {
-        cancellation.pairs.values().forEach(progress -> context.unappliedRequestIds.remove(progress.requestId));
-        cancellation.pairs.clear();
+        cancellation.broadcast.resetPasses();
         cancellation.missedCatalogVersion = 0;
-    }
-
-    private void advancePair(int accountId, PairView pair, PairProgress progress) {
-        if (progress.requestId != NO_REQUEST && !context.unappliedRequestIds.contains(progress.requestId)) {
-            progress.requestId = NO_REQUEST;
-            progress.passCount++;
-        }
-        PairCopy owner = context.failures.findOwner(pair);
-        long delayMillis = progress.requestId == NO_REQUEST ? PASS_INTERVAL_MILLIS : REPEAT_MILLIS;
-        if (owner == null
-                || progress.passCount == PASS_COUNT
-                || !context.clock.hasElapsed(progress.sentNanos, delayMillis)) {
-            return;
-        }
-        if (progress.requestId == NO_REQUEST) {
-            progress.requestId = ++lastRequestId;
-            context.unappliedRequestIds.add(progress.requestId);
-        }
-        progress.sentNanos = context.clock.getNanos();
-        context.instructions.sendCancelAccount(owner, accountId, progress.requestId);
     }
 }

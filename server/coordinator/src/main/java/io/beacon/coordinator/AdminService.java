@@ -214,9 +214,9 @@ public final class AdminService {
     public CompletableFuture<Acknowledgement> revokeKey(int sessionId) {
         Leader leader = requireLeader();
         requireIdentifier("sessionId", sessionId);
-        CompletableFuture<Acknowledgement> result = leader.requests.addRequest(STORE);
-        leader.catalogs.revokeSession(
-                sessionId, createAcknowledger(result, "the key of session " + sessionId + " is revoked"));
+        CompletableFuture<Acknowledgement> result = leader.requests.addRequest("every pair to cancel the key's orders");
+        Runnable acknowledger = createAcknowledger(result, "the key of session " + sessionId + " is revoked");
+        leader.catalogs.revokeSession(sessionId, () -> leader.revocations.startRevocation(sessionId, acknowledger));
         return result;
     }
 

@@ -24,6 +24,8 @@ final class CoordinatorContext {
     /** The submitted entries whose EntryApplied the leader awaits. */
     final LongHashSet unappliedRequestIds = new LongHashSet();
 
+    long lastRequestId;
+
     Supplier<List<String>> storeProblemSource = List::of;
     /** When a leader, which may be this coordinator, was last heard; at first, when this coordinator started. */
     long leaderHeardNanos;

@@ -103,6 +103,12 @@ final class Instructions {
         sendEntry(owner, entry, requestId);
     }
 
+    void sendRevokeSession(PairCopy owner, int sessionId, long requestId) {
+        UnsafeBuffer entry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
+        new EntryEncoder().wrap(entry, 0).entryType(EntryType.REVOKE_SESSION).sessionId(sessionId);
+        sendEntry(owner, entry, requestId);
+    }
+
     private void sendEntry(PairCopy owner, UnsafeBuffer entry, long requestId) {
         message.beginMessage(new SubmitEntryEncoder())
                 .pairId(owner.pair.getId())

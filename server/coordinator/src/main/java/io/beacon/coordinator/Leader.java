@@ -15,6 +15,7 @@ final class Leader {
     final MigrationDriver migrations;
     final TradingStatusChanges tradingStatuses;
     final AccountCancellations cancellations;
+    final KeyRevocations revocations;
     final PendingRequests requests;
 
     /** Stores and applies an acceptance of all lost entries, then runs its argument. */
@@ -40,6 +41,7 @@ final class Leader {
         migrations = new MigrationDriver(context, control, placements, ownership, standbys, store, records);
         tradingStatuses = new TradingStatusChanges(context);
         cancellations = new AccountCancellations(context, control, catalogs);
+        revocations = new KeyRevocations(context);
         requests = new PendingRequests(clock);
         lossAcceptance = context.losses.openAcceptanceRecord(store, records);
     }
@@ -53,6 +55,7 @@ final class Leader {
         migrations.reconcileMigrations();
         tradingStatuses.advanceChanges();
         cancellations.advanceCancellations();
+        revocations.advanceRevocations();
         if (clock.hasElapsed(slowRoundNanos, SLOW_INTERVAL_MILLIS)) {
             slowRoundNanos = clock.getNanos();
             standbys.reconcileStandbys();

@@ -49,6 +49,14 @@ final class ControlEntries {
         return buffer;
     }
 
+    DirectBuffer encodeRevocation(int sessionId) {
+        new EntryEncoder()
+                .wrap(clearBuffer(), 0)
+                .entryType(EntryType.REVOKE_SESSION)
+                .sessionId(sessionId);
+        return buffer;
+    }
+
     private UnsafeBuffer clearBuffer() {
         buffer.setMemory(0, Records.ENTRY_LENGTH, (byte) 0);
         return buffer;

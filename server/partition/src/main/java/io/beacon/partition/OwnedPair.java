@@ -43,6 +43,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     final GatewayLossDetector gatewayLossDetector;
     private final PartitionContext context;
     private final LogWriter writer;
+    private final RevocationReconciler revocations;
 
     private final IntakeMeter intake;
     private final CreditController credits;
@@ -96,6 +97,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         cursors = new CursorVerifier(context.getJournal(replica.definition), context.losses, replica);
         regeneration = new OutcomeRegeneration(context, replica, epoch);
         gatewayLossDetector = new GatewayLossDetector(context, replica, publisher, sequencer, disconnectedTickCounts);
+        revocations = new RevocationReconciler(context, replica, sequencer);
         events.setReceiver(this);
     }
 
@@ -105,6 +107,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         if (replica.state.getRulesVersion() < Records.RULES_VERSION) {
             sequencer.enqueueEntries(context.controlEntries.encodeConfiguration(replica.definition), 0, 1);
         }
+        revocations.checkSessions();
         context.routes.announceRoute(getPairId(), context.partitionId, epoch);
     }
 
@@ -187,6 +190,7 @@ final class OwnedPair implements HostedPair, WriterEvents.Receiver {
             replica.trimOutcomes(publisher.getRequiredSequence());
         }
         gatewayLossDetector.checkGateways();
+        revocations.checkSessions();
         if (migration == null) {
             replica.checkpoints.storeAsOwner(this::freezeState);
         }

@@ -1,5 +1,6 @@
 package io.beacon.partition;
 
+import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.LossReporter;
@@ -20,6 +21,7 @@ import io.beacon.snapshot.CheckpointClient;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -53,6 +55,9 @@ final class PartitionContext {
     final CoordinatorClient coordinators;
     final List<JournalProbe> journalProbes = new ArrayList<>();
 
+    /** Tests whether the newest catalog revokes a sessionId. */
+    IntPredicate revocations;
+
     private final List<JournalClient> journals = new ArrayList<>();
 
     PartitionContext(
@@ -67,6 +72,7 @@ final class PartitionContext {
         this.settings = settings;
         routes = new RouteAnnouncer(settings.gatewayLossMillis());
         this.observer = observer;
+        revocations = AccessLists.copyFromCatalog(catalog).createRevocationPredicate();
         partitionId = member.index();
         incarnation = environment.getRandom().nextLong(1, Long.MAX_VALUE);
         allocator = new PageAllocator(environment.getRandom().nextLong());

@@ -109,7 +109,9 @@ public final class PartitionNode {
     private final class CoordinatorEvents implements CoordinatorClient.Listener {
         @Override
         public void onCatalog(Catalog catalog) {
-            context.routes.announceAccessLists(AccessLists.copyFromCatalog(catalog));
+            AccessLists accessLists = AccessLists.copyFromCatalog(catalog);
+            context.revocations = accessLists.createRevocationPredicate();
+            context.routes.announceAccessLists(accessLists);
         }
 
         @Override

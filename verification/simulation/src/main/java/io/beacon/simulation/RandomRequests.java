@@ -20,6 +20,7 @@ final class RandomRequests {
     private final FaultInjector injector;
     private final Choices choices;
     private final RandomTargets targets;
+    private final RevokedKeys revokedKeys;
 
     RandomRequests(Simulation simulation, RandomTargets targets) {
         this.targets = targets;
@@ -27,6 +28,7 @@ final class RandomRequests {
         workload = simulation.workload;
         injector = simulation.injector;
         choices = simulation.choices;
+        revokedKeys = simulation.revokedKeys;
     }
 
     List<Action> createRequests() {
@@ -42,6 +44,7 @@ final class RandomRequests {
                         .pairs()
                         .forEach(pair -> requestMigration(pair.pairId(), targets.pickMember(Role.PARTITION)))),
                 new Action("migration abort", this::abortMigration),
+                new Action("key revoked", revokedKeys::startAndRevokeTrader),
                 new Action("drain", this::drainPartition),
                 new Action(
                         "trading status",

@@ -76,6 +76,10 @@ final class RecoveryCheck {
         verifyReplay();
         simulation.waitUntil("one owner per pair", this::findOwnershipProblem);
         VerificationResult result = verifyHistory();
+        simulation
+                .revokedKeys
+                .getRevokedAccountIds()
+                .forEach(accountId -> waitUntilOrdersCancelled("revocation", accountId));
         verifyCancelOnDisconnect();
         return result;
     }
@@ -270,23 +274,25 @@ final class RecoveryCheck {
                     .kill());
         }
         for (int accountId : workload.getCancelOnDisconnectAccountIds()) {
-            Trader auditor = workload.startTrader(new ApiKeys.Identity(AUDIT_SESSION_ID + accountId, accountId, false));
-            long[] expectedCounts = {Long.MAX_VALUE, 0};
-            simulation.waitUntil("cancel-on-disconnect", PROBE_INTERVAL_NANOS, () -> {
-                if (!auditor.canSend() || auditor.session.getUnresolvedCount() > 0) {
-                    return describeTrader(auditor);
-                }
-                if (auditor.getAckCount() >= expectedCounts[0]
-                        && auditor.getOpenOrderReportCount() == expectedCounts[1]) {
-                    return null;
-                }
-                // The acks of the second round follow all reports of the first.
-                expectedCounts[0] =
-                        auditor.getAckCount() + listOrders(auditor, 0) + listOrders(auditor, Long.MAX_VALUE);
-                expectedCounts[1] = auditor.getOpenOrderReportCount();
-                return "accountId=" + accountId + " has open orders";
-            });
+            waitUntilOrdersCancelled("cancel-on-disconnect", accountId);
         }
+    }
+
+    private void waitUntilOrdersCancelled(String cause, int accountId) {
+        Trader auditor = workload.startTrader(new ApiKeys.Identity(AUDIT_SESSION_ID + accountId, accountId, false));
+        long[] expectedCounts = {Long.MAX_VALUE, 0};
+        simulation.waitUntil(cause, PROBE_INTERVAL_NANOS, () -> {
+            if (!auditor.canSend() || auditor.session.getUnresolvedCount() > 0) {
+                return describeTrader(auditor);
+            }
+            if (auditor.getAckCount() >= expectedCounts[0] && auditor.getOpenOrderReportCount() == expectedCounts[1]) {
+                return null;
+            }
+            // The acks of the second round follow all reports of the first.
+            expectedCounts[0] = auditor.getAckCount() + listOrders(auditor, 0) + listOrders(auditor, Long.MAX_VALUE);
+            expectedCounts[1] = auditor.getOpenOrderReportCount();
+            return "accountId=" + accountId + " has open orders";
+        });
     }
 
     private void recordRoles(

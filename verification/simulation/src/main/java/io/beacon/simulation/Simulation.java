@@ -41,6 +41,7 @@ public final class Simulation {
     final SafetyMonitor monitor;
     final SimulatedCluster cluster;
     final Workload workload;
+    final RevokedKeys revokedKeys = new RevokedKeys(this);
     final FaultInjector injector;
 
     private final long seed;

@@ -60,6 +60,8 @@ final class Trader implements SessionListener {
     private final Map<Integer, Long> firstEntrySequencesByPairId = new HashMap<>();
 
     private boolean keyShared;
+    private boolean keyRevocable;
+    private boolean keyRevoked;
     private long ackCount;
     private long refusalCount;
     private long openOrderReportCount;
@@ -86,6 +88,14 @@ final class Trader implements SessionListener {
     /** Declares that another client uses or has used the key, whose login may supersede this one. */
     void markKeyShared() {
         keyShared = true;
+    }
+
+    void markKeyRevocable() {
+        keyRevocable = true;
+    }
+
+    boolean isKeyRevoked() {
+        return keyRevoked;
     }
 
     boolean canSend() {
@@ -209,10 +219,11 @@ final class Trader implements SessionListener {
 
     @Override
     public void onTerminated(DisconnectReason reason, String text) {
-        if (reason != DisconnectReason.SUPERSEDED || !keyShared) {
+        keyRevoked = keyRevocable && reason == DisconnectReason.KEY_REVOKED;
+        if (!keyRevoked && (reason != DisconnectReason.SUPERSEDED || !keyShared)) {
             throw new Violation("session terminated: client=" + getName() + ", reason=" + reason + ", text=" + text);
         }
-        LOG.info("superseded: sessionId={}", identity.sessionId());
+        LOG.info("terminated: sessionId={}, reason={}", identity.sessionId(), reason);
         stopProcess(false);
     }
 

@@ -131,11 +131,13 @@ final class Workload {
     void sendBurst(List<Integer> targetPairIds, int commandCount) {
         List<Trader> ready = traders.stream().filter(Trader::canSend).toList();
         if (!ready.isEmpty()) {
-            Trader trader = choices.pickElement(ready);
-            for (int count = 0; count < commandCount; count++) {
-                trader.sendCommand(
-                        commands.drawCommand(trader.identity.accountId(), choices.pickElement(targetPairIds)));
-            }
+            sendCommands(choices.pickElement(ready), targetPairIds, commandCount);
+        }
+    }
+
+    void sendCommands(Trader trader, List<Integer> targetPairIds, int commandCount) {
+        for (int count = 0; count < commandCount; count++) {
+            trader.sendCommand(commands.drawCommand(trader.identity.accountId(), choices.pickElement(targetPairIds)));
         }
     }
 

@@ -98,6 +98,21 @@ class SecurityIT {
     }
 
     @Test
+    void shouldCancelTheOrdersOfARevokedKey() {
+        CreatedKey revokedKey = createKey(30, false);
+        try (BeaconClient revoked = connectClient(revokedKey);
+                BeaconClient sameAccount = connectClient(createKey(30, false))) {
+            Pair pair = revoked.getPair(SYMBOL);
+            assertThat(placeBid(revoked, SYMBOL).join().isAccepted()).isTrue();
+
+            cluster.admin.revokeKey(revokedKey.sessionId());
+
+            assertThat(sameAccount.replaceOrder(pair, 1, 0, 101, 5).join().reason())
+                    .isEqualTo(OutcomeReason.UNKNOWN_ORDER);
+        }
+    }
+
+    @Test
     void shouldLetASessionSeeAndCancelOnlyItsOwnAccountsOrders() {
         Queue<Report> otherReports = new ConcurrentLinkedQueue<>();
         CreatedKey otherKey = createKey(11, false);
