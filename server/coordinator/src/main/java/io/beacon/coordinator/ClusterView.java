@@ -19,11 +19,13 @@ final class ClusterView {
     final List<PairView> pairs = new ArrayList<>();
 
     private final PolicySettings settings;
+    private final RunClock clock;
     private final Int2ObjectHashMap<NodeView> nodesByKey = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<PairView> pairsById = new Int2ObjectHashMap<>();
     private Catalog catalog;
 
-    ClusterView(Catalog catalog, PolicySettings settings) {
+    ClusterView(Catalog catalog, PolicySettings settings, RunClock clock) {
+        this.clock = clock;
         this.settings = settings;
         this.catalog = catalog;
         setCatalog(catalog);
@@ -47,7 +49,8 @@ final class ClusterView {
         }
         pairs.clear();
         for (PairDefinition definition : catalog.pairs()) {
-            PairView pair = pairsById.computeIfAbsent(definition.pairId(), id -> new PairView(definition, settings));
+            PairView pair =
+                    pairsById.computeIfAbsent(definition.pairId(), id -> new PairView(definition, settings, clock));
             pair.definition = definition;
             pair.copies.removeIf(copy -> previousNodes.containsValue(copy.partition));
             pairs.add(pair);

@@ -36,7 +36,7 @@ final class CoordinatorContext {
         this.settings = settings;
         clock = new RunClock(environment);
         leaderHeardNanos = clock.getNanos();
-        view = new ClusterView(fileCatalog, settings.policy());
+        view = new ClusterView(fileCatalog, settings.policy(), clock);
         failures = new FailureDetector(view, clock, settings);
         reachability = new GatewayReachability(view, failures, clock);
         losses = new JournalLosses(view, clock);

@@ -107,6 +107,7 @@ public final class CoordinatorNode {
     private void runRound() {
         context.failures.updateTimeouts();
         context.reachability.updatePartitions();
+        PartitionLosses.updateLosses(context.view, context.failures);
         if (isolation.checkIsolation(leader != null)) {
             LOG.warn("resigning because no partition is heard: coordinator={}", context.member.getName());
             store.resignLeadership();

@@ -2,6 +2,7 @@ package io.beacon.coordinator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.beacon.coordinator.policy.OverloadDetector;
 import io.beacon.coordinator.policy.SurgeDetector;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
@@ -11,12 +12,13 @@ final class LoadReports {
     /** A report that a role change triggers may follow the previous one too closely to give a rate. */
     private static final long MIN_SAMPLE_NANOS = MILLISECONDS.toNanos(15);
 
-    private static final long MARKET_ACTIVE_MILLIS = 100;
+    private static final long MARKET_BASELINE_INTERVAL_MILLIS = 250;
 
     private final ClusterView view;
     private final RunClock clock;
     private final JournalLosses losses;
-    private long tradingNanos = RunClock.NEVER;
+    private double marketBaselineRate = -1;
+    private long marketBaselineNanos = RunClock.NEVER;
     private boolean joinedRunningCluster;
 
     LoadReports(ClusterView view, RunClock clock, JournalLosses losses) {
@@ -30,12 +32,16 @@ final class LoadReports {
         return joinedRunningCluster;
     }
 
-    /** Returns whether a role or an epoch has changed, or a pair has become hot. */
+    /** Returns whether a role or an epoch has changed, a pair has become hot, or a saturation has begun. */
     boolean applyReport(PartitionView partition, PartitionLoadDecoder report) {
         long nowNanos = clock.getNanos();
         boolean first = partition.reportCount++ == 0;
         boolean restarted = first || partition.incarnation != report.incarnation();
+        if (restarted) {
+            PartitionLosses.recordLoss(partition);
+        }
         partition.incarnation = report.incarnation();
+        partition.availableBytes = Math.max(0, report.availableBytes());
         partition.reportConnectionNumber = partition.connectionNumber;
         long monotonicNanos = report.monotonicNanos();
         long busyNanos = report.busyNanos();
@@ -95,6 +101,9 @@ final class LoadReports {
         copy.appliedSequence = row.appliedSequence();
         copy.checkpointSequence = row.checkpointSequence();
         copy.commandCount = row.commandCount();
+        copy.offeredCommandCount = row.offeredCommandCount();
+        copy.workUnitCount = row.workUnitCount();
+        copy.requiredBytes = row.requiredBytes();
         copy.busyNanos = row.busyNanos();
         copy.pendingQueueDelayNanos = Math.max(copy.pendingQueueDelayNanos, row.queueDelayNanos());
         copy.commitStallNanos = row.commitStallNanos();
@@ -110,53 +119,53 @@ final class LoadReports {
         return changed;
     }
 
-    /** Returns whether a pair has become hot. */
+    /** Returns whether a pair has become hot or a saturation has begun. */
     private boolean addSamples(PartitionView partition, long intervalNanos, long busyNanos) {
-        long pairBusyNanos = 0;
-        long commandCount = 0;
+        long matchingNanos = 0;
+        long offeredWorkCount = 0;
+        long servedWorkCount = 0;
         partition.queueDelayNanos = 0;
         for (PairCopy copy : partition.copies) {
             copy.queueDelayNanos = copy.pendingQueueDelayNanos;
             partition.queueDelayNanos = Math.max(partition.queueDelayNanos, copy.queueDelayNanos);
             if (copy.sampled) {
-                pairBusyNanos += copy.busyNanos - copy.sampledBusyNanos;
-                commandCount += copy.commandCount - copy.sampledCommandCount;
+                matchingNanos += Math.max(0, copy.busyNanos - copy.sampledBusyNanos);
+                offeredWorkCount += copy.getOfferedWorkCount();
+                servedWorkCount += copy.getServedWorkCount();
             }
         }
-        boolean overloaded = partition.overload.addSample(
-                intervalNanos, busyNanos, pairBusyNanos, commandCount, partition.queueDelayNanos);
-        double utilization = partition.overload.getSampleUtilization();
-        boolean marketActive = !clock.hasElapsed(tradingNanos, MARKET_ACTIVE_MILLIS);
-        boolean surgeConfirmed = false;
+        boolean changed = partition.overload.addSample(new OverloadDetector.Sample(
+                intervalNanos, busyNanos, matchingNanos, offeredWorkCount, servedWorkCount, partition.queueDelayNanos));
+        updateMarketBaseline();
         for (PairCopy copy : partition.copies) {
             if (!copy.sampled || copy.role != PairRole.OWNER || copy != copy.pair.lastOwner) {
                 continue;
             }
-            long ownCommandCount = copy.commandCount - copy.sampledCommandCount;
-            long ownBusyNanos = copy.busyNanos - copy.sampledBusyNanos;
-            // Time spent on the network belongs to no pair, so each pair is charged its share of it.
-            double share = pairBusyNanos > 0
-                    ? (double) ownBusyNanos / pairBusyNanos
-                    : (double) ownCommandCount / Math.max(1, commandCount);
-            surgeConfirmed |= copy.pair.surge.addSample(new SurgeDetector.Sample(
+            changed |= copy.pair.surge.addSample(new SurgeDetector.Sample(
                     clock.getEpochNanos(),
                     intervalNanos,
-                    ownCommandCount,
-                    copy.restingOrderCount - copy.sampledRestingOrderCount,
-                    share * utilization,
-                    (double) ownBusyNanos / intervalNanos,
-                    2 * ownCommandCount >= commandCount,
-                    overloaded && commandCount > ownCommandCount,
-                    partition.overload.isSampleSaturated() && commandCount > ownCommandCount,
-                    marketActive));
+                    copy.commandCount - copy.sampledCommandCount,
+                    copy.getOfferedWorkCount(),
+                    2 * copy.getOfferedWorkCount() >= offeredWorkCount,
+                    partition.overload.isSaturated(),
+                    marketBaselineRate));
             if (partition.member.spare() && isOnlyHotPair(copy)) {
                 copy.pair.aloneOnSpareEpochNanos = clock.getEpochNanos();
             }
-            if (copy.pair.surge.isTrading() && copy.pair.definition.isTradingPair()) {
-                tradingNanos = clock.getNanos();
-            }
         }
-        return surgeConfirmed;
+        return changed;
+    }
+
+    private void updateMarketBaseline() {
+        if (clock.hasElapsed(marketBaselineNanos, MARKET_BASELINE_INTERVAL_MILLIS)) {
+            marketBaselineNanos = clock.getNanos();
+            double[] rates = view.pairs.stream()
+                    .filter(pair -> pair.definition.isTradingPair() && pair.surge.hasMeasuredBaseline())
+                    .mapToDouble(pair -> pair.surge.getBaselineRate())
+                    .sorted()
+                    .toArray();
+            marketBaselineRate = rates.length == 0 ? -1 : rates[rates.length / 2];
+        }
     }
 
     private static boolean isOnlyHotPair(PairCopy owner) {
@@ -171,12 +180,6 @@ final class LoadReports {
     private static void startSample(PartitionView partition, long monotonicNanos, long busyNanos) {
         partition.sampledMonotonicNanos = monotonicNanos;
         partition.sampledBusyNanos = busyNanos;
-        for (PairCopy copy : partition.copies) {
-            copy.sampled = true;
-            copy.sampledCommandCount = copy.commandCount;
-            copy.sampledBusyNanos = copy.busyNanos;
-            copy.sampledRestingOrderCount = copy.restingOrderCount;
-            copy.pendingQueueDelayNanos = 0;
-        }
+        partition.copies.forEach(PairCopy::startSample);
     }
 }

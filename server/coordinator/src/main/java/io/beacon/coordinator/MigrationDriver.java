@@ -1,17 +1,14 @@
 package io.beacon.coordinator;
 
+import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.MigrationRecord.Progress;
 import io.beacon.coordinator.admin.MigrationRecord.Trigger;
 import io.beacon.coordinator.policy.MigrationPolicy;
-import io.beacon.coordinator.policy.PairLoad;
-import io.beacon.coordinator.policy.PartitionLoad;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.MigrationPhase;
 import io.beacon.runtime.CoordinatorStore;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +84,14 @@ final class MigrationDriver {
 
     /** The order does not wait for the store: a later leader learns of the migration from its source. */
     MigrationRecord startMigration(PairCopy owner, int targetPartitionId, Trigger trigger, String explanation) {
+        PartitionView target = context.view.findPartition(targetPartitionId);
+        String missingMemory = target == null ? null : owner.pair.describeMissingMemory(target);
+        if (trigger == Trigger.OPERATOR && missingMemory != null) {
+            throw new AdminException(
+                    AdminException.Kind.CONFLICT,
+                    "partition-" + targetPartitionId + " cannot receive pair " + owner.pair.getId() + ": "
+                            + missingMemory);
+        }
         MigrationRecord migration = new MigrationRecord(
                 log.createMigrationId(),
                 owner.pair.getId(),
@@ -128,7 +133,7 @@ final class MigrationDriver {
     /** Returns the best target for an operator's request, or -1. */
     int chooseTarget(PairCopy owner) {
         return policy.chooseTarget(
-                context.clock.getNanos(), createPartitionLoads(), createPairLoads(), createPairLoad(owner, -1));
+                context.clock.getNanos(), ownership.placementInputs.createPlan(), owner.pair.getId());
     }
 
     /**
@@ -215,72 +220,12 @@ final class MigrationDriver {
 
     private void applyPolicy() {
         for (MigrationPolicy.Decision decision : policy.decideMigrations(
-                context.clock.getNanos(), createPartitionLoads(), createPairLoads(), control.policyEnabled)) {
+                context.clock.getNanos(), ownership.placementInputs.createPlan(), control.policyEnabled)) {
             PairView pair = context.view.findPair(decision.pairId());
             PairCopy owner = pair == null ? null : context.failures.findOwner(pair);
             if (owner != null) {
                 startMigration(owner, decision.targetPartitionId(), decision.trigger(), decision.explanation());
             }
         }
-    }
-
-    private List<PartitionLoad> createPartitionLoads() {
-        List<PartitionLoad> loads = new ArrayList<>();
-        long catalogVersion = context.view.getCatalog().version();
-        for (PartitionView partition : context.view.partitions) {
-            if (context.failures.isRunning(partition)) {
-                boolean ready = context.failures.isReady(partition) && partition.catalogVersion >= catalogVersion;
-                loads.add(new PartitionLoad(
-                        partition.getId(),
-                        partition.member.spare(),
-                        control.drainingPartitionIds.contains(partition.getId()),
-                        ready ? context.clock.getNanos() - partition.readyNanos : -1,
-                        partition.overload.getUtilization(),
-                        partition.queueDelayNanos,
-                        partition.overload.getOverloadNanos()));
-            }
-        }
-        return loads;
-    }
-
-    /** A pair between two owners counts as arriving at the next one, so that a spare stays reserved for it. */
-    private List<PairLoad> createPairLoads() {
-        List<PairLoad> loads = new ArrayList<>();
-        for (PairView pair : context.view.pairs) {
-            MigrationRecord migration = log.findActiveRecord(pair.getId());
-            PairCopy owner = context.failures.findOwner(pair);
-            if (migration != null && pair.lastOwner != null) {
-                loads.add(createPairLoad(pair.lastOwner, migration.targetPartitionId()));
-            } else if (owner != null && !ownership.isRecovering(pair)) {
-                loads.add(createPairLoad(owner, -1));
-            } else {
-                pair.copies.stream()
-                        .filter(copy -> !copy.isStandby() && context.failures.isRunning(copy.partition))
-                        .max(Comparator.comparing(copy -> copy != pair.lastOwner))
-                        .ifPresent(copy -> loads.add(createPairLoad(copy, copy.partition.getId())));
-            }
-        }
-        return loads;
-    }
-
-    private PairLoad createPairLoad(PairCopy owner, int targetPartitionId) {
-        PairView pair = owner.pair;
-        return new PairLoad(
-                pair.getId(),
-                owner.partition.getId(),
-                placements.getHomePartitionId(pair),
-                targetPartitionId,
-                pair.copies.size() == 1
-                        ? List.of()
-                        : pair.copies.stream()
-                                .filter(copy -> copy != owner)
-                                .map(copy -> copy.partition.getId())
-                                .toList(),
-                placements.isPinned(owner),
-                pair.surge.getState(),
-                pair.surge.getRate(),
-                pair.surge.getThresholdRate(),
-                pair.surge.getLoad(),
-                pair.surge.getCoolNanos());
     }
 }

@@ -17,6 +17,7 @@ import io.beacon.protocol.codec.LossAcceptedDecoder;
 import io.beacon.protocol.codec.LossEvidenceDecoder;
 import io.beacon.protocol.codec.MigrationStatusDecoder;
 import io.beacon.protocol.codec.NodeHeartbeatDecoder;
+import io.beacon.protocol.codec.PairFailureDecoder;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
 import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.protocol.codec.UnreachablePartitionsDecoder;
@@ -106,6 +107,14 @@ final class NodeConnections {
                 case PartitionLoadDecoder.TEMPLATE_ID -> {
                     if (partition != null
                             && context.loadReports.applyReport(partition, Messages.wrapMessage(load, buffer, offset))) {
+                        onChange.run();
+                    }
+                }
+                case PairFailureDecoder.TEMPLATE_ID -> {
+                    PairFailureDecoder failure = Messages.wrapMessage(new PairFailureDecoder(), buffer, offset);
+                    PairView pair = context.view.findPair(failure.pairId());
+                    if (partition != null && pair != null) {
+                        pair.quarantine.recordException(partition, failure.cause());
                         onChange.run();
                     }
                 }

@@ -1,10 +1,12 @@
 package io.beacon.coordinator;
 
 import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.coordinator.policy.PlacementPlan;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.PairRole;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,6 +21,9 @@ final class OwnershipReconciler {
     /** Reports of different partitions arrive in any order, so a new owner's may follow the old one's. */
     private static final long REPORT_SKEW_MILLIS = 100;
 
+    /** How long a partition takes over no further suspect while it loads one. */
+    private static final long SUSPECT_INTERVAL_MILLIS = 5_000;
+
     private static final int MAX_TIMEOUT_DOUBLING_COUNT = 5;
 
     /** The recovery of one pair, from the loss of a working owner until there is one again. */
@@ -32,19 +37,23 @@ final class OwnershipReconciler {
         long orderedNanos;
         long sentNanos;
         int reassignmentCount;
+        boolean suspect;
 
         Recovery(long startNanos) {
             this.startNanos = startNanos;
         }
     }
 
+    final PlacementInputs placementInputs;
+
     private final CoordinatorContext context;
     private final FailureDetector failures;
     private final RunClock clock;
     private final Placements placements;
     private final CommitStalls stalls;
-    private final TakeoverTargets targets;
     private final Map<Integer, Recovery> recoveries = new HashMap<>();
+    /** Created for the first takeover of a round. */
+    private @Nullable PlacementPlan plan;
 
     OwnershipReconciler(CoordinatorContext context, ControlState control, Placements placements) {
         this.context = context;
@@ -52,7 +61,7 @@ final class OwnershipReconciler {
         failures = context.failures;
         clock = context.clock;
         stalls = new CommitStalls(context);
-        targets = new TakeoverTargets(context, control, placements);
+        placementInputs = new PlacementInputs(context, control, placements, this::isRecovering, this::findSuccessor);
     }
 
     boolean isRecovering(PairView pair) {
@@ -61,6 +70,7 @@ final class OwnershipReconciler {
 
     void reconcileOwners(Predicate<PairView> filter) {
         stalls.updateQuorums();
+        plan = null;
         if (failures.isViewReliable()) {
             context.view.pairs.stream().filter(filter).forEach(this::reconcilePair);
         }
@@ -95,7 +105,7 @@ final class OwnershipReconciler {
             return;
         }
         if (owner != null) {
-            targets.suspectPartition(owner.partition);
+            suspectPartition(owner.partition);
         }
         orderTakeover(pair, recovery, owner);
     }
@@ -118,7 +128,9 @@ final class OwnershipReconciler {
             }
         }
         PartitionView target = recovery.target;
-        if (target != null && failures.isRunning(target)) {
+        if (target != null
+                && failures.isRunning(target)
+                && !pair.quarantine.hasFailedOn(target.getId(), recovery.orderedNanos)) {
             if (!hasTimedOut(pair, recovery, recovery.orderedNanos)) {
                 if (clock.hasElapsed(recovery.sentNanos, Instructions.REPEAT_INTERVAL_MILLIS)) {
                     sendOrder(pair, recovery, target);
@@ -126,12 +138,12 @@ final class OwnershipReconciler {
                 return true;
             }
             LOG.warn("takeover made no progress: pairId={}, partitionId={}", pair.getId(), target.getId());
-            targets.suspectPartition(target);
+            suspectPartition(target);
             recovery.reassignmentCount++;
         }
         recovery.target = null;
         if (stuck != null) {
-            targets.suspectPartition(stuck.partition);
+            suspectPartition(stuck.partition);
             context.instructions.sendRelease(stuck, clock);
         }
         return false;
@@ -177,8 +189,7 @@ final class OwnershipReconciler {
     }
 
     private void orderTakeover(PairView pair, Recovery recovery, @Nullable PairCopy stalledOwner) {
-        PartitionView target =
-                targets.chooseTarget(pair, stalledOwner == null ? null : stalledOwner.partition, this::findAssignee);
+        PartitionView target = chooseSuccessor(pair, stalledOwner == null ? -1 : stalledOwner.partition.getId());
         if (target == null) {
             return;
         }
@@ -189,9 +200,40 @@ final class OwnershipReconciler {
                 target.getId(),
                 describeCause(pair, stalledOwner));
         recovery.target = target;
+        recovery.suspect = pair.quarantine.isSuspect();
         recovery.observedEpoch = pair.highestEpoch;
         recovery.orderedNanos = clock.getNanos();
         sendOrder(pair, recovery, target);
+    }
+
+    private @Nullable PartitionView chooseSuccessor(PairView pair, int excludedPartitionId) {
+        if (plan == null) {
+            plan = placementInputs.createTakeoverPlan();
+        }
+        boolean suspect = pair.quarantine.isSuspect();
+        IntPredicate filter =
+                partitionId -> partitionId != excludedPartitionId && !(suspect && isLoadingSuspect(partitionId));
+        int successorId = plan.assignSuccessor(
+                pair.getId(), suspect, filter.and(partitionId -> !pair.quarantine.hasThrownOn(partitionId)));
+        if (successorId < 0) {
+            successorId = plan.assignSuccessor(pair.getId(), suspect, filter);
+        }
+        return context.view.findPartition(successorId);
+    }
+
+    /** A partition loads one suspect at a time, so that its loss can be attributed. */
+    private boolean isLoadingSuspect(int partitionId) {
+        return recoveries.values().stream()
+                .anyMatch(recovery -> recovery.suspect
+                        && recovery.target != null
+                        && recovery.target.getId() == partitionId
+                        && !clock.hasElapsed(recovery.orderedNanos, SUSPECT_INTERVAL_MILLIS));
+    }
+
+    /** Makes a partition that runs but cannot commit or load the last choice for a while. */
+    private void suspectPartition(PartitionView partition) {
+        partition.suspectedNanos = clock.getNanos();
+        plan = null;
     }
 
     private void sendOrder(PairView pair, Recovery recovery, PartitionView target) {
@@ -216,13 +258,9 @@ final class OwnershipReconciler {
         return lastOwner.partition.member.getName() + ": " + (reason == null ? "no longer owns the pair" : reason);
     }
 
-    private @Nullable PartitionView findAssignee(PairView pair) {
+    private @Nullable PartitionView findSuccessor(PairView pair) {
         Recovery recovery = recoveries.get(pair.getId());
-        if (recovery != null && recovery.target != null) {
-            return recovery.target;
-        }
-        PairCopy owner = failures.findOwner(pair);
-        return owner == null ? null : owner.partition;
+        return recovery == null ? null : recovery.target;
     }
 
     private void finishRecovery(PairCopy owner, Recovery recovery) {

@@ -12,6 +12,9 @@ final class PairCopy {
     long appliedSequence;
     long checkpointSequence;
     long commandCount;
+    long offeredCommandCount;
+    long workUnitCount;
+    long requiredBytes;
     long busyNanos;
     long commitStallNanos;
     long restingOrderCount;
@@ -31,7 +34,9 @@ final class PairCopy {
 
     long sampledCommandCount;
     long sampledBusyNanos;
-    long sampledRestingOrderCount;
+    long sampledOfferedCommandCount;
+    long sampledWorkUnitCount;
+    long sampledAppliedSequence;
     /** The largest queue delay of the last complete sample. */
     long queueDelayNanos;
 
@@ -40,6 +45,30 @@ final class PairCopy {
     PairCopy(PairView pair, PartitionView partition) {
         this.pair = pair;
         this.partition = partition;
+    }
+
+    void startSample() {
+        sampled = true;
+        sampledCommandCount = commandCount;
+        sampledBusyNanos = busyNanos;
+        sampledOfferedCommandCount = offeredCommandCount;
+        sampledWorkUnitCount = workUnitCount;
+        sampledAppliedSequence = appliedSequence;
+        pendingQueueDelayNanos = 0;
+    }
+
+    /** Returns the work matched in the current sample. */
+    long getServedWorkCount() {
+        return Math.max(0, workUnitCount - sampledWorkUnitCount);
+    }
+
+    /** Returns the served work, corrected by one unit for each command by which an owner's backlog has changed. */
+    long getOfferedWorkCount() {
+        if (role != PairRole.OWNER) {
+            return getServedWorkCount();
+        }
+        long additionalWorkCount = Math.max(0, getServedWorkCount() - (appliedSequence - sampledAppliedSequence));
+        return offeredCommandCount - sampledOfferedCommandCount + additionalWorkCount;
     }
 
     boolean isStandby() {

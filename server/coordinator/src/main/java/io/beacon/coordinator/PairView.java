@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class PairView {
     final List<PairCopy> copies = new ArrayList<>();
     final SurgeDetector surge;
+    final PairQuarantine quarantine;
     final TrafficSeries traffic;
     PairDefinition definition;
     /** The highest epoch that was reported or stored. An owner with a lower one is stale. */
@@ -32,8 +33,9 @@ final class PairView {
     private int ownerTerm;
     private int ownerPartitionId = -1;
 
-    PairView(PairDefinition definition, PolicySettings settings) {
+    PairView(PairDefinition definition, PolicySettings settings, RunClock clock) {
         this.definition = definition;
+        quarantine = new PairQuarantine(definition.pairId(), clock);
         traffic = new TrafficSeries(definition.pairId());
         surge = new SurgeDetector(settings, definition.isTradingPair());
     }
@@ -55,6 +57,31 @@ final class PairView {
 
     int getId() {
         return definition.pairId();
+    }
+
+    /** Returns the available memory that a partition needs for a copy, or 0 if no owner has reported it. */
+    long getRequiredBytes() {
+        return lastOwner == null ? 0 : lastOwner.requiredBytes;
+    }
+
+    /** Returns null if the partition has a copy of the pair, or the memory for one. */
+    @Nullable
+    String describeMissingMemory(PartitionView partition) {
+        return findCopy(partition) != null || getRequiredBytes() <= partition.availableBytes
+                ? null
+                : "it lacks memory: requiredBytes=" + getRequiredBytes() + ", availableBytes="
+                        + partition.availableBytes;
+    }
+
+    /** Returns why no partition is ordered to take the pair over, or null if neither failures nor memory prevent it. */
+    @Nullable
+    String describeMissingSuccessor(List<PartitionView> readyPartitions) {
+        String failures = quarantine.describeFailures();
+        boolean fitsNowhere = !readyPartitions.isEmpty()
+                && readyPartitions.stream().allMatch(partition -> describeMissingMemory(partition) != null);
+        return failures == null && fitsNowhere
+                ? "no ready partition has enough memory: requiredBytes=" + getRequiredBytes()
+                : failures;
     }
 
     @Nullable

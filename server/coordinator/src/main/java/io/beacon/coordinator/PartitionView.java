@@ -3,7 +3,6 @@ package io.beacon.coordinator;
 import io.beacon.cluster.Member;
 import io.beacon.coordinator.policy.OverloadDetector;
 import io.beacon.coordinator.policy.PolicySettings;
-import io.beacon.protocol.codec.PairRole;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,6 +17,11 @@ final class PartitionView extends NodeView {
 
     long readyNanos;
     long queueDelayNanos;
+    long availableBytes;
+    /** When it last ran but could not commit or load. */
+    long suspectedNanos = RunClock.NEVER;
+    /** Set by {@link PartitionLosses}. */
+    boolean lossRecorded;
 
     /** Set by {@link GatewayReachability}. */
     boolean cutOffFromGateways;
@@ -35,12 +39,5 @@ final class PartitionView extends NodeView {
 
     int getId() {
         return member.index();
-    }
-
-    List<PairView> getPairs(PairRole role) {
-        return copies.stream()
-                .filter(copy -> copy.role == role)
-                .map(copy -> copy.pair)
-                .toList();
     }
 }

@@ -201,6 +201,11 @@ final class StatusBuilder {
         if (failures.findRunningCopy(pair, PairRole.SEALED) != null) {
             return "in cutover";
         }
+        String cause = pair.describeMissingSuccessor(
+                context.view.partitions.stream().filter(failures::isReady).toList());
+        if (cause != null) {
+            return cause;
+        }
         if (pair.lastOwner != null && !failures.isRunning(pair.lastOwner.partition)) {
             return "the owner, " + pair.lastOwner.partition.member.getName() + ", has failed";
         }

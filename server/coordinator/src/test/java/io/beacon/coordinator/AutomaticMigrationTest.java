@@ -84,7 +84,7 @@ class AutomaticMigrationTest {
     }
 
     @Test
-    void shouldMoveEachOfFiveSurgesPromptlyAndLeaveTheLargestAloneOnASpare() {
+    void shouldSeparateFiveSurgesDuringTheirRampsAndLeaveTheLargestAloneOnASpare() {
         int[] pairIds = {4, 7, 2, 5, 1};
         int[] startsMillis = {0, 0, 200, 200, 500};
         int[] peaksPerSecond = {100_000, 100_000, 200_000, 200_000, 600_000};
@@ -94,15 +94,40 @@ class AutomaticMigrationTest {
                 cluster.getLog(pairIds[index]).commandsPerSecond = 3_000 + fraction * peaksPerSecond[index];
             }
             cluster.runMillis(20);
+            if (millis == 1_000) {
+                assertThat(cluster.getOwnerIds(pairIds)).containsExactlyInAnyOrder(0, 1, 2, 3, 4);
+            }
         }
 
         List<MigrationRecord> migrations = cluster.getMigrations();
         assertThat(migrations).hasSizeLessThan(2 * pairIds.length);
-        assertThat(migrations)
-                .filteredOn(migration -> migration.getDetectionNanos() != 0)
-                .hasSize(pairIds.length)
-                .allMatch(migration -> migration.getDetectionNanos() <= 250_000_000L);
+        assertThat(migrations.subList(0, 2)).allSatisfy(migration -> assertThat(migration.getDetectionNanos())
+                .isBetween(1L, 250_000_000L));
+        assertThat(cluster.getOwnerIds(pairIds)).containsExactlyInAnyOrder(0, 1, 2, 3, 4);
         assertThat(cluster.getOwnerId(1)).isIn(3, 4).isNotIn(cluster.getOwnerIds(2, 4, 5, 7));
+    }
+
+    @Test
+    void shouldKeepAPairHotWhoseFewCommandsSaturateItsSpare() {
+        cluster.getLog(1).commandsPerSecond = 50_000;
+        cluster.runMillis(1_000);
+        cluster.getLog(1).commandsPerSecond = 1_000;
+        cluster.getLog(1).workPerCommand = 5_000;
+        cluster.runMillis(30_000);
+
+        assertThat(cluster.getMigrations()).extracting(MigrationRecord::trigger).containsExactly(Trigger.SURGE);
+    }
+
+    @Test
+    void shouldMoveAHotPairOffASpareThatBecomesSlow() {
+        cluster.getLog(1).commandsPerSecond = 200_000;
+        cluster.runMillis(2_000);
+        cluster.getPartition(3).capacityPerSecond = 100_000;
+        cluster.runMillis(350);
+        assertThat(cluster.getOwnerId(1)).isEqualTo(4);
+
+        cluster.runMillis(60_000);
+        assertThat(cluster.getMigrations()).hasSize(2);
     }
 
     @Test
@@ -195,7 +220,7 @@ class AutomaticMigrationTest {
         cluster.getLog(4).commandsPerSecond = 150_000;
         cluster.getLog(7).commandsPerSecond = 400_000;
         cluster.runMillis(3_000);
-        assertThat(cluster.getOwnerIds(1, 4, 7)).containsOnly(3, 4);
+        assertThat(cluster.getOwnerIds(1, 4, 7)).containsExactly(4, 1, 3);
 
         Member spare =
                 cluster.completeRequest(admin -> admin.addPartition(new AddPartitionRequest("new", 9_000, true)));

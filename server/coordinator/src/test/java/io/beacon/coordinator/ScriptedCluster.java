@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -46,7 +47,11 @@ final class ScriptedCluster {
         long epoch;
         double sequence;
         double commandsPerSecond;
+        double workPerCommand = 1;
         long sizeBytes;
+        /** Runs on each partition that has just replayed or matched the pair's entries. */
+        Consumer<ScriptedPartition> onApply = partition -> {};
+
         TradingStatus tradingStatus = TradingStatus.OPEN;
     }
 
@@ -55,6 +60,7 @@ final class ScriptedCluster {
     final Set<TakeoverOrder> takeoverOrders = new LinkedHashSet<>();
     final List<CoordinatorClient> gatewayShards = new ArrayList<>();
     Catalog fileCatalog = createCatalog();
+    CoordinatorSettings settings = CoordinatorSettings.createDefault();
     long snapshotMillis = 200;
     long cutoverMillis = 2;
 
@@ -94,7 +100,7 @@ final class ScriptedCluster {
                             member,
                             new ApiKeys(SECRET),
                             ensemble.connect(environment),
-                            CoordinatorSettings.createDefault());
+                            settings);
                     coordinators.put(member.index(), node);
                     node.start();
                 }

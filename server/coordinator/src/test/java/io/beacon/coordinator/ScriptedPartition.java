@@ -18,6 +18,7 @@ import io.beacon.protocol.codec.FollowPairDecoder;
 import io.beacon.protocol.codec.MigratePairDecoder;
 import io.beacon.protocol.codec.MigrationPhase;
 import io.beacon.protocol.codec.MigrationStatusEncoder;
+import io.beacon.protocol.codec.PairFailureEncoder;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.PartitionLoadEncoder;
 import io.beacon.protocol.codec.ReleasePairDecoder;
@@ -34,16 +35,19 @@ import org.agrona.DirectBuffer;
 
 /**
  * A partition that follows the coordinator's side of cluster.xml without a journal or a book. Its load comes from the
- * rates in {@link ScriptedCluster.PairLog}, with a capacity of one million commands per second.
+ * rates in {@link ScriptedCluster.PairLog}, with a capacity of one million units of work per second.
  */
 final class ScriptedPartition implements CoordinatorClient.Listener {
-    static final long NANOS_PER_COMMAND = 1_000;
+    static final double CAPACITY_PER_SECOND = 1_000_000;
     private static final double MATCHING_FRACTION = 0.45;
 
     static final class Copy {
         PairRole role;
         long epoch;
         double commandCount;
+        double offeredCommandCount;
+        double workUnitCount;
+        double busyNanos;
         long stallStartNanos;
     }
 
@@ -70,6 +74,8 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
 
     String notReadyReason;
 
+    double capacityPerSecond = CAPACITY_PER_SECOND;
+    long budgetBytes = 4_000_000_000L;
     long reservedBytes;
     private final ScriptedCluster cluster;
     private final Environment environment;
@@ -87,6 +93,7 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
         incarnation = environment.getRandom().nextLong();
         lastReportNanos = environment.getMonotonicNanos();
         client = new CoordinatorClient(environment, cluster.fileCatalog, member, incarnation, this);
+        environment.scheduleRepeating(MILLISECONDS.toNanos(100), this::applyEntries);
     }
 
     PairRole getRole(int pairId) {
@@ -153,24 +160,16 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
         long nowNanos = environment.getMonotonicNanos();
         double intervalSeconds = (nowNanos - lastReportNanos) / 1e9;
         lastReportNanos = nowNanos;
-        double demand = 0;
-        for (var entry : copies.entrySet()) {
-            ScriptedCluster.PairLog log = cluster.getLog(entry.getKey());
-            Copy copy = entry.getValue();
-            if (copy.role == PairRole.OWNER && copy.epoch == log.epoch && !commitsStall) {
-                copy.commandCount += log.commandsPerSecond * intervalSeconds;
-                log.sequence += log.commandsPerSecond * intervalSeconds;
-                demand += log.commandsPerSecond * NANOS_PER_COMMAND / 1e9;
-            }
-            copy.stallStartNanos = commitsStall && copy.stallStartNanos != 0 ? copy.stallStartNanos : nowNanos;
-        }
-        busyNanos += (long) (Math.min(1, demand) * intervalSeconds * 1e9);
+        double utilization = serveDemand(intervalSeconds);
+        copies.values()
+                .forEach(copy -> copy.stallStartNanos =
+                        commitsStall && copy.stallStartNanos != 0 ? copy.stallStartNanos : nowNanos);
         PartitionLoadEncoder.PairsEncoder rows = message.beginMessage(new PartitionLoadEncoder())
                 .partitionId(partitionId)
                 .incarnation(incarnation)
                 .monotonicNanos(nowNanos)
                 .busyNanos(busyNanos)
-                .availableBytes(Long.MAX_VALUE)
+                .availableBytes(getAvailableBytes())
                 .pairsCount(copies.size());
         for (var entry : copies.entrySet()) {
             ScriptedCluster.PairLog log = cluster.getLog(entry.getKey());
@@ -184,19 +183,67 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
                     .appliedSequence(sequence)
                     .checkpointSequence(sequence)
                     .commandCount((long) copy.commandCount)
-                    .busyNanos((long) (copy.commandCount * NANOS_PER_COMMAND * MATCHING_FRACTION))
-                    .queueDelayNanos(MILLISECONDS.toNanos(demand > 1 ? 20 : 0))
+                    .busyNanos((long) copy.busyNanos)
+                    .queueDelayNanos(MILLISECONDS.toNanos(utilization > 1 ? 20 : 0))
                     .commitStallNanos(copy.role == PairRole.OWNER ? nowNanos - copy.stallStartNanos : 0)
                     .restingOrderCount(0)
                     .sizeBytes(log.sizeBytes)
                     .requiredBytes(log.sizeBytes)
-                    .workUnitCount((long) copy.commandCount)
-                    .offeredCommandCount((long) copy.commandCount)
+                    .workUnitCount((long) copy.workUnitCount)
+                    .offeredCommandCount((long) copy.offeredCommandCount)
                     .migrationId(0)
                     .entrySequence(0)
                     .entryTimestampNanos(0);
         }
         client.broadcast(message.getBuffer(), message.getLength());
+    }
+
+    long getAvailableBytes() {
+        return budgetBytes
+                - copies.keySet().stream()
+                        .mapToLong(pairId -> cluster.getLog(pairId).sizeBytes)
+                        .sum();
+    }
+
+    void crashProcess() {
+        cluster.getProcess("partition-" + partitionId).kill();
+    }
+
+    void reportFailure(int pairId, String cause) {
+        copies.remove(pairId);
+        message.beginMessage(new PairFailureEncoder()).pairId(pairId).cause(cause);
+        client.broadcast(message.getBuffer(), message.getLength());
+    }
+
+    /** Returns the demand as a fraction of the capacity. Above 1, every pair is served in proportion to its demand. */
+    private double serveDemand(double intervalSeconds) {
+        List<Integer> pairIds = copies.keySet().stream()
+                .filter(pairId -> !commitsStall && cluster.getOwnerId(pairId) == partitionId)
+                .toList();
+        double utilization = pairIds.stream()
+                .map(cluster::getLog)
+                .mapToDouble(log -> log.commandsPerSecond * log.workPerCommand / capacityPerSecond)
+                .sum();
+        for (int pairId : pairIds) {
+            ScriptedCluster.PairLog log = cluster.getLog(pairId);
+            Copy copy = copies.get(pairId);
+            double servedCount = log.commandsPerSecond * intervalSeconds / Math.max(1, utilization);
+            copy.offeredCommandCount += log.commandsPerSecond * intervalSeconds;
+            copy.commandCount += servedCount;
+            copy.workUnitCount += servedCount * log.workPerCommand;
+            copy.busyNanos += servedCount * log.workPerCommand / capacityPerSecond * MATCHING_FRACTION * 1e9;
+            log.sequence += servedCount;
+        }
+        busyNanos += (long) (Math.min(1, utilization) * intervalSeconds * 1e9);
+        return utilization;
+    }
+
+    private void applyEntries() {
+        for (int pairId : List.copyOf(copies.keySet())) {
+            if (getRole(pairId) != PairRole.TAKING_OVER) {
+                cluster.getLog(pairId).onApply.accept(this);
+            }
+        }
     }
 
     private Copy setRole(int pairId, PairRole role, long epoch) {
@@ -208,8 +255,10 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
 
     private void takeOverPair(int pairId, long observedEpoch) {
         Copy copy = setRole(pairId, PairRole.TAKING_OVER, 0);
+        client.sendHeartbeat();
         environment.schedule(MILLISECONDS.toNanos(5), () -> {
-            if (copies.get(pairId) == copy && !takeoversStall) {
+            cluster.getLog(pairId).onApply.accept(this);
+            if (copies.get(pairId) == copy && !takeoversStall && cluster.isPartitionAlive(partitionId)) {
                 ScriptedCluster.PairLog log = cluster.getLog(pairId);
                 log.epoch = Epochs.getNextTermEpoch(Math.max(log.epoch, observedEpoch));
                 setRole(pairId, PairRole.OWNER, log.epoch);
@@ -254,8 +303,9 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
             abortMigration(migration, AbortReason.TARGET_REFUSED);
             return;
         }
+        long copyMillis = target.getRole(migration.pairId) == PairRole.STANDBY ? 0 : cluster.snapshotMillis;
         target.setRole(migration.pairId, PairRole.TARGET, migration.epoch);
-        environment.schedule(MILLISECONDS.toNanos(cluster.snapshotMillis), () -> sealEpoch(migration, target));
+        environment.schedule(MILLISECONDS.toNanos(copyMillis), () -> sealEpoch(migration, target));
     }
 
     private void sealEpoch(Migration migration, ScriptedPartition target) {

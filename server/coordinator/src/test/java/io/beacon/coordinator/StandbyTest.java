@@ -2,25 +2,46 @@ package io.beacon.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cluster.Role;
+import io.beacon.cluster.YamlFiles;
 import io.beacon.protocol.codec.PairRole;
 import org.junit.jupiter.api.Test;
 
 /** The placement of standbys, against scripted partitions. All durations are simulated time. */
 class StandbyTest {
     @Test
-    void shouldKeepAStandbyOffTheSparesAndPreferItForTakeover() {
+    void shouldKeepAStandbyWhereThePairWouldMoveNextAndPreferItForTakeover() {
         ScriptedCluster cluster = ScriptedCluster.startCluster(14);
         cluster.getLog(1).sizeBytes = 200_000_000;
         cluster.runMillis(1_000);
         int standbyId = cluster.getStatus().findPair(1).standbyPartitionId();
-        assertThat(standbyId).isIn(1, 2);
+        assertThat(standbyId).isIn(3, 4);
         assertThat(cluster.getStatus().findPair(2).standbyPartitionId()).isEqualTo(-1);
 
         cluster.getProcess("partition-0").kill();
         cluster.runMillis(1_000);
 
         assertThat(cluster.getOwnerId(1)).isEqualTo(standbyId);
-        assertThat(cluster.getStatus().findPair(1).standbyPartitionId()).isEqualTo(3 - standbyId);
+        assertThat(cluster.getStatus().findPair(1).standbyPartitionId()).isIn(1, 2);
+    }
+
+    @Test
+    void shouldKeepNoStandbyIfTheyAreDisabled() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(23);
+        cluster.settings = YamlFiles.applyOverrides(
+                cluster.settings,
+                YamlFiles.parseTree("max_standby_count_per_partition: 0", "test"),
+                "test",
+                "coordinator");
+        cluster.restartMembers(Role.COORDINATOR);
+        cluster.getLog(1).sizeBytes = 200_000_000;
+        cluster.runMillis(5_000);
+        assertThat(cluster.getStatus().findPair(1).standbyPartitionId()).isEqualTo(-1);
+
+        cluster.getLog(1).commandsPerSecond = 200_000;
+        cluster.runMillis(1_000);
+        assertThat(cluster.getOwnerId(1)).isEqualTo(3);
+        assertThat(cluster.getStatus().findPair(1).standbyPartitionId()).isEqualTo(-1);
     }
 
     @Test
@@ -38,15 +59,16 @@ class StandbyTest {
     void shouldMoveAStandbyOffAnOverloadedPartition() {
         ScriptedCluster cluster = ScriptedCluster.startCluster(15);
         cluster.completeRequest(admin -> admin.setPolicyEnabled(false));
+        cluster.waitUntilFinished(cluster.callAdmin(admin -> admin.migratePair(1, 3)));
         cluster.getLog(1).sizeBytes = 200_000_000;
         cluster.runMillis(1_000);
         int standbyId = cluster.getStatus().findPair(1).standbyPartitionId();
 
-        cluster.getLog(3 * standbyId + 1).commandsPerSecond = 1_200_000;
+        cluster.getLog(3 * standbyId + 2).commandsPerSecond = 1_200_000;
         cluster.runMillis(2_000);
 
         assertThat(cluster.getPartition(standbyId).getRole(1)).isNull();
-        assertThat(cluster.getPartition(3 - standbyId).getRole(1)).isEqualTo(PairRole.STANDBY);
+        assertThat(cluster.getStatus().findPair(1).standbyPartitionId()).isIn(0, 1, 2);
     }
 
     @Test
@@ -57,13 +79,14 @@ class StandbyTest {
         int standbyId = cluster.getStatus().findPair(1).standbyPartitionId();
 
         cluster.getLog(1).commandsPerSecond = 200_000;
-        cluster.waitUntil("the first move", () -> cluster.getOwnerId(1) == 3);
-        assertThat(cluster.getPartition(0).getRole(1)).isNull();
+        cluster.runMillis(250);
+        assertThat(cluster.getOwnerId(1)).isEqualTo(standbyId);
+        assertThat(cluster.getPartition(0).getRole(1)).isEqualTo(PairRole.STANDBY);
 
-        cluster.getProcess("partition-3").kill();
-        cluster.waitUntil("the second move", () -> cluster.getOwnerId(1) == 4);
-        assertThat(cluster.getPartition(standbyId).getRole(1)).isEqualTo(PairRole.STANDBY);
+        cluster.waitUntilFinished(cluster.callAdmin(admin -> admin.migratePair(1, null)));
+        assertThat(cluster.getOwnerId(1)).isEqualTo(7 - standbyId);
+        assertThat(cluster.getPartition(standbyId).getRole(1)).isNull();
         cluster.runMillis(5_000);
-        assertThat(cluster.getStatus().findPair(1).standbyPartitionId()).isEqualTo(standbyId);
+        assertThat(cluster.getStatus().findPair(1).standbyPartitionId()).isZero();
     }
 }

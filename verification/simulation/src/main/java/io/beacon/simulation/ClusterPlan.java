@@ -182,7 +182,6 @@ record ClusterPlan(
                         100,
                         0.85,
                         5_000,
-                        0.8,
                         0.6,
                         choices.pickInt(300, 10_000),
                         50,

@@ -10,7 +10,7 @@ import java.util.Map;
 
 /** Decides which pairs move where, as docs/migration-policy.md describes. It has no clock and performs no I/O. */
 public final class MigrationPolicy {
-    /** The explanation names the rule and the figures. */
+    /** The explanation has the figures behind the decision. */
     public record Decision(int pairId, int targetPartitionId, Trigger trigger, String explanation) {}
 
     private final PolicySettings settings;
@@ -21,35 +21,22 @@ public final class MigrationPolicy {
     }
 
     /** Returns the migrations to start now. With automatic false, only those of drains. */
-    public List<Decision> decideMigrations(
-            long nowNanos, List<PartitionLoad> partitions, List<PairLoad> pairs, boolean automatic) {
-        MigrationPlan plan = new MigrationPlan(settings, this::getHistory, nowNanos, partitions, pairs);
-        RebalancingRules rebalancing = new RebalancingRules(plan);
-        if (automatic) {
-            new SurgeRules(plan).moveHotPairs();
-        }
-        rebalancing.drainPartitions();
-        if (automatic) {
-            rebalancing.relieveOverloadedPartitions();
-            rebalancing.returnCoolPairs();
-        }
-        return plan.decisions;
+    public List<Decision> decideMigrations(long nowNanos, PlacementPlan plan, boolean automatic) {
+        return new MigrationRound(settings, plan, this::getHistory, nowNanos).decideMigrations(automatic);
     }
 
-    /** Returns the target for an operator's request that names none, or -1: a free spare, else the least loaded. */
-    public int chooseTarget(long nowNanos, List<PartitionLoad> partitions, List<PairLoad> pairs, PairLoad pair) {
-        MigrationPlan plan = new MigrationPlan(settings, this::getHistory, nowNanos, partitions, pairs);
-        PlannedPartition target = plan.findTarget(pair, PlannedPartition::isFreeSpare);
-        if (target == null) {
-            target = plan.findTarget(pair, partition -> true);
-        }
+    /** Returns the target for an operator's request that names none, or -1: the best partition for a hot pair. */
+    public int chooseTarget(long nowNanos, PlacementPlan plan, int pairId) {
+        PlannedPartition target = plan.findTarget(
+                plan.getPair(pairId), PlacementCost.Role.DEDICATED_OWNER, partition -> !getHistory(pairId)
+                        .isExcluded(partition.getId(), nowNanos));
         return target == null ? -1 : target.getId();
     }
 
     public void recordResult(MigrationRecord migration, long nowNanos) {
         PairHistory history = getHistory(migration.pairId());
         if (migration.isCompleted()) {
-            history.recordCompletion(migration.trigger(), nowNanos);
+            history.recordCompletion(migration, nowNanos);
         } else {
             history.recordAbort(migration.targetPartitionId(), nowNanos);
         }

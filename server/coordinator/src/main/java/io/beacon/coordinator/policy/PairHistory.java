@@ -2,7 +2,9 @@ package io.beacon.coordinator.policy;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.MigrationRecord.Trigger;
+import io.beacon.protocol.Epochs;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -12,46 +14,40 @@ final class PairHistory {
     /** A pair that leaves within this many cool-down periods of its return has returned too early. */
     private static final int RECURRENCE_FACTOR = 4;
 
-    private static final int OVERLOAD_COOL_DOWN_DIVISOR = 10;
-    /** Covers a wait for other migrations and one retry. Afterwards, noise in the loads must not start a move. */
-    private static final long NEW_SURGE_NANOS = MILLISECONDS.toNanos(700);
-
     private final PolicySettings settings;
     private final Map<Integer, Long> exclusionEndNanos = new HashMap<>();
     private long retryNanos = Long.MIN_VALUE;
     private int abortCount;
     private int earlyReturnCount;
+    private int consecutiveMoveCount;
     private long movedNanos = Long.MIN_VALUE;
+    private long arrivalEpoch;
+    private int previousPartitionId = -1;
     private boolean returned;
-    private boolean hot;
-    private long surgeNanos;
-    private int surgeMoveCount;
 
     PairHistory(PolicySettings settings) {
         this.settings = settings;
     }
 
-    void recordState(SurgeDetector.State state, long nowNanos) {
-        if (state.isHot() && !hot) {
-            surgeNanos = nowNanos;
-            surgeMoveCount = 0;
-        }
-        hot = state.isHot();
-    }
-
-    /** Returns whether the pair has just become hot, and has not moved since. */
-    boolean isNewSurge(long nowNanos) {
-        return hot && movedNanos < surgeNanos && nowNanos - surgeNanos < NEW_SURGE_NANOS;
-    }
-
-    void recordCompletion(Trigger trigger, long nowNanos) {
-        if (returned && (trigger == Trigger.SURGE || trigger == Trigger.OVERLOAD)) {
-            boolean early = nowNanos - movedNanos < RECURRENCE_FACTOR * getCoolDownNanos();
-            earlyReturnCount = early ? Math.min(earlyReturnCount + 1, MAX_DOUBLING_COUNT) : 0;
+    /** Pairs would keep exchanging partitions when all are too slow, so each move for load doubles the next one's delay. */
+    void recordCompletion(MigrationRecord migration, long nowNanos) {
+        Trigger trigger = migration.trigger();
+        // The move after a takeover corrects its placement, and is no oscillation.
+        boolean followsMigration = migration.sourceEpoch() == arrivalEpoch;
+        arrivalEpoch = Epochs.getNextHandoffEpoch(migration.sourceEpoch());
+        if (trigger == Trigger.SURGE || trigger == Trigger.OVERLOAD) {
+            boolean recurring = movedNanos > nowNanos - RECURRENCE_FACTOR * getCoolDownNanos();
+            if (returned) {
+                earlyReturnCount = recurring ? Math.min(earlyReturnCount + 1, MAX_DOUBLING_COUNT) : 0;
+            }
+            consecutiveMoveCount = recurring && followsMigration && !returned
+                    ? Math.min(consecutiveMoveCount + 1, MAX_DOUBLING_COUNT)
+                    : 0;
+            holdUntil(nowNanos + (MILLISECONDS.toNanos(settings.retryDelayMillis()) << consecutiveMoveCount));
         }
         returned = trigger == Trigger.RETURN;
         movedNanos = nowNanos;
-        surgeMoveCount = Math.min(surgeMoveCount + 1, MAX_DOUBLING_COUNT);
+        previousPartitionId = trigger.isAutomatic() ? migration.sourcePartitionId() : -1;
         abortCount = 0;
     }
 
@@ -73,18 +69,18 @@ final class PairHistory {
         return nowNanos < exclusionEndNanos.getOrDefault(partitionId, Long.MIN_VALUE);
     }
 
-    /** Returns whether the pair has stayed on its partition for its cool-down period. */
-    boolean isSettled(long nowNanos) {
-        return movedNanos <= nowNanos - getCoolDownNanos();
+    /** Returns whether a move to partitionId would undo one of the current cool-down period. */
+    boolean isReversal(int partitionId, long nowNanos) {
+        return partitionId == previousPartitionId && !returned && !isSettled(nowNanos);
     }
 
-    /**
-     * An overload justifies another move sooner: one decided during a ramp can turn out to be wrong. The delay doubles
-     * with each move of a surge, because pairs would otherwise keep exchanging places when every partition is too slow.
-     */
-    boolean canLeaveOverload(long nowNanos) {
-        return movedNanos
-                <= nowNanos - ((getCoolDownNanos() / OVERLOAD_COOL_DOWN_DIVISOR) << Math.max(0, surgeMoveCount - 1));
+    /** Returns whether the pair has stayed on its partition for its cool-down period. */
+    boolean isSettled(long nowNanos) {
+        return hasStayed(getCoolDownNanos(), nowNanos);
+    }
+
+    boolean hasStayed(long durationNanos, long nowNanos) {
+        return movedNanos <= nowNanos - durationNanos;
     }
 
     long getCoolDownNanos() {

@@ -1,25 +1,55 @@
 package io.beacon.coordinator.policy;
 
-import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
- * The policy's input for one pair that has an owner.
+ * The policy's input for one pair. A demand is offered work per second.
  *
- * @param targetPartitionId the target of the pair's active migration, the owner itself while the pair is still
- *     arriving there, or -1
- * @param copyPartitionIds the other partitions that hold a copy of the pair
+ * @param ownerPartitionId -1 while the pair has no working owner
+ * @param targetPartitionId the target of the pair's active migration or takeover, or -1
+ * @param copies the copies other than the owner's, by partitionId
+ * @param allowedPartitionIds rejects the partitions that the pair's failures rule out
  * @param pinned whether an operator put the pair on its owner, where it must stay
- * @param load the part of the owner's utilization that is attributed to the pair
+ * @param expectedDemand see {@link SurgeDetector#getExpectedDemand}
+ * @param requiredBytes the available memory that a partition needs for a copy
+ * @param loadMillis the estimated time to load a copy of the book
  */
 public record PairLoad(
         int pairId,
         int ownerPartitionId,
         int homePartitionId,
         int targetPartitionId,
-        List<Integer> copyPartitionIds,
+        Map<Integer, CopyState> copies,
+        IntPredicate allowedPartitionIds,
         boolean pinned,
         SurgeDetector.State state,
-        double commandsPerSecond,
+        long demand,
+        long expectedDemand,
         double thresholdPerSecond,
-        double load,
-        long coolNanos) {}
+        long requiredBytes,
+        long loadMillis,
+        long coolNanos) {
+
+    /** In ascending order of the time until the copy can serve. */
+    public enum CopyState {
+        /** A sealed source, a migration's target with a loaded book, or a takeover in progress. */
+        HANDOFF,
+        STANDBY,
+        LOADING_TARGET,
+        LOADING_STANDBY,
+        NONE;
+
+        boolean isLoaded() {
+            return this == HANDOFF || this == STANDBY;
+        }
+
+        boolean isStandby() {
+            return this == STANDBY || this == LOADING_STANDBY;
+        }
+    }
+
+    CopyState getCopyState(PlannedPartition partition) {
+        return copies.getOrDefault(partition.getId(), CopyState.NONE);
+    }
+}

@@ -3,14 +3,28 @@ package io.beacon.coordinator.policy;
 /**
  * The policy's input for one running partition.
  *
- * @param readyNanos for how long the partition has been ready, or -1 if it is not
- * @param overloadNanos see {@link OverloadDetector#getOverloadNanos}
+ * @param readyNanos for how long the partition has been ready and reachable by the gateways, or -1 if it is not
+ * @param suspicionNanos for how much longer the partition is suspected of being unable to load or commit, or 0
+ * @param availableBytes the part of its memory budget that is not charged to a copy
  */
 public record PartitionLoad(
         int partitionId,
+        String host,
         boolean spare,
         boolean draining,
         long readyNanos,
-        double utilization,
-        long queueDelayNanos,
-        long overloadNanos) {}
+        long suspicionNanos,
+        long availableBytes,
+        Throughput throughput) {
+
+    /**
+     * What {@link OverloadDetector} has measured. A speed is work per second of matching time.
+     *
+     * @param peakSpeed the highest recent speed, or 0
+     * @param saturatedSpeed the speed in the latest saturation
+     * @param saturatedCapacity the work served per second in the latest saturation
+     * @param overloaded whether the partition is saturated, or has been above the contention utilization for some time
+     */
+    public record Throughput(
+            double peakSpeed, double saturatedSpeed, double saturatedCapacity, boolean saturated, boolean overloaded) {}
+}

@@ -1,65 +1,74 @@
 package io.beacon.coordinator.policy;
 
-import io.beacon.protocol.Records;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A partition as it will be after the active migrations and those decided so far. */
+/** A partition as it will be after the active migrations and takeovers, and those decided so far. */
 final class PlannedPartition {
     final PartitionLoad reported;
     final List<PairLoad> pairs = new ArrayList<>();
-    boolean sending;
-    boolean receiving;
-
-    private double utilization;
+    long demand;
+    long expectedDemand;
+    long availableBytes;
+    long standbyDemand;
+    int standbyCount;
+    int arrivingCount;
+    int leavingCount;
 
     PlannedPartition(PartitionLoad reported) {
         this.reported = reported;
-        utilization = reported.utilization();
+        availableBytes = reported.availableBytes();
     }
 
     int getId() {
         return reported.partitionId();
     }
 
-    /** A spare keeps no standby, so its report would only add a pair that is arriving or has just left. */
-    double getUtilization() {
-        return reported.spare() ? getPairLoad() : utilization;
+    PartitionLoad.Throughput getThroughput() {
+        return reported.throughput();
     }
 
-    /** Unlike the reported utilization, this sum changes as soon as a pair has moved. */
-    double getPairLoad() {
-        return pairs.stream().mapToDouble(PairLoad::load).sum();
+    void addPair(PairLoad pair) {
+        pairs.add(pair);
+        demand += pair.demand();
+        expectedDemand += pair.expectedDemand();
     }
 
-    void movePair(PairLoad pair, PlannedPartition target) {
-        pairs.remove(pair);
-        utilization = Math.max(0, utilization - pair.load());
-        sending = true;
-        target.pairs.add(pair);
-        target.utilization += pair.load();
-        target.receiving = true;
+    void addArrivingPair(PairLoad pair) {
+        addPair(pair);
+        arrivingCount++;
+        reserveMemory(pair);
     }
 
-    boolean canReceive() {
-        return reported.readyNanos() >= 0 && !reported.draining();
+    /** With keepsDemand, the partition still counts as serving the pair. */
+    void removePair(PairLoad pair, boolean keepsDemand) {
+        pairs.removeIf(other -> other.pairId() == pair.pairId());
+        leavingCount++;
+        if (!keepsDemand) {
+            demand -= pair.demand();
+            expectedDemand -= pair.expectedDemand();
+        }
     }
 
-    int countHotPairs() {
-        return (int) pairs.stream().filter(pair -> pair.state().isHot()).count();
+    void addStandby(PairLoad pair) {
+        standbyDemand += pair.demand();
+        standbyCount++;
+        reserveMemory(pair);
     }
 
-    int countTradingPairs() {
-        return (int) pairs.stream()
-                .filter(pair -> pair.pairId() != Records.SESSION_REGISTRY_PAIR_ID)
-                .count();
+    /** Returns whether the partition is ready, and has a copy of the pair or the memory for one. */
+    boolean canHost(PairLoad pair) {
+        return reported.readyNanos() >= 0
+                && (pair.getCopyState(this).isLoaded()
+                        || pair.allowedPartitionIds().test(getId()))
+                && (pair.getCopyState(this) != PairLoad.CopyState.NONE
+                        || pair.requiredBytes() <= Math.max(availableBytes, 0));
     }
 
-    double getCommandsPerSecond() {
-        return pairs.stream().mapToDouble(PairLoad::commandsPerSecond).sum();
-    }
-
-    boolean isFreeSpare() {
-        return reported.spare() && countHotPairs() == 0;
+    /** The report may not include all of a copy that is still loading. */
+    private void reserveMemory(PairLoad pair) {
+        if (!pair.getCopyState(this).isLoaded()) {
+            availableBytes -= pair.requiredBytes();
+        }
     }
 }

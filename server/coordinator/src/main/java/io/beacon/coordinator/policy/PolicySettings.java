@@ -11,11 +11,11 @@ import static io.beacon.cluster.SettingChecks.requirePositive;
  * @param hotCommandsPerSecond the highest threshold, and that of a pair without a baseline; surgeFactor times this for a
  *     pair with less than half of its partition's commands
  * @param confirmationMillis how long a pair must stay above its threshold to be hot
- * @param overloadUtilization a partition is overloaded at this busy fraction, together with overloadQueueDelayMicros
- * @param targetUtilization no pair moves to a shared partition whose utilization would then exceed this
- * @param contentionUtilization hot pairs share a spare up to this utilization
+ * @param overloadUtilization the busy fraction from which a partition can be saturated
+ * @param overloadQueueDelayMicros the backlog, as waiting time, at which it is
+ * @param contentionUtilization pairs that are not hot leave their home partition above this utilization
  * @param coolDownMillis how long a pair must be cool, and its home partition ready, before the pair returns
- * @param retryDelayMillis the delay after a pair's first aborted migration; it doubles with each further one
+ * @param retryDelayMillis the delay after a pair's first aborted migration or move for load; it doubles with each further one
  * @param targetExclusionMillis how long a pair avoids the target of its aborted migration
  * @param operatorAbortHoldMillis how long the policy leaves a pair alone after an operator aborted its migration
  */
@@ -26,7 +26,6 @@ public record PolicySettings(
         long confirmationMillis,
         double overloadUtilization,
         long overloadQueueDelayMicros,
-        double targetUtilization,
         double contentionUtilization,
         long coolDownMillis,
         long retryDelayMillis,
@@ -38,16 +37,8 @@ public record PolicySettings(
         if (!(surgeFactor > 2)) {
             throw new IllegalArgumentException("surge_factor must be above 2: surge_factor=" + surgeFactor);
         }
-        if (!(overloadUtilization > 0 && overloadUtilization <= 1 && targetUtilization > 0 && targetUtilization <= 1)) {
-            throw new IllegalArgumentException(
-                    "a utilization is a fraction above 0 and at most 1: overload_utilization=" + overloadUtilization
-                            + ", target_utilization=" + targetUtilization);
-        }
-        if (!(contentionUtilization > 0 && contentionUtilization <= 1)) {
-            throw new IllegalArgumentException(
-                    "a utilization is a fraction above 0 and at most 1: contention_utilization="
-                            + contentionUtilization);
-        }
+        requireFraction("overload_utilization", overloadUtilization);
+        requireFraction("contention_utilization", contentionUtilization);
         if (minHotCommandsPerSecond <= 0 || hotCommandsPerSecond < minHotCommandsPerSecond) {
             throw new IllegalArgumentException("min_hot_commands_per_second must be positive and at most"
                     + " hot_commands_per_second: min_hot_commands_per_second=" + minHotCommandsPerSecond
@@ -63,6 +54,25 @@ public record PolicySettings(
     }
 
     public static PolicySettings createDefault() {
-        return new PolicySettings(4, 5_000, 100_000, 170, 0.85, 3_000, 0.8, 0.6, 10_000, 250, 10_000, 60_000, 8);
+        return new PolicySettings(
+                /* surgeFactor= */ 4,
+                /* minHotCommandsPerSecond= */ 5_000,
+                /* hotCommandsPerSecond= */ 100_000,
+                /* confirmationMillis= */ 170,
+                /* overloadUtilization= */ 0.85,
+                /* overloadQueueDelayMicros= */ 3_000,
+                /* contentionUtilization= */ 0.6,
+                /* coolDownMillis= */ 10_000,
+                /* retryDelayMillis= */ 250,
+                /* targetExclusionMillis= */ 10_000,
+                /* operatorAbortHoldMillis= */ 60_000,
+                /* maxConcurrentMigrationCount= */ 8);
+    }
+
+    private static void requireFraction(String name, double value) {
+        if (!(value > 0 && value <= 1)) {
+            throw new IllegalArgumentException(
+                    "a utilization is a fraction above 0 and at most 1: " + name + "=" + value);
+        }
     }
 }

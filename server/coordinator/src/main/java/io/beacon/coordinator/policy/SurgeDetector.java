@@ -2,77 +2,66 @@ package io.beacon.coordinator.policy;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.Arrays;
-
-/** Classifies one pair from its owner's load reports, as docs/migration-policy.md describes. */
+/**
+ * Estimates one pair's demand from its owner's load reports, and classifies it as docs/migration-policy.md describes.
+ * Demand is offered work per second; an ordinary command is one unit of work.
+ */
 public final class SurgeDetector {
     public enum State {
         COOL,
-        /** Nearly every command adds a resting order. */
-        BULK_LOADING,
         SURGING,
-        /** Hot, but below half of its threshold at the moment. */
+        /** Hot, but below the demand that ends the surge at the moment. */
         SUBSIDING;
 
         public boolean isHot() {
-            return this == SURGING || this == SUBSIDING;
+            return this != COOL;
         }
     }
 
     /**
      * The changes between two reports.
      *
-     * @param load the part of the partition's utilization that is attributed to this pair
-     * @param busyFraction the part of the interval that the partition spent on this pair's commands
-     * @param dominant whether the pair had at least half of the partition's commands
-     * @param overloadsOthers whether the partition is overloaded and has commands for other pairs
-     * @param saturated whether the partition is near its capacity and has commands for other pairs
-     * @param marketActive whether any pair of the cluster is trading
+     * @param commandCount the sequenced commands
+     * @param offeredWorkCount the work that arrived at the gateways, including queued and refused commands
+     * @param dominant whether the pair had at least half of the partition's offered work
+     * @param saturated see {@link OverloadDetector#isSaturated}
+     * @param marketBaselineRate the median of all pairs' measured baselines, or -1
      */
     public record Sample(
             long endEpochNanos,
             long intervalNanos,
             long commandCount,
-            long addedOrderCount,
-            double load,
-            double busyFraction,
+            long offeredWorkCount,
             boolean dominant,
-            boolean overloadsOthers,
             boolean saturated,
-            boolean marketActive) {}
+            double marketBaselineRate) {}
 
     /** One late report must not confirm a surge or an overload by itself. */
     static final long MAX_SAMPLE_NANOS = MILLISECONDS.toNanos(60);
 
-    private static final long BUCKET_NANOS = MILLISECONDS.toNanos(500);
-    private static final int BASELINE_BUCKET_COUNT = 64;
-    private static final int MIN_BASELINE_BUCKET_COUNT = 3;
-    private static final int CALM_BUCKET_COUNT = 2;
-    private static final double MIN_TRADING_RATE = 20;
-    private static final double BULK_ORDER_FRACTION = 0.8;
-    private static final int BULK_CONFIRMATION_FACTOR = 10;
-    private static final int SATURATION_CONFIRMATION_FACTOR = 3;
-    private static final double DOMINANT_LOAD = 0.3;
+    static final long SHORT_AVERAGE_MILLIS = 100;
+
+    private static final long LONG_AVERAGE_MILLIS = 500;
+    private static final long FORECAST_MILLIS = 2_000;
+    private static final long PEAK_DECAY_MILLIS = 2_000;
+    private static final double MAX_STALL_SECONDS = 2;
+    private static final long SURGE_END_NANOS = MILLISECONDS.toNanos(1_000);
 
     private final PolicySettings settings;
     private final boolean canSurge;
     private final long confirmationNanos;
-    private final MovingAverage rate = new MovingAverage();
-    private final MovingAverage addedOrderRate = new MovingAverage();
-    private final MovingAverage load = new MovingAverage();
-    private final double[] bucketRates = new double[BASELINE_BUCKET_COUNT];
-    private long storedBucketCount;
-    private double baselineRate = -1;
-    private long bucketNanos;
-    private long bucketCommandCount;
-    private long bucketAddedOrderCount;
-    private boolean trading;
+    private final Baseline baseline;
+    private final MovingAverage commandRate = new MovingAverage(SHORT_AVERAGE_MILLIS);
+    private final MovingAverage demand = new MovingAverage(SHORT_AVERAGE_MILLIS);
+    private final MovingAverage laggingDemand = new MovingAverage(LONG_AVERAGE_MILLIS);
+    private final MovingAverage peakDemand = new MovingAverage(PEAK_DECAY_MILLIS);
     private boolean dominant;
+    private double deferredWorkCount;
     private long aboveThresholdNanos;
     private long thresholdEpochNanos;
     private boolean hot;
-    private double calmRate;
-    private int calmBucketCount;
+    private double surgeEndRate;
+    private long subsidedNanos;
     private long coolNanos;
 
     /** Without canSurge it only measures. A login storm is over before the session registry could use a spare. */
@@ -80,39 +69,42 @@ public final class SurgeDetector {
         this.settings = settings;
         this.canSurge = canSurge;
         confirmationNanos = MILLISECONDS.toNanos(settings.confirmationMillis());
+        baseline = new Baseline(settings.surgeFactor());
     }
 
     /** Returns whether this sample made the pair hot. */
     public boolean addSample(Sample sample) {
-        boolean wasHot = hot;
         long intervalNanos = sample.intervalNanos();
-        double sampleRate = sample.commandCount() * 1e9 / intervalNanos;
-        rate.addSample(sampleRate, intervalNanos);
-        addedOrderRate.addSample(sample.addedOrderCount() * 1e9 / intervalNanos, intervalNanos);
-        load.addSample(sample.load(), intervalNanos);
-        coolNanos = hot ? 0 : coolNanos + intervalNanos;
-
+        double sampleRate = sample.offeredWorkCount() * 1e9 / intervalNanos;
+        updateAverages(sample, sampleRate);
         dominant = sample.dominant();
-        long creditNanos = getCreditNanos(sample, sampleRate);
-        if (creditNanos > 0 && aboveThresholdNanos == 0 && !hot) {
+        long stepNanos = Math.min(intervalNanos, MAX_SAMPLE_NANOS);
+        boolean above = hot ? sampleRate >= surgeEndRate : subtractDeferredWork(sample) >= getThresholdRate();
+        if (above && aboveThresholdNanos == 0 && !hot) {
             thresholdEpochNanos = sample.endEpochNanos() - intervalNanos;
         }
-        aboveThresholdNanos = Math.max(0, Math.min(aboveThresholdNanos + creditNanos, confirmationNanos));
-        if (!hot && aboveThresholdNanos == confirmationNanos) {
-            markHot(Math.min(getThresholdRate(), rate.getValue()) / 2);
+        aboveThresholdNanos =
+                Math.max(0, Math.min(aboveThresholdNanos + (above ? stepNanos : -2 * stepNanos), confirmationNanos));
+        if (hot) {
+            advanceSurge(above ? -stepNanos : stepNanos);
+            return false;
         }
-        addToBucket(sample);
-        return hot && !wasHot;
+        coolNanos += intervalNanos;
+        // A saturation that the pair causes is its own confirmation: other pairs are already waiting.
+        if (canSurge && (aboveThresholdNanos == confirmationNanos || (above && dominant && sample.saturated()))) {
+            startSurge(Math.min(getThresholdRate(), demand.getValue()) / 2);
+            return true;
+        }
+        baseline.addSample(sample.offeredWorkCount(), intervalNanos, sample.marketBaselineRate());
+        return false;
     }
 
     /** Adopts a previous leader's finding, which matters if this detector has not seen the start of the surge. */
     public void restoreSurge(double storedBaselineRate, long storedThresholdEpochNanos) {
-        double storedCalmRate = computeThresholdRate(storedBaselineRate, true) / 2;
-        if (!hot && rate.getValue() >= storedCalmRate) {
-            baselineRate = storedBaselineRate;
-            storedBucketCount = storedBaselineRate < 0 ? 0 : BASELINE_BUCKET_COUNT;
-            Arrays.fill(bucketRates, storedBaselineRate);
-            markHot(storedCalmRate);
+        double storedEndRate = computeThresholdRate(storedBaselineRate, true) / 2;
+        if (!hot && demand.getValue() >= storedEndRate) {
+            baseline.restoreRate(storedBaselineRate);
+            startSurge(storedEndRate);
         }
         if (hot) {
             thresholdEpochNanos = storedThresholdEpochNanos;
@@ -123,24 +115,41 @@ public final class SurgeDetector {
         if (hot) {
             return aboveThresholdNanos > 0 ? State.SURGING : State.SUBSIDING;
         }
-        return isBulkLoading() ? State.BULK_LOADING : State.COOL;
+        return State.COOL;
     }
 
+    /** Returns the sequenced commands per second. */
     public double getRate() {
-        return rate.getValue();
+        return commandRate.getValue();
     }
 
-    public double getLoad() {
-        return load.getValue();
+    public long getDemand() {
+        return Math.round(demand.getValue());
     }
 
-    /** Returns the median rate outside surges, or -1 while it is unknown. */
+    /** Returns the demand to leave room for. That of a rising pair follows its trend, and that of a hot one its peak. */
+    public long getExpectedDemand() {
+        if (!hot && aboveThresholdNanos == 0) {
+            return getDemand();
+        }
+        // On a ramp, each average lags by its time constant.
+        double risePerMillisecond =
+                (demand.getValue() - laggingDemand.getValue()) / (LONG_AVERAGE_MILLIS - SHORT_AVERAGE_MILLIS);
+        return Math.round(Math.max(peakDemand.getValue(), demand.getValue() + risePerMillisecond * FORECAST_MILLIS));
+    }
+
+    /** Returns the usual demand, or -1 while it is unknown. */
     public double getBaselineRate() {
-        return baselineRate;
+        return baseline.getRate();
+    }
+
+    /** Returns whether the baseline comes from this pair's own trading. */
+    public boolean hasMeasuredBaseline() {
+        return baseline.isMeasured();
     }
 
     public double getThresholdRate() {
-        return computeThresholdRate(baselineRate, dominant);
+        return computeThresholdRate(baseline.getRate(), dominant);
     }
 
     /** Returns the start of the first sample of the latest surge. */
@@ -153,84 +162,59 @@ public final class SurgeDetector {
         return coolNanos;
     }
 
-    /** Returns whether the last complete bucket had commands other than a bulk load. */
-    public boolean isTrading() {
-        return trading;
+    private void updateAverages(Sample sample, double sampleRate) {
+        long intervalNanos = sample.intervalNanos();
+        commandRate.addSample(sample.commandCount() * 1e9 / intervalNanos, intervalNanos);
+        if (sample.saturated()) {
+            demand.addPeakSample(sampleRate, intervalNanos);
+        } else {
+            demand.addSample(sampleRate, intervalNanos);
+        }
+        laggingDemand.addSample(sampleRate, intervalNanos);
+        if (hot) {
+            peakDemand.addPeakSample(demand.getValue(), intervalNanos);
+        } else {
+            peakDemand.setValue(demand.getValue());
+        }
     }
 
-    /** A high rate alone does not single out one of several equally busy pairs. */
-    private double computeThresholdRate(double baseline, boolean dominantPair) {
+    /** Returns the sample's demand without the work that a preceding stall of the clients or gateways has deferred. */
+    private double subtractDeferredWork(Sample sample) {
+        double usualRate = baseline.isMeasured() ? baseline.getRate() : 0;
+        double excessCount = sample.offeredWorkCount() - usualRate * sample.intervalNanos() / 1e9;
+        double lateCount = Math.max(0, Math.min(excessCount, deferredWorkCount));
+        deferredWorkCount = Math.max(0, Math.min(deferredWorkCount - excessCount, usualRate * MAX_STALL_SECONDS));
+        return (sample.offeredWorkCount() - lateCount) * 1e9 / sample.intervalNanos();
+    }
+
+    /** A high demand alone does not single out one of several equally busy pairs. */
+    private double computeThresholdRate(double baselineRate, boolean dominantPair) {
         double maxRate = settings.hotCommandsPerSecond() * (dominantPair ? 1 : settings.surgeFactor());
-        return baseline < 0
+        return baselineRate < 0
                 ? maxRate
                 : Math.min(
-                        Math.max(baseline * settings.surgeFactor(), (double) settings.minHotCommandsPerSecond()),
+                        Math.max(baselineRate * settings.surgeFactor(), (double) settings.minHotCommandsPerSecond()),
                         maxRate);
     }
 
-    /** Returns what the sample adds to the time above the threshold. A sample below it subtracts double. */
-    private long getCreditNanos(Sample sample, double sampleRate) {
-        long stepNanos = Math.min(sample.intervalNanos(), MAX_SAMPLE_NANOS);
-        if (hot) {
-            return sampleRate >= calmRate ? stepNanos : -2 * stepNanos;
-        }
-        boolean causesOverload = sample.overloadsOthers()
-                && sample.load() >= DOMINANT_LOAD
-                && (sampleRate >= settings.minHotCommandsPerSecond() || sample.busyFraction() >= DOMINANT_LOAD);
-        if (isBulkLoading()) {
-            return causesOverload ? stepNanos / BULK_CONFIRMATION_FACTOR : -2 * stepNanos;
-        }
-        boolean aboveThreshold = sampleRate >= getThresholdRate();
-        if (aboveThreshold && sample.saturated() && (sample.dominant() || sample.load() >= DOMINANT_LOAD)) {
-            // Other pairs are about to wait. Two reports remain the minimum.
-            return Math.max(stepNanos, Math.min(SATURATION_CONFIRMATION_FACTOR * stepNanos, confirmationNanos / 2));
-        }
-        return causesOverload || aboveThreshold ? stepNanos : -2 * stepNanos;
-    }
-
-    private boolean isBulkLoading() {
-        return rate.getValue() >= MIN_TRADING_RATE
-                && addedOrderRate.getValue() >= BULK_ORDER_FRACTION * rate.getValue();
-    }
-
-    private void markHot(double newCalmRate) {
-        hot = canSurge;
-        calmRate = newCalmRate;
-        calmBucketCount = 0;
+    private void startSurge(double endRate) {
+        hot = true;
+        aboveThresholdNanos = confirmationNanos;
+        surgeEndRate = endRate;
+        subsidedNanos = 0;
         coolNanos = 0;
     }
 
-    private void addToBucket(Sample sample) {
-        bucketNanos += sample.intervalNanos();
-        bucketCommandCount += sample.commandCount();
-        bucketAddedOrderCount += sample.addedOrderCount();
-        if (bucketNanos < BUCKET_NANOS) {
-            return;
+    private void advanceSurge(long subsidedStepNanos) {
+        // Without a baseline, any demand below the threshold may be the usual one, so half of the peak ends the surge.
+        if (!baseline.isMeasured()) {
+            surgeEndRate = Math.max(
+                    surgeEndRate, Math.min(demand.getValue() / 2, computeThresholdRate(baseline.getRate(), true)));
         }
-        double bucketRate = bucketCommandCount * 1e9 / bucketNanos;
-        boolean bulk =
-                bucketRate >= MIN_TRADING_RATE && bucketAddedOrderCount >= BULK_ORDER_FRACTION * bucketCommandCount;
-        trading = !bulk && bucketRate >= MIN_TRADING_RATE;
-        if (hot) {
-            calmBucketCount = bucketRate <= calmRate ? calmBucketCount + 1 : 0;
-            if (calmBucketCount == CALM_BUCKET_COUNT) {
-                hot = false;
-                aboveThresholdNanos = 0;
-            }
-        } else if (trading || (!bulk && sample.marketActive())) {
-            addBaselineBucket(bucketRate);
-        }
-        bucketNanos = 0;
-        bucketCommandCount = 0;
-        bucketAddedOrderCount = 0;
-    }
-
-    private void addBaselineBucket(double bucketRate) {
-        bucketRates[(int) (storedBucketCount++ % BASELINE_BUCKET_COUNT)] = bucketRate;
-        if (storedBucketCount >= MIN_BASELINE_BUCKET_COUNT) {
-            double[] sorted = Arrays.copyOf(bucketRates, (int) Math.min(storedBucketCount, BASELINE_BUCKET_COUNT));
-            Arrays.sort(sorted);
-            baselineRate = sorted[sorted.length / 2];
+        subsidedNanos = Math.max(0, subsidedNanos + subsidedStepNanos);
+        if (subsidedNanos >= SURGE_END_NANOS) {
+            hot = false;
+            aboveThresholdNanos = 0;
         }
     }
 }

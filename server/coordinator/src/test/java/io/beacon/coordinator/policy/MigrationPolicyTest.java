@@ -1,54 +1,127 @@
 package io.beacon.coordinator.policy;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.MigrationRecord.Progress;
 import io.beacon.coordinator.admin.MigrationRecord.Trigger;
+import io.beacon.coordinator.policy.PairLoad.CopyState;
 import io.beacon.coordinator.policy.SurgeDetector.State;
+import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.MigrationPhase;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A partition's utilization is the sum of its pairs' loads, and it is overloaded from 1. */
+/** A load is a fraction of an ordinary partition's capacity. */
 class MigrationPolicyTest {
     private static final long LONG_AGO_NANOS = SECONDS.toNanos(10_000);
+    private static final double CAPACITY = 1e6;
+
+    private static final class TestPair {
+        int pairId;
+        int ownerId;
+        int homeId;
+        State state;
+        double load;
+        double expectedLoad;
+        boolean pinned;
+        long loadMillis;
+        long coolNanos;
+        Map<Integer, CopyState> copies = Map.of();
+
+        PairLoad createLoad() {
+            return new PairLoad(
+                    pairId,
+                    ownerId,
+                    homeId,
+                    -1,
+                    copies,
+                    partitionId -> true,
+                    pinned,
+                    state,
+                    Math.round(load * CAPACITY),
+                    Math.round(expectedLoad * CAPACITY),
+                    1e4,
+                    0,
+                    loadMillis,
+                    coolNanos);
+        }
+    }
 
     private final MigrationPolicy policy = new MigrationPolicy(PolicySettings.createDefault());
-    private final List<PairLoad> pairs = new ArrayList<>();
+    private final List<TestPair> pairs = new ArrayList<>();
+    private final Map<Integer, Double> relativeSpeeds = new HashMap<>();
     private int partitionCount = 3;
     private Set<Integer> spareIds = Set.of(2);
     private long nowNanos;
+    private long epoch = Epochs.getNextTermEpoch(0);
 
     @Test
-    void shouldGiveTheOnlySpareToThePairThatDoesMoreHarm() {
+    void shouldGiveTheOnlySpareToThePairThatInterferesMore() {
         addPair(1, 0, State.SURGING, 0.5);
         addPair(2, 0, State.COOL, 0.01);
         addPair(3, 1, State.SURGING, 0.4);
-        for (int pairId = 4; pairId < 8; pairId++) {
-            addPair(pairId, 1, State.COOL, 0.01);
-        }
+        IntStream.range(4, 8).forEach(pairId -> addPair(pairId, 1, State.COOL, 0.01));
         assertThat(decideMigrations()).containsExactly("SURGE 3 to 2");
     }
 
     @Test
-    void shouldPreferASpareWithoutACopy() {
+    void shouldMoveAHotPairThatUsesLittleOfTheCapacityAwayFromIdlePairs() {
+        addPair(1, 0, State.SURGING, 0.005);
+        addPair(2, 0, State.COOL, 1 / CAPACITY);
+        addPair(3, 1, State.COOL, 1 / CAPACITY);
+        assertThat(decideMigrations()).containsExactly("SURGE 1 to 2");
+    }
+
+    @Test
+    void shouldPreferTheSpareWithAStandby() {
         spareIds = Set.of(1, 2);
-        pairs.add(new PairLoad(1, 0, 0, -1, List.of(1), false, State.SURGING, 2e5, 1e4, 0.2, 0));
+        addLargeHotPair(0.2).copies = Map.of(2, CopyState.STANDBY);
         addPair(2, 0, State.COOL, 0.01);
         assertThat(decideMigrations()).containsExactly("SURGE 1 to 2");
     }
 
     @Test
+    void shouldUseAStandbyOnASharedPartitionOnlyToEndASaturation() {
+        addLargeHotPair(0.5).copies = Map.of(1, CopyState.STANDBY);
+        addPair(2, 0, State.COOL, 0.03);
+        addPair(3, 1, State.COOL, 0.03);
+        assertThat(decideMigrations()).containsExactly("SURGE 1 to 2");
+
+        relativeSpeeds.put(0, 0.2);
+        assertThat(decideMigrations()).containsExactly("SURGE 1 to 1");
+    }
+
+    @Test
+    void shouldMoveSmallPairsOffASaturatedPartitionWhileItsHotPairIsCopied() {
+        addLargeHotPair(0.9);
+        addPair(2, 0, State.COOL, 0.2);
+        addPair(3, 0, State.COOL, 0.1);
+        assertThat(decideMigrations()).containsExactly("SURGE 1 to 2", "OVERLOAD 2 to 1", "OVERLOAD 3 to 1");
+    }
+
+    @Test
     void shouldLeaveAHotPairThatIsAloneOrSubsiding() {
         addPair(0, 0, State.COOL, 0);
-        addPair(1, 0, State.SURGING, 1);
+        addPair(1, 0, State.SURGING, 1.5);
         addPair(2, 1, State.SUBSIDING, 0.1);
         addPair(3, 1, State.COOL, 0.01);
         assertThat(decideMigrations()).isEmpty();
+    }
+
+    @Test
+    void shouldMoveAHotPairThatIsAloneOnASlowPartition() {
+        spareIds = Set.of(0, 2);
+        relativeSpeeds.put(0, 0.1);
+        addPair(1, 0, State.SURGING, 0.2);
+        assertThat(decideMigrations()).containsExactly("SURGE 1 to 2");
     }
 
     @Test
@@ -71,85 +144,75 @@ class MigrationPolicyTest {
     }
 
     @Test
-    void shouldStopMovingHotPairsOnceThePlannedMovesEndTheOverload() {
+    void shouldStopMovingPairsOnceThePlannedMovesEndTheOverload() {
         spareIds = Set.of();
         addPair(1, 0, State.SURGING, 0.5);
         addPair(2, 0, State.SURGING, 0.25);
         addPair(3, 0, State.COOL, 0.25);
-
+        addPair(4, 2, State.COOL, 0.25);
         assertThat(decideMigrations()).containsExactly("SURGE 1 to 1");
     }
 
     @Test
-    void shouldMoveASmallPairAwayIfTheHotPairFitsNowhere() {
+    void shouldMoveSmallPairsAwayIfTheHotPairFitsNowhere() {
         spareIds = Set.of();
         addPair(1, 0, State.SURGING, 0.85);
         addPair(2, 0, State.COOL, 0.05);
         addPair(3, 0, State.COOL, 0.1);
         addPair(4, 1, State.COOL, 0.3);
         addPair(5, 2, State.COOL, 0.5);
-        assertThat(decideMigrations()).containsExactly("OVERLOAD 3 to 1");
+        assertThat(decideMigrations()).containsExactly("OVERLOAD 3 to 1", "OVERLOAD 2 to 1");
     }
 
     @Test
     void shouldMoveASmallPairAwayFromAPinnedHotPair() {
-        pairs.add(new PairLoad(1, 0, 1, -1, List.of(), true, State.SURGING, 9e5, 1e4, 0.9, 0));
+        addPair(1, 0, State.SURGING, 0.9).pinned = true;
         addPair(2, 0, State.COOL, 0.1);
         assertThat(decideMigrations()).containsExactly("OVERLOAD 2 to 1");
     }
 
     @Test
-    void shouldDisplaceAMuchSmallerHotPairFromTheOnlySpare() {
-        pairs.add(new PairLoad(1, 2, 1, -1, List.of(), false, State.SURGING, 1e5, 1e4, 0.1, 0));
-        addPair(2, 0, State.SURGING, 0.55);
-        addPair(3, 0, State.COOL, 0.1);
-        addPair(4, 1, State.COOL, 0.1);
+    void shouldDisplaceAMuchSmallerHotPairFromTheOnlySpareOnceItHasSettled() {
+        addPair(1, 2, State.SURGING, 0.1).homeId = 1;
+        addPair(2, 0, State.SURGING, 0.4);
+        addPair(3, 0, State.COOL, 0.03);
+        addPair(4, 1, State.COOL, 0.03);
+        recordResult(Trigger.SURGE, MigrationPhase.COMPLETED);
+        nowNanos += SECONDS.toNanos(4);
+        assertThat(decideMigrations()).isEmpty();
 
-        assertThat(decideMigrations()).containsExactly("SURGE 2 to 2", "OVERLOAD 1 to 1");
+        nowNanos += SECONDS.toNanos(1);
+        assertThat(decideMigrations()).containsExactly("OVERLOAD 1 to 1", "SURGE 2 to 2");
     }
 
     @Test
     void shouldSwapWithASmallerHotPairIfNoOtherPartitionHasRoom() {
-        pairs.add(new PairLoad(1, 2, 1, -1, List.of(), false, State.SURGING, 2e5, 1e4, 0.2, 0));
+        addPair(1, 2, State.SURGING, 0.2).homeId = 1;
         addPair(2, 0, State.SURGING, 0.8);
         addPair(3, 0, State.COOL, 0.2);
         addPair(4, 1, State.COOL, 0.75);
-
-        assertThat(decideMigrations()).containsExactly("SURGE 2 to 2", "OVERLOAD 1 to 0");
+        assertThat(decideMigrations()).containsExactly("OVERLOAD 1 to 0", "SURGE 2 to 2");
     }
 
     @Test
-    void shouldNotDisplaceAHotPairOfSimilarRate() {
-        pairs.add(new PairLoad(1, 2, 1, -1, List.of(), false, State.SURGING, 4e5, 1e4, 0.2, 0));
-        addPair(2, 0, State.SURGING, 0.5);
-        addPair(3, 0, State.COOL, 0.1);
-
-        assertThat(decideMigrations()).isEmpty();
-    }
-
-    @Test
-    void shouldShareAnOccupiedSpareOnlyAtTheStartOfASurge() {
-        pairs.add(new PairLoad(1, 2, 1, -1, List.of(), false, State.SURGING, 4e5, 1e4, 0.4, 0));
+    void shouldNeitherJoinNorDisplaceAHotPairOfSimilarDemand() {
+        addPair(1, 2, State.SURGING, 0.2).homeId = 1;
         addPair(2, 0, State.SURGING, 0.25);
-        addPair(3, 0, State.COOL, 0.1);
-        assertThat(decideMigrations()).isEmpty();
-
-        pairs.set(0, new PairLoad(1, 2, 1, -1, List.of(), false, State.SURGING, 3e5, 1e4, 0.3, 0));
-        assertThat(decideMigrations()).containsExactly("SURGE 2 to 2");
-        nowNanos += SECONDS.toNanos(1);
+        addPair(3, 0, State.COOL, 0.03);
+        addPair(4, 1, State.COOL, 0.03);
         assertThat(decideMigrations()).isEmpty();
     }
 
     @Test
-    void shouldMoveTheSmallestPairsOffAContendedSpareUntilItHasHeadroom() {
-        pairs.add(new PairLoad(1, 2, 0, -1, List.of(), false, State.SURGING, 2e5, 1e4, 0.2, 0));
-        pairs.add(new PairLoad(2, 2, 0, -1, List.of(), false, State.SURGING, 1.9e5, 1e4, 0.19, 0));
-        pairs.add(new PairLoad(3, 2, 1, -1, List.of(), false, State.SURGING, 1.2e5, 1e4, 0.12, 0));
-        addPair(4, 1, State.COOL, 0.2);
-        assertThat(decideMigrations()).isEmpty();
+    void shouldJoinASmallHotPairOnlyIfItsDemandIsNotRising() {
+        TestPair occupant = addPair(1, 2, State.SURGING, 0.02);
+        addPair(2, 0, State.SURGING, 0.02);
+        addPair(3, 0, State.COOL, 0.06);
+        addPair(4, 1, State.COOL, 0.06);
+        assertThat(decideMigrations()).containsExactly("SURGE 2 to 2");
 
-        pairs.add(new PairLoad(5, 2, 0, -1, List.of(), false, State.SURGING, 1.3e5, 1e4, 0.13, 0));
-        assertThat(decideMigrations()).containsExactly("OVERLOAD 3 to 1", "OVERLOAD 5 to 0");
+        occupant.expectedLoad = 0.2;
+        assertThat(decideMigrations()).isEmpty();
     }
 
     @Test
@@ -157,20 +220,16 @@ class MigrationPolicyTest {
         spareIds = Set.of();
         addPair(1, 0, State.SURGING, 0.35);
         addPair(2, 0, State.SURGING, 0.3);
-        addPair(3, 1, State.SURGING, 0.1);
+        addPair(3, 1, State.SURGING, 0.15);
         addPair(4, 2, State.COOL, 0.1);
-
         assertThat(decideMigrations()).containsExactly("SURGE 1 to 2");
     }
 
     @Test
     void shouldUseASpareForAnOverloadWithoutAHotPairIfNoOtherPartitionHasRoom() {
-        for (int pairId = 1; pairId <= 5; pairId++) {
-            addPair(pairId, 0, State.COOL, 0.2);
-        }
-        addPair(6, 1, State.COOL, 0.7);
-
-        assertThat(decideMigrations()).containsExactly("OVERLOAD 1 to 2");
+        IntStream.rangeClosed(1, 5).forEach(pairId -> addPair(pairId, 0, State.COOL, 0.19));
+        addPair(6, 1, State.COOL, 0.6);
+        assertThat(decideMigrations()).containsExactly("OVERLOAD 1 to 2", "OVERLOAD 2 to 2");
     }
 
     @Test
@@ -185,25 +244,23 @@ class MigrationPolicyTest {
 
     @Test
     void shouldUseASpareWhosePairHasCooledWithoutWaitingForItsReturn() {
-        pairs.add(createPairOnSpare(2));
+        addPairOnSpare(2);
         addPair(2, 1, State.SURGING, 0.3);
         addPair(3, 1, State.COOL, 0.01);
+        addPair(4, 0, State.COOL, 0.01);
         assertThat(decideMigrations()).containsExactly("SURGE 2 to 2");
     }
 
     @Test
-    void shouldVacateASpareElsewhereWhileTheHomePartitionHasAHotPair() {
-        pairs.add(createPairOnSpare(19));
-        addPair(2, 0, State.SURGING, 0.3);
-        assertThat(decideMigrations()).isEmpty();
-
-        pairs.set(0, createPairOnSpare(20));
+    void shouldVacateASpareElsewhereWhileTheHomePartitionIsContended() {
+        addPairOnSpare(10);
+        addPair(2, 0, State.SURGING, 0.6).pinned = true;
         assertThat(decideMigrations()).containsExactly("RETURN 1 to 1");
     }
 
     @Test
     void shouldDoubleTheCoolDownOfAPairThatReturnedTooEarly() {
-        pairs.add(createPairOnSpare(15));
+        TestPair pair = addPairOnSpare(15);
         assertThat(decideMigrations()).containsExactly("RETURN 1 to 0");
         recordResult(Trigger.RETURN, MigrationPhase.COMPLETED);
         nowNanos += SECONDS.toNanos(5);
@@ -211,19 +268,18 @@ class MigrationPolicyTest {
         nowNanos += SECONDS.toNanos(100);
         assertThat(decideMigrations()).isEmpty();
 
-        pairs.set(0, createPairOnSpare(20));
+        pair.coolNanos = SECONDS.toNanos(20);
         assertThat(decideMigrations()).containsExactly("RETURN 1 to 0");
     }
 
     @Test
     void shouldDoubleTheDelayAfterEachMoveOfOneSurge() {
-        spareIds = Set.of();
         addPair(1, 0, State.SURGING, 0.4);
-        pairs.add(new PairLoad(2, 0, 0, -1, List.of(), true, State.SURGING, 3e5, 1e4, 0.3, 0));
-        for (int delaySeconds : new int[] {1, 2, 4}) {
-            assertThat(decideMigrations()).containsExactly("SURGE 1 to 1");
+        addPair(2, 0, State.SURGING, 0.3).pinned = true;
+        for (int delayMillis : new int[] {250, 500, 1_000, 2_000, 4_000}) {
+            assertThat(decideMigrations()).containsExactly("SURGE 1 to 2");
             recordResult(Trigger.SURGE, MigrationPhase.COMPLETED);
-            nowNanos += SECONDS.toNanos(delaySeconds) - 1;
+            nowNanos += MILLISECONDS.toNanos(delayMillis) - 1;
             assertThat(decideMigrations()).isEmpty();
             nowNanos++;
         }
@@ -240,41 +296,66 @@ class MigrationPolicyTest {
         assertThat(decideMigrations()).containsExactly("SURGE 1 to 2");
     }
 
-    private void addPair(int pairId, int partitionId, State state, double load) {
-        long coolNanos = state.isHot() ? 0 : LONG_AGO_NANOS;
-        pairs.add(new PairLoad(
-                pairId, partitionId, partitionId, -1, List.of(), false, state, load * 1e6, 1e4, load, coolNanos));
+    private TestPair addPair(int pairId, int partitionId, State state, double load) {
+        TestPair pair = new TestPair();
+        pair.pairId = pairId;
+        pair.ownerId = partitionId;
+        pair.homeId = partitionId;
+        pair.state = state;
+        pair.load = load;
+        pair.expectedLoad = load;
+        pair.coolNanos = state.isHot() ? 0 : LONG_AGO_NANOS;
+        pairs.add(pair);
+        return pair;
     }
 
-    private static PairLoad createPairOnSpare(long coolSeconds) {
-        return new PairLoad(1, 2, 0, -1, List.of(), false, State.COOL, 3e3, 1e4, 0.01, SECONDS.toNanos(coolSeconds));
+    private TestPair addLargeHotPair(double load) {
+        TestPair pair = addPair(1, 0, State.SURGING, load);
+        pair.loadMillis = 300;
+        return pair;
+    }
+
+    private TestPair addPairOnSpare(long coolSeconds) {
+        TestPair pair = addPair(1, 2, State.COOL, 0.003);
+        pair.homeId = 0;
+        pair.coolNanos = SECONDS.toNanos(coolSeconds);
+        return pair;
     }
 
     private void recordResult(Trigger trigger, MigrationPhase phase) {
         Progress progress = Progress.NOT_STARTED.withEnd(phase, "NONE", 1);
-        policy.recordResult(new MigrationRecord(1, 1, "A", 0, 2, 1, true, trigger, "", 0, 0, progress), nowNanos);
+        policy.recordResult(new MigrationRecord(1, 1, "A", 0, 2, epoch, true, trigger, "", 0, 0, progress), nowNanos);
+        epoch = Epochs.getNextHandoffEpoch(epoch);
     }
 
     private List<String> decideMigrations() {
-        List<PartitionLoad> partitions = new ArrayList<>();
-        for (int index = 0; index < partitionCount; index++) {
-            int partitionId = index;
-            double demand = pairs.stream()
-                    .filter(pair -> pair.ownerPartitionId() == partitionId)
-                    .mapToDouble(PairLoad::load)
-                    .sum();
-            boolean overloaded = demand > 0.99;
-            partitions.add(new PartitionLoad(
-                    partitionId,
-                    spareIds.contains(partitionId),
-                    false,
-                    LONG_AGO_NANOS,
-                    Math.min(1, demand),
-                    overloaded ? 20_000_000 : 0,
-                    overloaded ? SECONDS.toNanos(1) : 0));
-        }
-        return policy.decideMigrations(nowNanos, partitions, pairs, true).stream()
+        PlacementPlan plan = new PlacementPlan(
+                PolicySettings.createDefault(),
+                IntStream.range(0, partitionCount)
+                        .mapToObj(this::createPartitionLoad)
+                        .toList(),
+                pairs.stream().map(TestPair::createLoad).toList());
+        return policy.decideMigrations(nowNanos, plan, true).stream()
                 .map(decision -> decision.trigger() + " " + decision.pairId() + " to " + decision.targetPartitionId())
                 .toList();
+    }
+
+    private PartitionLoad createPartitionLoad(int partitionId) {
+        double relativeSpeed = relativeSpeeds.getOrDefault(partitionId, 1.0);
+        double utilization = pairs.stream()
+                .filter(pair -> pair.ownerId == partitionId)
+                .mapToDouble(pair -> pair.load / relativeSpeed)
+                .sum();
+        boolean saturated = utilization > 0.99;
+        double measured = saturated ? relativeSpeed * CAPACITY : OverloadDetector.MAX_SPEED;
+        return new PartitionLoad(
+                partitionId,
+                "host-" + partitionId,
+                spareIds.contains(partitionId),
+                false,
+                LONG_AGO_NANOS,
+                0,
+                Long.MAX_VALUE,
+                new PartitionLoad.Throughput(CAPACITY, measured, measured, saturated, utilization > 0.6));
     }
 }

@@ -13,10 +13,9 @@ class SurgeDetectorTest {
     private final SurgeDetector detector = new SurgeDetector(PolicySettings.createDefault(), true);
     private long nowMillis;
     private long firstHotMillis = -1;
-    private double addedOrderFraction;
-    private boolean overloadsOthers;
-    private boolean saturatedWithoutDelay;
-    private boolean marketActive;
+    private boolean saturated;
+    private double marketBaselineRate = -1;
+    private long maxSequencedPerSecond = Long.MAX_VALUE;
     private boolean dominant = true;
 
     @ParameterizedTest
@@ -40,58 +39,63 @@ class SurgeDetectorTest {
     }
 
     @Test
-    void shouldConfirmASurgeThatOverloadsOtherPairsAfterThreeReports() {
+    void shouldConfirmASurgeThatSaturatesItsPartitionAtOnce() {
         addSamples(50_000, 2_000);
-        overloadsOthers = true;
-        for (int burst = 0; burst < 100; burst++) {
-            addSamples(900_000, 50);
-            overloadsOthers = false;
-            addSamples(50_000, 100);
-            overloadsOthers = true;
-        }
+        addSamples(900_000, 25);
+        saturated = true;
+        addSamples(900_000, 1_000);
+
+        assertThat(firstHotMillis).isEqualTo(2_050);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500000, 3000", "500000, 50000", "60000, 3000"})
+    void shouldLearnTheBaselineAfterTheFillingOfABook(int fillingPerSecond, int usualPerSecond) {
+        addSamples(fillingPerSecond, 30_000);
+        addSamples(usualPerSecond, 3_000);
+        assertThat(detector.getState()).isEqualTo(State.COOL);
+        addSamples(usualPerSecond, 500);
+
+        assertThat(detector.getBaselineRate()).isEqualTo(usualPerSecond);
+    }
+
+    @Test
+    void shouldNotTreatTheBacklogOfAStalledGatewayAsASurge() {
+        addSamples(3_000, 5_000);
+        addSamples(0, 1_200);
+        addSamples(15_000, 300);
+        addSamples(3_000, 1_000);
+
         assertThat(firstHotMillis).isEqualTo(-1);
-
-        addSamples(900_000, 1_000);
-        assertThat(firstHotMillis).isEqualTo(17_075);
     }
 
     @Test
-    void shouldConfirmASaturationWithoutAQueueDelayAfterThreeReports() {
-        addSamples(50_000, 2_000);
-        saturatedWithoutDelay = true;
-        addSamples(900_000, 1_000);
-
-        assertThat(firstHotMillis).isEqualTo(2_075);
-    }
-
-    @Test
-    void shouldIgnoreAPreloadAndDetectTheSurgeAfterIt() {
-        addedOrderFraction = 1;
-        addSamples(500_000, 5_000);
-        assertThat(detector.getState()).isEqualTo(State.BULK_LOADING);
-        addedOrderFraction = 0;
-        addSamples(0, 3_000);
+    void shouldStayHotWhileFewOfTheOfferedCommandsAreSequenced() {
         addSamples(3_000, 2_000);
-        assertThat(firstHotMillis).isEqualTo(-1);
+        addSamples(50_000, 1_000);
+        maxSequencedPerSecond = 400;
+        addSamples(50_000, 20_000);
 
-        addSamples(20_000, 200);
         assertThat(detector.getState()).isEqualTo(State.SURGING);
+        assertThat(Math.round(detector.getRate())).isEqualTo(400);
     }
 
     @Test
-    void shouldTreatABulkLoadAsASurgeOnlyIfItKeepsOverloadingOthers() {
-        addedOrderFraction = 1;
-        overloadsOthers = true;
-        addSamples(900_000, 1_000);
-        assertThat(firstHotMillis).isEqualTo(-1);
-        addSamples(900_000, 1_000);
-        assertThat(detector.getState()).isEqualTo(State.SURGING);
+    void shouldExpectARampToContinueUntilItLevelsOff() {
+        addSamples(3_000, 2_000);
+        for (int step = 1; step <= 12; step++) {
+            addSamples(3_000 + 2_500 * step, INTERVAL_MILLIS);
+        }
+        assertThat(detector.getExpectedDemand()).isGreaterThan(80_000);
+
+        addSamples(33_000, 3_000);
+        assertThat(detector.getExpectedDemand()).isLessThan(34_000);
     }
 
     @Test
     void shouldNotTreatAPopularPairsStartAsASurge() {
         addSamples(0, 5_300);
-        marketActive = true;
+        marketBaselineRate = 3_000;
         addSamples(40_000, 60_000);
 
         assertThat(firstHotMillis).isEqualTo(-1);
@@ -111,17 +115,9 @@ class SurgeDetectorTest {
 
     @Test
     void shouldDetectASurgeOfAPairThatWasIdleInAnActiveMarket() {
-        marketActive = true;
+        marketBaselineRate = 1_000;
         addSamples(0, 5_000);
         addSamples(6_000, 200);
-        assertThat(detector.getState()).isEqualTo(State.SURGING);
-    }
-
-    @Test
-    void shouldDetectOverloadBelowTheRateThreshold() {
-        addSamples(30_000, 5_000);
-        overloadsOthers = true;
-        addSamples(40_000, 200);
         assertThat(detector.getState()).isEqualTo(State.SURGING);
     }
 
@@ -140,19 +136,14 @@ class SurgeDetectorTest {
     private void addSamples(long commandsPerSecond, long durationMillis) {
         for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += INTERVAL_MILLIS) {
             nowMillis += INTERVAL_MILLIS;
-            long commandCount = commandsPerSecond * INTERVAL_MILLIS / 1_000;
-            double load = overloadsOthers ? 0.8 : commandsPerSecond / 1e6;
             detector.addSample(new SurgeDetector.Sample(
                     nowMillis * 1_000_000,
                     INTERVAL_MILLIS * 1_000_000,
-                    commandCount,
-                    (long) (commandCount * addedOrderFraction),
-                    load,
-                    load,
+                    Math.min(commandsPerSecond, maxSequencedPerSecond) * INTERVAL_MILLIS / 1_000,
+                    commandsPerSecond * INTERVAL_MILLIS / 1_000,
                     dominant,
-                    overloadsOthers,
-                    overloadsOthers || saturatedWithoutDelay,
-                    marketActive));
+                    saturated,
+                    marketBaselineRate));
             if (firstHotMillis < 0 && detector.getState().isHot()) {
                 firstHotMillis = nowMillis;
             }

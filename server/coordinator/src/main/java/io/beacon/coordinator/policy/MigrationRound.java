@@ -1,0 +1,179 @@
+package io.beacon.coordinator.policy;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.beacon.coordinator.admin.MigrationRecord.Trigger;
+import io.beacon.coordinator.policy.MigrationPolicy.Decision;
+import io.beacon.coordinator.policy.PlacementCost.Role;
+import io.beacon.coordinator.policy.SurgeDetector.State;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One evaluation of the policy: each pair with a reason to move does so if that lowers its cost. */
+final class MigrationRound {
+    /** A hot pair displaces a spare's pair whose expected demand is lower by this factor. */
+    private static final int DISPLACEMENT_FACTOR = 2;
+
+    private final PolicySettings settings;
+    private final PlacementPlan plan;
+    private final IntFunction<PairHistory> histories;
+    private final long nowNanos;
+    private final List<Decision> decisions = new ArrayList<>();
+    private long remainingCount;
+
+    MigrationRound(PolicySettings settings, PlacementPlan plan, IntFunction<PairHistory> histories, long nowNanos) {
+        this.settings = settings;
+        this.plan = plan;
+        this.histories = histories;
+        this.nowNanos = nowNanos;
+        remainingCount = settings.maxConcurrentMigrationCount()
+                - plan.partitions.values().stream()
+                        .mapToLong(partition -> partition.leavingCount)
+                        .sum();
+    }
+
+    /** With automatic false, it decides only the migrations of drains. */
+    List<Decision> decideMigrations(boolean automatic) {
+        List<PairLoad> candidates = plan.pairs.values().stream()
+                .filter(pair -> findTrigger(pair, automatic) != null)
+                .sorted(Comparator.comparingDouble(this::computePriority).reversed())
+                .toList();
+        for (PairLoad pair : candidates) {
+            Trigger trigger = Objects.requireNonNull(findTrigger(pair, automatic));
+            if (!isMovable(pair)) {
+                continue;
+            }
+            Role role = Role.getOwnerRole(pair);
+            PlannedPartition target = plan.findTarget(pair, role, createTargetFilter(pair, role, trigger));
+            boolean urgent = trigger == Trigger.SURGE || trigger == Trigger.OVERLOAD;
+            if (target != null && (urgent || (getSource(pair).leavingCount == 0 && target.arrivingCount == 0))) {
+                addDecision(pair, role, target, trigger);
+            } else if (target == null && trigger == Trigger.SURGE) {
+                displaceSmallerPair(pair);
+            }
+        }
+        return decisions;
+    }
+
+    /** Returns null if the pair has no reason to move. */
+    private @Nullable Trigger findTrigger(PairLoad pair, boolean automatic) {
+        PlannedPartition source = plan.findOwner(pair);
+        if (source == null || pair.targetPartitionId() >= 0) {
+            return null;
+        }
+        if (source.reported.draining()) {
+            return Trigger.DRAIN;
+        }
+        if (!automatic || pair.pinned()) {
+            return null;
+        }
+        if (pair.state() == State.SURGING) {
+            return Trigger.SURGE;
+        }
+        if (source.getThroughput().overloaded() && pair.state() == State.COOL && pair.demand() > 1) {
+            return Trigger.OVERLOAD;
+        }
+        boolean returns = pair.state() == State.COOL
+                && pair.ownerPartitionId() != pair.homePartitionId()
+                && pair.coolNanos() >= getHistory(pair).getCoolDownNanos()
+                && getHistory(pair).isSettled(nowNanos);
+        return returns ? Trigger.RETURN : null;
+    }
+
+    private Predicate<PlannedPartition> createTargetFilter(PairLoad pair, Role role, Trigger trigger) {
+        PlannedPartition source = getSource(pair);
+        PairHistory history = getHistory(pair);
+        Predicate<PlannedPartition> filter = target -> !history.isExcluded(target.getId(), nowNanos);
+        if (trigger == Trigger.DRAIN) {
+            return filter;
+        }
+        double sourceCost = plan.computeCost(pair, role, source);
+        long minReadyNanos = trigger == Trigger.RETURN ? MILLISECONDS.toNanos(settings.coolDownMillis()) : 0;
+        return filter.and(target -> target.reported.readyNanos() >= minReadyNanos
+                && (source.getThroughput().saturated() || !history.isReversal(target.getId(), nowNanos))
+                && plan.computeCost(pair, role, target) * PlacementCost.HYSTERESIS_FACTOR < sourceCost);
+    }
+
+    /** No single move lowers a cost while a small surge occupies the spare of a large one, so both pairs move. */
+    private void displaceSmallerPair(PairLoad pair) {
+        PlannedPartition source = getSource(pair);
+        if (source.reported.spare() || source.demand == pair.demand() || remainingCount < 2) {
+            return;
+        }
+        plan.partitions.values().stream()
+                .filter(spare -> spare.reported.spare()
+                        && !spare.reported.draining()
+                        && !spare.getThroughput().overloaded()
+                        && spare.pairs.size() == 1
+                        && spare.expectedDemand * DISPLACEMENT_FACTOR <= pair.demand()
+                        && spare.canHost(pair)
+                        && !getHistory(pair).isExcluded(spare.getId(), nowNanos)
+                        && isDisplaceable(spare.pairs.get(0)))
+                .min(Comparator.comparingLong(spare -> spare.expectedDemand))
+                .ifPresent(spare -> {
+                    PairLoad occupant = spare.pairs.get(0);
+                    PlannedPartition target = plan.findTarget(
+                            occupant,
+                            Role.getOwnerRole(occupant),
+                            candidate -> !getHistory(occupant).isExcluded(candidate.getId(), nowNanos)
+                                    && (candidate == source || candidate.demand + occupant.demand() < pair.demand()));
+                    if (target != null) {
+                        addDecision(occupant, Role.getOwnerRole(occupant), target, Trigger.OVERLOAD);
+                        addDecision(pair, Role.DEDICATED_OWNER, spare, Trigger.SURGE);
+                    }
+                });
+    }
+
+    private boolean isDisplaceable(PairLoad pair) {
+        return pair.targetPartitionId() < 0
+                && !pair.pinned()
+                && isMovable(pair)
+                && getHistory(pair).hasStayed(MILLISECONDS.toNanos(settings.coolDownMillis()) / 2, nowNanos);
+    }
+
+    private boolean isMovable(PairLoad pair) {
+        return remainingCount > 0
+                && !getHistory(pair).isHeld(nowNanos)
+                && decisions.stream().noneMatch(decision -> decision.pairId() == pair.pairId());
+    }
+
+    /** The pair that interferes most with its neighbors goes first. One that has just moved defers to them. */
+    private double computePriority(PairLoad pair) {
+        double interference = (double) pair.demand() * (getSource(pair).demand - pair.demand() + 1);
+        return getHistory(pair).isSettled(nowNanos) ? interference : interference / 2;
+    }
+
+    private void addDecision(PairLoad pair, Role role, PlannedPartition target, Trigger trigger) {
+        PlannedPartition source = getSource(pair);
+        String explanation = String.format(
+                Locale.ROOT,
+                "demandPerSecond=%d, thresholdPerSecond=%.0f, sourceDemandPerSecond=%d, sourceUtilization=%.2f,"
+                        + " sourceSaturated=%b, targetDemandPerSecond=%d, targetCopy=%s, sourceCost=%.3g, targetCost=%.3g",
+                pair.demand(),
+                pair.thresholdPerSecond(),
+                source.demand,
+                plan.costs.estimateUtilization(source),
+                source.getThroughput().saturated(),
+                target.demand,
+                pair.getCopyState(target),
+                plan.computeCost(pair, role, source),
+                plan.computeCost(pair, role, target));
+        decisions.add(new Decision(pair.pairId(), target.getId(), trigger, explanation));
+        plan.movePair(pair, target);
+        remainingCount--;
+    }
+
+    private PlannedPartition getSource(PairLoad pair) {
+        return Objects.requireNonNull(plan.findOwner(pair));
+    }
+
+    private PairHistory getHistory(PairLoad pair) {
+        return histories.apply(pair.pairId());
+    }
+}

@@ -1,0 +1,78 @@
+package io.beacon.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** No copy goes to a partition that lacks the memory for it. All durations are simulated time. */
+class MemoryPlacementTest {
+    private static final long MEGABYTE = 1_000_000;
+
+    private final ScriptedCluster cluster = ScriptedCluster.startCluster(41);
+
+    @Test
+    void shouldMoveAHotPairOnlyToASpareWithRoom() {
+        setSizes(100, 1);
+        setBudgets(90, 3);
+        cluster.getLog(1).commandsPerSecond = 200_000;
+        cluster.runMillis(1_000);
+
+        assertThat(cluster.getOwnerId(1)).isEqualTo(4);
+        assertThatThrownBy(() -> cluster.callAdmin(admin -> admin.migratePair(1, 3)))
+                .isInstanceOf(AdminException.class)
+                .hasMessageContaining("requiredBytes=100000000, availableBytes=90000000");
+    }
+
+    @Test
+    void shouldCountTheMemoryOfSimultaneousTakeovers() {
+        setSizes(100, 1, 2, 3);
+        setBudgets(150, 1, 2, 3);
+        setBudgets(90, 4);
+
+        cluster.getPartition(0).crashProcess();
+        cluster.runMillis(100);
+
+        assertThat(cluster.getOwnerIds(1, 2, 3)).containsExactlyInAnyOrder(1, 2, 3);
+    }
+
+    @Test
+    void shouldReportAPairThatFitsNowhereAndPlaceItWhenAPartitionHasRoom() {
+        setBudgets(400, 1, 2, 3, 4);
+        setSizes(500, 1);
+
+        cluster.getPartition(0).crashProcess();
+        cluster.runMillis(5_000);
+        assertThat(cluster.takeoverOrders).hasSize(2).noneMatch(order -> order.pairId() == 1);
+        assertThat(cluster.getStatus().problems())
+                .contains("PAIR-1: no ready partition has enough memory: requiredBytes=500000000");
+
+        cluster.startMember(cluster.fileCatalog.findMember(Role.PARTITION, 0));
+        cluster.waitUntilReady();
+    }
+
+    @Test
+    void shouldMoveAStandbyWhoseMemoryAnotherPairMayNeed() {
+        setBudgets(300, 3);
+        setSizes(200, 1);
+        assertThat(cluster.getStatus().findPair(1).standbyPartitionId()).isEqualTo(3);
+
+        setSizes(125, 2);
+        cluster.runMillis(1_000);
+
+        assertThat(cluster.getStatus().findPair(1).standbyPartitionId()).isEqualTo(4);
+    }
+
+    private void setSizes(long megabytes, int... pairIds) {
+        IntStream.of(pairIds).forEach(pairId -> cluster.getLog(pairId).sizeBytes = megabytes * MEGABYTE);
+        cluster.runMillis(1_000);
+    }
+
+    private void setBudgets(long megabytes, int... partitionIds) {
+        IntStream.of(partitionIds).forEach(id -> cluster.getPartition(id).budgetBytes = megabytes * MEGABYTE);
+        cluster.runMillis(100);
+    }
+}

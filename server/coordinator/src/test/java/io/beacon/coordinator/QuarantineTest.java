@@ -1,0 +1,129 @@
+package io.beacon.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Role;
+import io.beacon.protocol.codec.PairRole;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A pair that crashes its partitions, and healthy pairs whose partitions are killed. All durations are simulated time. */
+class QuarantineTest {
+    private static final int[] HEALTHY_PAIR_IDS = {0, 2, 3, 4, 5, 6, 7, 8, 9};
+
+    private final ScriptedCluster cluster = ScriptedCluster.startCluster(31);
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 200_000_000})
+    void shouldStopAPairThatCrashesEachPartitionThatReplaysIt(long sizeBytes) {
+        cluster.getLog(1).sizeBytes = sizeBytes;
+        cluster.runMillis(3_000);
+
+        cluster.getLog(1).onApply = ScriptedPartition::crashProcess;
+        cluster.runMillis(1_000);
+        assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).doesNotContain(-1);
+        cluster.getProcess(cluster.findLeaderName()).kill();
+        cluster.runMillis(120_000);
+
+        assertThat(listStoppedPartitionIds()).hasSize(3);
+        assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).doesNotContain(-1);
+        assertThat(cluster.getStatus().problems())
+                .anyMatch(problem -> problem.startsWith("PAIR-1: quarantined: partition-")
+                        && problem.contains("stopped in turn while loading or serving it"));
+    }
+
+    @Test
+    void shouldRetryOnlyOnRestartedPartitionsWithAGrowingDelayUntilTheFaultIsGone() {
+        AtomicInteger crashCount = new AtomicInteger();
+        cluster.getLog(1).onApply = partition -> {
+            crashCount.incrementAndGet();
+            partition.crashProcess();
+        };
+        cluster.runMillis(1_000);
+        List<Integer> firstStoppedIds = listStoppedPartitionIds();
+
+        for (int second = 0; second < 30; second++) {
+            assertThat(listStoppedPartitionIds()).isSubsetOf(firstStoppedIds);
+            restartStoppedPartitions();
+            cluster.runMillis(1_000);
+        }
+        assertThat(crashCount).hasValue(6);
+
+        cluster.getLog(1).onApply = partition -> {};
+        cluster.waitUntilReady();
+    }
+
+    @Test
+    void shouldStopOrderingStandbysThatCrashBesideAHealthyOwner() {
+        cluster.getLog(1).onApply = partition -> {
+            if (partition.getRole(1) != PairRole.OWNER) {
+                partition.crashProcess();
+            }
+        };
+        cluster.getLog(1).sizeBytes = 200_000_000;
+        cluster.runMillis(200_000);
+
+        assertThat(listStoppedPartitionIds()).hasSize(3);
+        assertThat(cluster.getOwnerId(1)).isZero();
+    }
+
+    @Test
+    void shouldNameAReportedExceptionAndRetryWithAGrowingDelay() {
+        AtomicInteger failureCount = new AtomicInteger();
+        cluster.getLog(1).onApply = partition -> {
+            failureCount.incrementAndGet();
+            partition.reportFailure(1, "ArithmeticException: long\noverflow");
+        };
+        cluster.runMillis(30_000);
+
+        assertThat(failureCount).hasValue(6);
+        assertThat(cluster.getStatus().problems())
+                .singleElement()
+                .asString()
+                .matches("PAIR-1: quarantined: its copy on partition-. failed: ArithmeticException: long overflow");
+
+        cluster.getLog(1).onApply = partition -> {};
+        cluster.waitUntilReady();
+    }
+
+    @Test
+    void shouldKeepAHealthyPairTradingWhileEachNewOwnerIsKilledAtOnce() {
+        for (int killCount = 0; killCount < 4; killCount++) {
+            cluster.getPartition(cluster.getOwnerId(1)).crashProcess();
+            cluster.runMillis(200);
+            assertThat(cluster.getOwnerId(1)).isNotNegative();
+            assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).doesNotContain(-1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {300, 1_000, 3_000})
+    void shouldKeepAHealthyPairTradingWhileItsOwnersAreKilledAndRestarted(int intervalMillis) {
+        cluster.getLog(1).sizeBytes = 200_000_000;
+        for (int killCount = 0; killCount < 30; killCount++) {
+            cluster.getPartition(cluster.getOwnerId(1)).crashProcess();
+            cluster.runMillis(150);
+            assertThat(cluster.getOwnerId(1)).as("killCount=%d", killCount).isNotNegative();
+            restartStoppedPartitions();
+            cluster.runMillis(intervalMillis - 150);
+            cluster.waitUntil("the end of a cutover", () -> cluster.getOwnerId(1) >= 0);
+        }
+    }
+
+    private List<Integer> listStoppedPartitionIds() {
+        return IntStream.range(0, 5)
+                .filter(partitionId -> !cluster.isPartitionAlive(partitionId))
+                .boxed()
+                .toList();
+    }
+
+    private void restartStoppedPartitions() {
+        listStoppedPartitionIds()
+                .forEach(partitionId ->
+                        cluster.startMember(cluster.fileCatalog.findMember(Role.PARTITION, partitionId)));
+    }
+}
