@@ -17,11 +17,14 @@ final class RevokedKeys {
         this.simulation = simulation;
     }
 
+    static boolean isRevocable(ApiKeys.Identity identity) {
+        return identity.sessionId() >= FIRST_SESSION_ID && identity.sessionId() == identity.accountId();
+    }
+
     /** Starts a trader with a new account, whose key may be revoked. */
     Trader startTrader() {
         int sessionId = FIRST_SESSION_ID + traders.size();
         Trader trader = simulation.workload.startTrader(new ApiKeys.Identity(sessionId, sessionId, false));
-        trader.markKeyRevocable();
         traders.add(trader);
         return trader;
     }

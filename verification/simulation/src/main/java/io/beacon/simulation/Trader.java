@@ -60,7 +60,6 @@ final class Trader implements SessionListener {
     private final Map<Integer, Long> firstEntrySequencesByPairId = new HashMap<>();
 
     private boolean keyShared;
-    private boolean keyRevocable;
     private boolean keyRevoked;
     private long ackCount;
     private long refusalCount;
@@ -88,10 +87,6 @@ final class Trader implements SessionListener {
     /** Declares that another client uses or has used the key, whose login may supersede this one. */
     void markKeyShared() {
         keyShared = true;
-    }
-
-    void markKeyRevocable() {
-        keyRevocable = true;
     }
 
     boolean isKeyRevoked() {
@@ -219,7 +214,7 @@ final class Trader implements SessionListener {
 
     @Override
     public void onTerminated(DisconnectReason reason, String text) {
-        keyRevoked = keyRevocable && reason == DisconnectReason.KEY_REVOKED;
+        keyRevoked = RevokedKeys.isRevocable(identity) && reason == DisconnectReason.KEY_REVOKED;
         if (!keyRevoked && (reason != DisconnectReason.SUPERSEDED || !keyShared)) {
             throw new Violation("session terminated: client=" + getName() + ", reason=" + reason + ", text=" + text);
         }
