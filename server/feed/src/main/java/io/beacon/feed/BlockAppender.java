@@ -46,7 +46,7 @@ final class BlockAppender {
     /** Ends the incomplete block, if any, and queues it for the disk. */
     void flushBlock() {
         if (openBlock != null) {
-            store.getLog().writeBlock(openBlock);
+            store.closeBlock(this, openBlock);
             openBlock = null;
         }
     }
@@ -54,7 +54,7 @@ final class BlockAppender {
     private Block getWritableBlock(int partitionId, long epoch, long sequence) {
         if (openBlock == null || openBlock.getEndSequence() != sequence || !openBlock.hasEmitter(partitionId, epoch)) {
             flushBlock();
-            openBlock = store.openBlock(pairId, partitionId, epoch, sequence);
+            openBlock = store.openBlock(this, pairId, partitionId, epoch, sequence);
         }
         return openBlock;
     }

@@ -24,14 +24,20 @@ final class OutcomeStore {
     private static final Logger LOG = LoggerFactory.getLogger(OutcomeStore.class);
     private static final int MAX_PENDING_READ_COUNT = 64;
 
+    static final int MAX_OPEN_BLOCK_COUNT = 1024;
+
     private final FeedSettings settings;
     private final SegmentLog log;
     private final Int2ObjectHashMap<StreamIndex> indexesByPairId = new Int2ObjectHashMap<>();
     /** The evictable blocks, least recently used first. */
     private final LinkedHashSet<Block> cachedBlocks = new LinkedHashSet<>();
 
+    /** The appenders with an incomplete block, oldest block first. */
+    private final Set<BlockAppender> openAppenders = new LinkedHashSet<>();
+
     private final ArrayDeque<Block> freeBlocks = new ArrayDeque<>();
     private final Set<BlockLocation> pendingReads = new HashSet<>();
+    private int allocatedBlockCount;
 
     OutcomeStore(Environment environment, FeedSettings settings) {
         this.settings = settings;
@@ -50,8 +56,12 @@ final class OutcomeStore {
         return settings.blockOutcomeCount();
     }
 
-    /** Returns an empty block that readers can find. The caller appends to it, then passes it to the log. */
-    Block openBlock(int pairId, int partitionId, long epoch, long firstSequence) {
+    /** Returns an empty block that readers can find. appender fills it, then passes it to closeBlock. */
+    Block openBlock(BlockAppender appender, int pairId, int partitionId, long epoch, long firstSequence) {
+        if (openAppenders.size() == MAX_OPEN_BLOCK_COUNT) {
+            openAppenders.iterator().next().flushBlock();
+        }
+        openAppenders.add(appender);
         Block block = acquireBlock();
         block.pairId = pairId;
         block.partitionId = partitionId;
@@ -60,6 +70,16 @@ final class OutcomeStore {
         block.outcomeCount = 0;
         getIndex(pairId).addBlock(block);
         return block;
+    }
+
+    void closeBlock(BlockAppender appender, Block block) {
+        openAppenders.remove(appender);
+        log.writeBlock(block);
+    }
+
+    /** Returns how many blocks have been allocated. They are reused, so it is the most that were in use at once. */
+    int getAllocatedBlockCount() {
+        return allocatedBlockCount;
     }
 
     /** Returns the block in memory that holds sequence, or null. It is valid until the next trimCache. */
@@ -134,6 +154,7 @@ final class OutcomeStore {
     }
 
     private Block acquireBlock() {
+        allocatedBlockCount += freeBlocks.isEmpty() ? 1 : 0;
         return freeBlocks.isEmpty() ? new Block(settings.blockOutcomeCount()) : freeBlocks.pop();
     }
 
@@ -155,8 +176,8 @@ final class OutcomeStore {
 
     private final class LogEvents implements SegmentLog.Listener {
         @Override
-        public void onLocation(BlockLocation location) {
-            getIndex(location.pairId()).addLocation(location);
+        public int onLocation(BlockLocation location) {
+            return getIndex(location.pairId()).addLocation(location);
         }
 
         @Override

@@ -6,9 +6,11 @@ import io.beacon.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,8 +21,8 @@ import org.slf4j.LoggerFactory;
  */
 final class SegmentLog {
     interface Listener {
-        /** A block is on disk, written by this process or an earlier one. */
-        void onLocation(BlockLocation location);
+        /** A block is on disk, written by this process or an earlier one. Returns the heap bytes of its index entry. */
+        int onLocation(BlockLocation location);
 
         /** The log no longer uses a block that was passed to writeBlock, whether or not it was stored. */
         void onBlockReleased(Block block);
@@ -29,6 +31,7 @@ final class SegmentLog {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
+    static final long MAX_INDEX_BYTES = 128 << 20;
     private static final int BATCH_COUNT = 4;
     private static final int MAX_BATCH_BLOCK_COUNT = 16;
     /** After a failure nothing is written for this long. */
@@ -46,6 +49,8 @@ final class SegmentLog {
     private final ArrayDeque<Block> queuedBlocks = new ArrayDeque<>();
     private final ArrayDeque<WriteBatch> freeBatches = new ArrayDeque<>();
     private final ArrayDeque<Long> segmentNumbers = new ArrayDeque<>();
+    private final Long2LongHashMap indexBytesBySegment = new Long2LongHashMap(0);
+    private long indexBytes;
     private @Nullable SegmentWriter writer;
     private boolean suspended;
     private boolean overflowed;
@@ -73,13 +78,7 @@ final class SegmentLog {
         };
         writeWorker.submit(listFiles, failure -> {
             logFailure("cannot list segments", failure);
-            segmentNumbers.addAll(found);
-            found.forEach(this::loadLocations);
-            // Tasks complete in submission order, so this completion follows those of all segments.
-            writeWorker.submit(() -> {}, unused -> {
-                writer = new SegmentWriter(disk, settings, markers.getNextSegmentNumber());
-                onOpened.run();
-            });
+            loadSegments(found.iterator(), onOpened);
         });
     }
 
@@ -143,14 +142,35 @@ final class SegmentLog {
                 }));
     }
 
-    private void loadLocations(long segmentNumber) {
+    /** Loads one segment at a time, so that the limit on the index applies meanwhile. */
+    private void loadSegments(Iterator<Long> remainingNumbers, Runnable onOpened) {
         Disk disk = environment.getDisk();
+        if (!remainingNumbers.hasNext()) {
+            writer = new SegmentWriter(disk, settings, markers.getNextSegmentNumber());
+            onOpened.run();
+            return;
+        }
+        long segmentNumber = remainingNumbers.next();
+        segmentNumbers.add(segmentNumber);
         List<BlockLocation> locations = new ArrayList<>();
         writeWorker.submit(() -> locations.addAll(SegmentFiles.readLocations(disk, segmentNumber)), failure -> {
             logFailure("cannot read segmentNumber=" + segmentNumber, failure);
             locations.removeIf(markers::isDiscarded);
-            locations.forEach(listener::onLocation);
+            indexLocations(segmentNumber, locations);
+            loadSegments(remainingNumbers, onOpened);
         });
+    }
+
+    /** Deletes the oldest segments while the index is above its limit. */
+    private void indexLocations(long segmentNumber, List<BlockLocation> locations) {
+        for (BlockLocation location : locations) {
+            int addedBytes = listener.onLocation(location);
+            indexBytes += addedBytes;
+            indexBytesBySegment.put(segmentNumber, indexBytesBySegment.get(segmentNumber) + addedBytes);
+        }
+        while (indexBytes > MAX_INDEX_BYTES) {
+            deleteSegments(segmentNumbers.size() - 1);
+        }
     }
 
     private void onBatchWritten(WriteBatch batch, @Nullable IOException failure) {
@@ -158,7 +178,7 @@ final class SegmentLog {
             segmentNumbers.add(batch.segmentNumber);
         }
         if (failure == null) {
-            batch.locations.forEach(listener::onLocation);
+            indexLocations(batch.segmentNumber, batch.locations);
         } else if (!suspended) {
             logFailure("cannot store outcomes, skipping writes", failure);
             suspendWrites();
@@ -179,6 +199,7 @@ final class SegmentLog {
     private void deleteSegments(int retainedCount) {
         while (segmentNumbers.size() > retainedCount) {
             long segmentNumber = segmentNumbers.removeFirst();
+            indexBytes -= indexBytesBySegment.remove(segmentNumber);
             listener.onSegmentDeleted(segmentNumber);
             readWorker.submit(
                     () -> reader.deleteSegment(segmentNumber),

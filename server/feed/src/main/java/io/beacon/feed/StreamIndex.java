@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
  * run is one of that run's blocks.
  */
 final class StreamIndex {
+    /** The heap that a block takes in its run, whose arrays may be half empty. */
+    private static final int BLOCK_BYTES = 24;
+
+    private static final int RUN_BYTES = 256;
+
     private final TreeMap<Long, Block> blocks = new TreeMap<>();
     private final TreeMap<Long, BlockRun> runs = new TreeMap<>();
     private long lastSequence;
@@ -77,8 +82,8 @@ final class StreamIndex {
         blocks.remove(block.firstSequence);
     }
 
-    /** Replaces each run that overlaps location; after a restart, those are runs that were regenerated. */
-    void addLocation(BlockLocation location) {
+    /** Replaces each run that overlaps location, as a regenerated one does after a restart. Returns the bytes added. */
+    int addLocation(BlockLocation location) {
         advanceLastSequence(location.getEndSequence() - 1);
         Map.Entry<Long, BlockRun> previous = runs.lowerEntry(location.getEndSequence());
         while (previous != null && previous.getValue().getEndSequence() > location.firstSequence()) {
@@ -87,9 +92,10 @@ final class StreamIndex {
         }
         if (previous != null && previous.getValue().isContinuedBy(location)) {
             previous.getValue().addBlock(location);
-        } else {
-            runs.put(location.firstSequence(), new BlockRun(location));
+            return BLOCK_BYTES;
         }
+        runs.put(location.firstSequence(), new BlockRun(location));
+        return RUN_BYTES;
     }
 
     /** Removes the run that holds sequence, which must be on disk. */

@@ -81,6 +81,7 @@ final class SubscriberConnection implements ConnectionHandler {
     @Override
     public void onClose(Connection connection) {
         server.removeConnection(this);
+        removeSubscriptions();
     }
 
     @Override
@@ -225,7 +226,16 @@ final class SubscriberConnection implements ConnectionHandler {
         }
         Subscription subscription = new Subscription(request.pairId());
         subscription.nextSequence = request.firstSequence();
-        subscriptions.removeIf(previous -> previous.pairId == subscription.pairId);
+        if (!subscriptions.removeIf(previous -> previous.pairId == subscription.pairId)) {
+            if (server.subscriptionCount == SubscriberServer.MAX_TOTAL_SUBSCRIPTION_COUNT) {
+                disconnect(
+                        DisconnectReason.UNAVAILABLE,
+                        true,
+                        "the feed has its maximum of subscriptionCount=" + server.subscriptionCount);
+                return;
+            }
+            server.subscriptionCount++;
+        }
         subscriptions.add(subscription);
         resolveStream(subscription);
     }
@@ -265,14 +275,19 @@ final class SubscriberConnection implements ConnectionHandler {
     }
 
     private void disconnect(DisconnectReason reason, boolean retryable, String text) {
-        subscriptions.clear();
-        nextSubscriptionIndex = 0;
+        removeSubscriptions();
         message.beginMessage(new DisconnectEncoder())
                 .reason(reason)
                 .retryable(retryable ? BooleanType.TRUE : BooleanType.FALSE)
                 .text(text);
         getConnection().send(message.getBuffer(), message.getLength());
         getConnection().close();
+    }
+
+    private void removeSubscriptions() {
+        server.subscriptionCount -= subscriptions.size();
+        subscriptions.clear();
+        nextSubscriptionIndex = 0;
     }
 
     private Connection getConnection() {

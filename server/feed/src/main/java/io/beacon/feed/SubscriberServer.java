@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The subscriber connections of a feed. Each poll sends a bounded number of bytes, round robin. */
 final class SubscriberServer {
+    static final int MAX_TOTAL_SUBSCRIPTION_COUNT = 1 << 17;
     private static final int MAX_BYTES_PER_POLL = 1 << 20;
 
     final PairStreams streams;
@@ -19,6 +20,9 @@ final class SubscriberServer {
     private final int maxConnectionCount;
     private final List<SubscriberConnection> connections = new ArrayList<>();
     private int nextIndex;
+
+    /** The subscriptions of all connections. */
+    int subscriptionCount;
 
     SubscriberServer(Environment environment, PairStreams streams, ApiKeys apiKeys, int maxConnectionCount) {
         this.streams = streams;
