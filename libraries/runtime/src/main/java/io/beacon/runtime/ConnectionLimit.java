@@ -11,7 +11,10 @@ final class ConnectionLimit {
 
     static final ConnectionLimit PROCESS_LIMIT = new ConnectionLimit(computeMaxCount());
 
+    private static final int MIN_PENDING_COUNT = 256;
+
     private final long maxCount;
+    private final AtomicInteger pendingCount = new AtomicInteger();
     private final AtomicInteger openCount = new AtomicInteger();
     private final AtomicInteger admittedCount = new AtomicInteger();
 
@@ -25,6 +28,18 @@ final class ConnectionLimit {
 
     boolean isExceeded() {
         return openCount.get() > maxCount;
+    }
+
+    /** Counts a socket that no thread has taken over yet. Returns false if those would use up the file descriptors. */
+    boolean tryAddPendingConnection() {
+        boolean added =
+                (long) openCount.get() + pendingCount.get() < maxCount + Math.max(MIN_PENDING_COUNT, maxCount / 16);
+        pendingCount.addAndGet(added ? 1 : 0);
+        return added;
+    }
+
+    void removePendingConnection() {
+        pendingCount.decrementAndGet();
     }
 
     void addConnection() {

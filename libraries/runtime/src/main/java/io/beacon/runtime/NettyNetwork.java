@@ -143,6 +143,7 @@ final class NettyNetwork {
             ConnectionKind kind,
             Supplier<ConnectionHandler> handlerFactory) {
         loop.execute(() -> channels.forEach(channel -> {
+            ConnectionLimit.PROCESS_LIMIT.removePendingConnection();
             try {
                 ServerTls tls = security.allowsTls(kind) ? security.serverTls() : null;
                 if (tls != null) {

@@ -72,6 +72,10 @@ final class SharedListener extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
+        if (!ConnectionLimit.PROCESS_LIMIT.tryAddPendingConnection()) {
+            ((Channel) accepted).unsafe().closeForcibly();
+            return;
+        }
         Share share;
         synchronized (LISTENERS) {
             nextShareIndex %= shares.size();
