@@ -49,7 +49,8 @@ MUTATIONS = [
         "append-after-seal",
         "partition/SourceMigration",
         "pair.redirectConsumers(",
-        "pair.sequencer.appendSeal(context.controlEntries.encodeGatewayLost(1)); pair.redirectConsumers(",
+        "pair.getSequencer().appendSeal(pair.getSequencer().getControlEntries().encodeGatewayLost(1));"
+        " pair.redirectConsumers(",
     ),
     Mutation(
         "handoff-tail-taken-as-committed",
@@ -57,12 +58,12 @@ MUTATIONS = [
         "current.advanceCommittedSequence(committedSequence);",
         "current.advanceCommittedSequence(tail.getNextSequence() - 1);",
     ),
-    Mutation("fenced-owner-keeps-tail", "partition/OwnedPair", "replica.discardUncommittedEntries();", ""),
+    Mutation("fenced-owner-keeps-tail", "partition/PairLifecycle", "replica.discardUncommittedEntries();", ""),
     Mutation(
         "command-gap-accepted",
-        "partition/OwnedPair",
+        "partition/Ingress",
         "publisher.rejectSubscription(subscription, SubscriptionRejection.COMMAND_GAP);",
-        "subscription.nextCommandNumber += Sequencer.getEntryCount(length);",
+        "subscription.recordCommands(Sequencer.getEntryCount(length));",
     ),
     Mutation(
         "new-owner-ignores-cursor",
@@ -70,8 +71,8 @@ MUTATIONS = [
         "cursor == Records.NEWEST_CURSOR ? outcomes.getNextSequence() - 1 : cursor;",
         "cursor == Records.NEWEST_CURSOR ? outcomes.getNextSequence() - 1 : cursor + 1;",
     ),
-    Mutation("released-pair-leaks-pages", "partition/PairReplica", "state.close();", ""),
-    Mutation("gateway-loss-not-detected", "partition/OwnedPair", "gatewayLossDetector.checkGateways();", ""),
+    Mutation("released-pair-leaks-pages", "partition/MatchedPair", "state.close();", ""),
+    Mutation("gateway-loss-not-detected", "partition/Ingress", "gatewayLossDetector.checkGateways();", ""),
     Mutation("no-resend-after-route-change", "gateway/PairChannel", "firstUnsent = window.peekFirst();", ""),
     Mutation(
         "resume-refuses-without-feed",
@@ -93,8 +94,8 @@ MUTATIONS = [
     ),
     Mutation(
         "standby-ignores-takeover",
-        "partition/CoordinatorRequests",
-        "follower.requestTakeover(request.observedEpoch());",
-        "if (follower.getReplica() == null) { follower.requestTakeover(request.observedEpoch()); }",
+        "partition/PairLifecycle",
+        "follower.requestTakeover(observedEpoch);",
+        "if (follower.getReplica() == null) { follower.requestTakeover(observedEpoch); }",
     ),
 ]

@@ -19,10 +19,7 @@ final class FrameWriter {
     private int nextPoolIndex;
     /** Whether the socket did not accept the last flush. Frames then accumulate densely until it has. */
     private boolean blocked;
-    /** Not null while another thread may be writing the channel's outbound buffer. */
-    private @Nullable WriteOffload activeOffload;
 
-    private boolean incompleteOffload;
     /** Null if every write has to pass the channel's pipeline. */
     private @Nullable DirectSocket directSocket;
     /** Whether the channel's outbound buffer is known to be empty, which saves the cache misses of asking it. */
@@ -64,14 +61,10 @@ final class FrameWriter {
     }
 
     void flush() {
-        if (activeOffload != null) {
-            activeOffload.finishWrites();
-        }
         if (blocked || getQueuedBytes() == 0 || tryWriteDirectly()) {
             return;
         }
         passBufferToChannel();
-        incompleteOffload = false;
         channel.flush();
         if (getChannelBytes() == 0) {
             channelEmpty = directSocket != null;
@@ -83,37 +76,6 @@ final class FrameWriter {
                 requestFlush.run();
             });
         }
-    }
-
-    /** Like {@link #flush}, but offload makes the system call. */
-    void offloadFlush(WriteOffload offload) {
-        ChannelOutboundBuffer outbound = channel.unsafe().outboundBuffer();
-        if (blocked || activeOffload != null || outbound == null || getQueuedBytes() == 0) {
-            return;
-        }
-        passBufferToChannel();
-        offload.submitWrite(this, channel, outbound);
-        activeOffload = offload;
-    }
-
-    void onOffloadedWrite(long writtenBytes) {
-        activeOffload = null;
-        ChannelOutboundBuffer outbound = channel.unsafe().outboundBuffer();
-        if (outbound == null) {
-            return;
-        }
-        outbound.removeBytes(writtenBytes);
-        incompleteOffload = !outbound.isEmpty();
-        if (incompleteOffload) {
-            requestFlush.run();
-        } else if (current == null) {
-            nextPoolIndex = 0;
-        }
-    }
-
-    /** Returns false if Netty has to make the next write, and so detect a full socket or an error. */
-    boolean canOffloadFlush() {
-        return !blocked && !incompleteOffload && directSocket != null;
     }
 
     void discardBuffer() {

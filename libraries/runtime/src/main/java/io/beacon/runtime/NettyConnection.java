@@ -269,20 +269,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         return observed;
     }
 
-    /** Replaces {@link #flushAfterRound} if it returns true; the caller then calls {@link #offloadFlush} later. */
-    boolean tryDeferFlush() {
-        boolean deferred = open && kind == ConnectionKind.INTERNAL && writer.canOffloadFlush();
-        dirty &= !deferred;
-        return deferred;
-    }
-
-    void offloadFlush(WriteOffload offload) {
-        if (open && channel.isActive()) {
-            writePendingBlock();
-            writer.offloadFlush(offload);
-        }
-    }
-
     void onKeepaliveInterval() {
         if (!open) {
             return;

@@ -32,7 +32,6 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     private final @Nullable Path dataDirectory;
     private @Nullable FileDisk ownedDisk;
     private @Nullable Disk disk;
-    private @Nullable WriteOffload writeOffload;
 
     private NettyEnvironment(String threadName, @Nullable Path dataDirectory, @Nullable Disk disk) {
         this.threadName = threadName;
@@ -90,18 +89,6 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     }
 
     /**
-     * While a poller has work left over, a second thread then writes each round's output to the internal connections
-     * during the next round. Without such a backlog, nothing changes. See journal/capacity.md.
-     */
-    public void enableWriteOffload() {
-        execute(() -> {
-            if (writeOffload == null) {
-                writeOffload = new WriteOffload(threadName + "-writes");
-            }
-        });
-    }
-
-    /**
      * Makes later internal and outgoing connections read 256 KiB per iteration instead of 4 MiB. It suits a
      * thread that does much work per byte, where one connection's backlog would delay the others. See
      * journal/overload.md.
@@ -109,11 +96,6 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     public void shortenBulkReads() {
         loop.requireOwnThread();
         network.shortenBulkReads();
-    }
-
-    /** Call on this environment's thread. */
-    long getOffloadedBytes() {
-        return writeOffload == null ? 0 : writeOffload.getTotalWrittenBytes();
     }
 
     /**
@@ -254,31 +236,20 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
 
     private boolean runRound() {
         network.extraReads.finishIteration();
-        WriteOffload offload = writeOffload;
-        boolean hasOffloaded = offload != null && network.offloadDeferredWrites(offload);
-        boolean hasMoreWork;
-        try {
-            hasMoreWork = pollers.runPollers();
-        } finally {
-            if (offload != null) {
-                offload.finishWrites();
-            }
-        }
-        boolean hasDrained = network.flushConnections(offload != null && hasMoreWork && loop.isRunning());
-        if (hasDrained && !hasMoreWork && !hasOffloaded) {
+        boolean hasMoreWork = pollers.runPollers();
+        boolean hasDrained = network.flushConnections();
+        if (hasDrained && !hasMoreWork) {
             // Usually no poller was waiting. Another iteration would read the sockets too, and so shorten the batch.
             hasMoreWork = loop.isRunning() && pollers.runPollers();
-            hasDrained = network.flushConnections(false);
+            hasDrained = network.flushConnections();
         }
-        return hasMoreWork || hasDrained || hasOffloaded;
+        return hasMoreWork || hasDrained;
     }
 
     private void releaseResources() {
         SharedListener.removeShares(network);
         workers.forEach(ThreadWorker::close);
-        if (writeOffload != null) {
-            writeOffload.close();
-        }
+
         synchronized (this) {
             if (ownedDisk != null) {
                 ownedDisk.close();

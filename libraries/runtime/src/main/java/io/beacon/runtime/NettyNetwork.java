@@ -45,7 +45,6 @@ final class NettyNetwork {
     /** Flushed last: each of a gateway's many writes to clients would delay all the commands of its round. */
     private final ArrayDeque<NettyConnection> dirtyClientConnections = new ArrayDeque<>();
 
-    private final ArrayDeque<NettyConnection> deferredConnections = new ArrayDeque<>();
     private final ReadAllocator clientReadAllocator;
     private final Supplier<Worker> resolverFactory;
     private volatile NetworkSecurity security = NetworkSecurity.NONE;
@@ -163,31 +162,13 @@ final class NettyNetwork {
         (kind == ConnectionKind.INTERNAL ? dirtyConnections : dirtyClientConnections).add(connection);
     }
 
-    /** Submits the writes that the last {@link #flushConnections} deferred. Returns false if there were none. */
-    boolean offloadDeferredWrites(WriteOffload offload) {
-        boolean hasDeferred = !deferredConnections.isEmpty();
-        for (NettyConnection next = deferredConnections.poll(); next != null; next = deferredConnections.poll()) {
-            next.offloadFlush(offload);
-        }
-        offload.wakeThread();
-        return hasDeferred;
-    }
-
-    /**
-     * Returns true if a poller may be waiting for queued bytes that have now drained.
-     *
-     * @param mayDefer whether {@link #offloadDeferredWrites} will be called before the thread next waits
-     */
-    boolean flushConnections(boolean mayDefer) {
+    /** Returns true if a poller may be waiting for queued bytes that have now drained. */
+    boolean flushConnections() {
         outgoingPacer.runDueWrites();
         acceptedPacer.runDueWrites();
         boolean hasDrained = false;
         for (NettyConnection next = pollDirtyConnection(); next != null; next = pollDirtyConnection()) {
-            if (mayDefer && deferredConnections.size() < WriteOffload.MAX_WRITE_COUNT && next.tryDeferFlush()) {
-                deferredConnections.add(next);
-            } else {
-                hasDrained |= next.flushAfterRound();
-            }
+            hasDrained |= next.flushAfterRound();
         }
         if (budget != null) {
             budget.enforceByteLimits();

@@ -16,6 +16,7 @@ import io.beacon.runtime.Worker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -23,30 +24,36 @@ import org.jspecify.annotations.Nullable;
 /** Stores and loads checkpoints on the journal group of each pair. No callback runs after its operation's cancel. */
 public final class CheckpointClient {
     private final Environment environment;
-    private final Catalog catalog;
+    private final Supplier<Catalog> catalogSource;
     private final PageAllocator allocator;
     /** A server with a full or failing disk may always answer first, so it is left out until another store fails. */
     private final Int2ObjectHashMap<Member> avoidedServersByGroup = new Int2ObjectHashMap<>();
 
     private @Nullable Worker encoder;
 
+    /** For a catalog that does not change. */
     public CheckpointClient(Environment environment, Catalog catalog, PageAllocator allocator) {
+        this(environment, () -> catalog, allocator);
+    }
+
+    public CheckpointClient(Environment environment, Supplier<Catalog> catalogSource, PageAllocator allocator) {
         this.environment = environment;
-        this.catalog = catalog;
+        this.catalogSource = catalogSource;
         this.allocator = allocator;
     }
 
     /**
      * Takes ownership of snapshot and stores it at a limited rate. onDone receives true if two copies are durable.
-     * Cancelling closes the snapshot as soon as no chunk is being encoded.
+     * closer closes snapshot on the thread of its state. After a cancel, it runs as soon as no chunk is being encoded.
      */
-    public Environment.Cancellable storeCheckpoint(PairDefinition pair, Snapshot snapshot, Consumer<Boolean> onDone) {
+    public Environment.Cancellable storeCheckpoint(
+            PairDefinition pair, Snapshot snapshot, Consumer<Snapshot> closer, Consumer<Boolean> onDone) {
         if (encoder == null) {
             encoder = environment.createWorker("checkpoint-encoder");
         }
         List<Member> servers = new ArrayList<>(getServers(pair));
         servers.remove(avoidedServersByGroup.get(pair.journalGroup()));
-        return new CheckpointUpload(environment, encoder, servers, snapshot, (stored, failedServer) -> {
+        return new CheckpointUpload(environment, encoder, servers, snapshot, closer, (stored, failedServer) -> {
             if (failedServer != null) {
                 avoidedServersByGroup.put(pair.journalGroup(), failedServer);
             } else if (!stored) {
@@ -86,6 +93,6 @@ public final class CheckpointClient {
     }
 
     private List<Member> getServers(PairDefinition pair) {
-        return catalog.getJournalGroup(pair.journalGroup());
+        return catalogSource.get().getJournalGroup(pair.journalGroup());
     }
 }

@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,12 +46,17 @@ final class CheckpointUpload implements Environment.Cancellable {
     private @Nullable Member failedServer;
 
     CheckpointUpload(
-            Environment environment, Worker encoder, List<Member> servers, Snapshot snapshot, Listener listener) {
+            Environment environment,
+            Worker encoder,
+            List<Member> servers,
+            Snapshot snapshot,
+            Consumer<Snapshot> closer,
+            Listener listener) {
         this.environment = environment;
         this.listener = listener;
         id = new CheckpointId(snapshot.getPairId(), snapshot.getAppliedSequence(), snapshot.getOutcomeSequence());
         sizeBytes = snapshot.getSizeBytes();
-        chunks = new ChunkPrefetcher(encoder, ChunkSource.wrapSnapshot(snapshot), failure -> {
+        chunks = new ChunkPrefetcher(encoder, ChunkSource.wrapSnapshot(snapshot, closer), failure -> {
             throw new UncheckedIOException(failure);
         });
         survey = new CheckpointSurvey(environment, servers, id.pairId(), this::startCopies);

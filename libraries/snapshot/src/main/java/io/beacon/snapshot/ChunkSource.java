@@ -2,6 +2,7 @@ package io.beacon.snapshot;
 
 import io.beacon.matching.Snapshot;
 import java.io.IOException;
+import java.util.function.Consumer;
 import org.agrona.MutableDirectBuffer;
 
 /** The chunks of one snapshot, from a frozen pair state or from a checkpoint file. */
@@ -14,7 +15,7 @@ interface ChunkSource {
     /** Runs once on the environment's thread, while no readChunk runs. */
     void close();
 
-    static ChunkSource wrapSnapshot(Snapshot snapshot) {
+    static ChunkSource wrapSnapshot(Snapshot snapshot, Consumer<Snapshot> closer) {
         return new ChunkSource() {
             @Override
             public int getChunkCount() {
@@ -28,7 +29,7 @@ interface ChunkSource {
 
             @Override
             public void close() {
-                snapshot.close();
+                closer.accept(snapshot);
             }
         };
     }

@@ -5,6 +5,7 @@ import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
 import java.io.UncheckedIOException;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /**
@@ -21,6 +22,7 @@ public final class SnapshotSender {
     /**
      * Starts the transfer and takes ownership of snapshot.
      *
+     * @param closer closes snapshot on the thread of its state
      * @param maxBytesPerSecond the rate limit, or 0 for flow control only
      * @param onSent runs once the receiver has acknowledged the last chunk
      */
@@ -29,10 +31,11 @@ public final class SnapshotSender {
             Worker encoder,
             Connection connection,
             Snapshot snapshot,
+            Consumer<Snapshot> closer,
             long maxBytesPerSecond,
             Runnable onSent) {
         this.onSent = onSent;
-        chunks = new ChunkPrefetcher(encoder, ChunkSource.wrapSnapshot(snapshot), failure -> {
+        chunks = new ChunkPrefetcher(encoder, ChunkSource.wrapSnapshot(snapshot, closer), failure -> {
             throw new UncheckedIOException(failure);
         });
         sender = new ChunkSender(environment, connection, chunks, maxBytesPerSecond);

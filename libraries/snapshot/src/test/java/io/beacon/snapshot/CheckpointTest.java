@@ -203,7 +203,8 @@ class CheckpointTest {
         TestBooks.addOrders(state, 200_000);
         List<Boolean> results = new ArrayList<>();
         List<Environment.Cancellable> operations = new ArrayList<>();
-        clientProcess.execute(() -> operations.add(client.storeCheckpoint(PAIR, state.freeze(), results::add)));
+        clientProcess.execute(
+                () -> operations.add(client.storeCheckpoint(PAIR, state.freeze(), Snapshot::close, results::add)));
         assertThat(world.runUntil(() -> listFiles().size() == 2, SECONDS.toNanos(5)))
                 .isTrue();
         assertThat(state.hasOpenSnapshot()).isTrue();
@@ -266,7 +267,7 @@ class CheckpointTest {
 
     private boolean tryStoreCheckpoint() {
         List<Boolean> results = new ArrayList<>();
-        clientProcess.execute(() -> client.storeCheckpoint(PAIR, state.freeze(), results::add));
+        clientProcess.execute(() -> client.storeCheckpoint(PAIR, state.freeze(), Snapshot::close, results::add));
         assertThat(world.runUntil(() -> !results.isEmpty() && !state.hasOpenSnapshot(), SECONDS.toNanos(30)))
                 .isTrue();
         return results.get(0);

@@ -2,6 +2,7 @@ package io.beacon.snapshot;
 
 import io.beacon.matching.PageAllocator;
 import io.beacon.matching.PairState;
+import io.beacon.matching.Snapshot;
 import io.beacon.matching.SnapshotException;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
@@ -82,6 +83,7 @@ public final class SnapshotTransferBenchmark {
                         source.createWorker("encoder"),
                         connection,
                         state.freeze(),
+                        Snapshot::close,
                         0,
                         () -> sent.complete(System.nanoTime()));
             }

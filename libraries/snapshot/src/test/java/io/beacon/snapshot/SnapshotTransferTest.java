@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.matching.PageAllocator;
 import io.beacon.matching.PairState;
+import io.beacon.matching.Snapshot;
 import io.beacon.matching.SnapshotException;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
@@ -109,6 +110,7 @@ class SnapshotTransferTest {
                                         environment.createWorker("encoder"),
                                         connection,
                                         snapshot,
+                                        Snapshot::close,
                                         maxBytesPerSecond,
                                         () -> sentCount++);
                             }

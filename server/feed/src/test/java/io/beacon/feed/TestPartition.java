@@ -9,6 +9,7 @@ import io.beacon.journal.JournalClient;
 import io.beacon.journal.LogWriter;
 import io.beacon.matching.PageAllocator;
 import io.beacon.matching.PairState;
+import io.beacon.matching.Snapshot;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
@@ -96,7 +97,7 @@ final class TestPartition implements LogWriter.Listener {
     }
 
     void storeCheckpoint(Consumer<Boolean> onDone) {
-        checkpoints.storeCheckpoint(pair, replayer.getState().freeze(), onDone);
+        checkpoints.storeCheckpoint(pair, replayer.getState().freeze(), Snapshot::close, onDone);
     }
 
     @Override

@@ -28,7 +28,6 @@ final class PartitionRole implements NodeRole {
             System.gc(); // Frees the warm-up's direct memory now, instead of in a pause under load.
         }
         context.startEnvironment("partition", environment -> {
-            environment.enableWriteOffload();
             new PartitionNode(
                             environment,
                             context.getCatalog(),

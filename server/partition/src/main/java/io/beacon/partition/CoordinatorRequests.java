@@ -1,8 +1,12 @@
 package io.beacon.partition;
 
 import io.beacon.cluster.Member;
-import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.partition.context.PartitionContext;
+import io.beacon.partition.lifecycle.OwnedPair;
+import io.beacon.partition.lifecycle.PairLifecycle;
+import io.beacon.partition.lifecycle.PairTable;
+import io.beacon.partition.migration.MigrationReport;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.AbortMigrationDecoder;
@@ -10,7 +14,6 @@ import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.DelegateCheckpointsDecoder;
 import io.beacon.protocol.codec.FollowPairDecoder;
 import io.beacon.protocol.codec.MigratePairDecoder;
-import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.ReleasePairDecoder;
 import io.beacon.protocol.codec.ReserveMemoryDecoder;
 import io.beacon.protocol.codec.SubmitEntryDecoder;
@@ -18,20 +21,20 @@ import io.beacon.protocol.codec.TakeOverPairDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Carries out the coordinators' requests. Any of them may be repeated, late, or from a former leader; the worst result
- * is a needless takeover or migration, because the journal alone decides who may append.
- */
+/** Decodes the coordinators' requests and passes them to the pairs. */
 final class CoordinatorRequests {
     private final PartitionContext context;
+    private final PairTable pairs;
+    private final MigrationObserver observer;
     private final List<MigrationReport> migrations = new ArrayList<>();
     private final SubmittedEntries submittedEntries;
 
-    CoordinatorRequests(PartitionContext context) {
+    CoordinatorRequests(PartitionContext context, PairTable pairs, MigrationObserver observer) {
         this.context = context;
-        submittedEntries = new SubmittedEntries(context);
+        this.pairs = pairs;
+        this.observer = observer;
+        submittedEntries = new SubmittedEntries(context, pairs);
     }
 
     void onMessage(DirectBuffer buffer, int offset) {
@@ -45,8 +48,9 @@ final class CoordinatorRequests {
             case DelegateCheckpointsDecoder.TEMPLATE_ID ->
                 delegateCheckpoints(Messages.wrapMessage(new DelegateCheckpointsDecoder(), buffer, offset));
             case ReserveMemoryDecoder.TEMPLATE_ID ->
-                context.memory.setExpectedPairBytes(Messages.wrapMessage(new ReserveMemoryDecoder(), buffer, offset)
-                        .sizeBytes());
+                pairs.getMemoryReserve()
+                        .setExpectedPairBytes(Messages.wrapMessage(new ReserveMemoryDecoder(), buffer, offset)
+                                .sizeBytes());
             case MigratePairDecoder.TEMPLATE_ID ->
                 migratePair(Messages.wrapMessage(new MigratePairDecoder(), buffer, offset));
             case AbortMigrationDecoder.TEMPLATE_ID ->
@@ -69,78 +73,57 @@ final class CoordinatorRequests {
     }
 
     private void takeOverPair(TakeOverPairDecoder request) {
-        HostedPair pair = context.pairs.findPair(request.pairId());
-        if (pair == null) {
-            pair = createFollower(request.pairId());
-        } else if (pair instanceof OwnedPair owned && owned.getEpoch() < request.observedEpoch()) {
-            pair = owned.becomeFollower();
-        }
-        if (pair instanceof FollowedPair follower && follower.getEpoch() <= request.observedEpoch()) {
-            follower.recordObservedEntry(new EntryMark(request.observedSequence(), request.observedTimestampNanos()));
-            follower.requestTakeover(request.observedEpoch());
+        PairLifecycle pair = pairs.findOrAddPair(request.pairId());
+        if (pair != null) {
+            pair.requestTakeover(
+                    request.observedEpoch(),
+                    new EntryMark(request.observedSequence(), request.observedTimestampNanos()));
         }
     }
 
     private void followPair(FollowPairDecoder request) {
-        HostedPair pair = context.pairs.findPair(request.pairId());
-        if (pair == null) {
-            FollowedPair follower = createFollower(request.pairId());
-            if (follower != null) {
-                follower.loadCheckpoint();
-            }
-        } else if (pair instanceof OwnedPair owned) {
-            owned.followAfterMigration();
+        PairLifecycle pair = pairs.findOrAddPair(request.pairId());
+        if (pair != null) {
+            pair.requestStandby();
         }
     }
 
     private void releasePair(ReleasePairDecoder request) {
-        HostedPair pair = context.pairs.findPair(request.pairId());
-        if (pair == null || pair.getMigrationId() != 0) {
-            return; // A migration ends by itself, and reports how.
-        }
-        if (pair instanceof FollowedPair || pair.getEpoch() < request.observedEpoch()) {
-            pair.release();
+        PairLifecycle pair = pairs.findPair(request.pairId());
+        if (pair != null) {
+            pair.requestRelease(request.observedEpoch());
         }
     }
 
     private void delegateCheckpoints(DelegateCheckpointsDecoder request) {
-        HostedPair pair = context.pairs.findPair(request.pairId());
-        PairReplica replica = pair == null ? null : pair.getReplica();
-        if (replica != null) {
-            replica.checkpoints.recordCheckpoint(request.checkpointSequence());
-            replica.checkpoints.renewDelegation();
+        PairLifecycle pair = pairs.findPair(request.pairId());
+        if (pair != null) {
+            pair.delegateCheckpoints(request.checkpointSequence());
         }
     }
 
     private void migratePair(MigratePairDecoder request) {
         for (MigrationReport known : migrations) {
-            if (known.migrationId == request.migrationId()) {
+            if (known.getMigrationId() == request.migrationId()) {
                 return;
             }
         }
-        MigrationReport report = new MigrationReport(context, request);
+        MigrationReport report = new MigrationReport(context, observer, pairs::markChanged, request);
         migrations.add(report);
-        Member target = context.coordinators.getCatalog().findMember(Role.PARTITION, report.targetPartitionId);
-        if (target != null
-                && target.index() != context.partitionId
-                && context.pairs.findPair(report.pairId) instanceof OwnedPair owned
-                && owned.getEpoch() == report.epoch
-                && owned.getRole() == PairRole.OWNER
-                && owned.getMigrationId() == 0) {
-            owned.startMigration(report, target.getInternalAddress());
-        } else {
+        Member target = context.getCatalog().findMember(Role.PARTITION, request.targetPartitionId());
+        PairLifecycle pair = pairs.findPair(request.pairId());
+        if (target == null
+                || target.index() == context.getPartitionId()
+                || pair == null
+                || !pair.tryStartMigration(report, target.getInternalAddress())) {
             report.recordAbort(AbortReason.SOURCE_REFUSED);
         }
     }
 
     private void abortMigration(AbortMigrationDecoder request) {
-        if (context.pairs.findPair(request.pairId()) instanceof OwnedPair owned) {
+        OwnedPair owned = pairs.findOwnedPair(request.pairId());
+        if (owned != null) {
             owned.abortMigration(request.migrationId(), request.reason());
         }
-    }
-
-    private @Nullable FollowedPair createFollower(int pairId) {
-        PairDefinition definition = context.coordinators.getCatalog().findPair(pairId);
-        return definition == null ? null : new FollowedPair(context, definition);
     }
 }

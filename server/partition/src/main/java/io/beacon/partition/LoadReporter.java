@@ -1,5 +1,13 @@
 package io.beacon.partition;
 
+import io.beacon.partition.context.PartitionContext;
+import io.beacon.partition.lifecycle.HostedPair;
+import io.beacon.partition.lifecycle.OwnedPair;
+import io.beacon.partition.lifecycle.PageAccounting;
+import io.beacon.partition.lifecycle.PairLifecycle;
+import io.beacon.partition.lifecycle.PairTable;
+import io.beacon.partition.matcher.MatcherStage;
+import io.beacon.partition.matcher.PairReplica;
 import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.codec.PartitionLoadEncoder;
@@ -7,49 +15,66 @@ import io.beacon.protocol.codec.PartitionLoadEncoder;
 /** Sends the coordinators this partition's pairs, roles and load. */
 final class LoadReporter {
     private final PartitionContext context;
+    private final PairTable pairs;
+    private final PageAccounting pages;
+    private final MatcherStage matcher;
     private final PartitionLoadEncoder encoder = new PartitionLoadEncoder();
+    private long loopBusyNanos;
+    private long matcherBusyNanos;
+    private long reportedBusyNanos;
 
-    LoadReporter(PartitionContext context) {
+    LoadReporter(PartitionContext context, PairTable pairs, PageAccounting pages, MatcherStage matcher) {
         this.context = context;
+        this.pairs = pairs;
+        this.pages = pages;
+        this.matcher = matcher;
     }
 
     void broadcastLoad() {
-        HostedPair[] pairs = context.pairs.getPairs();
-        PartitionLoadEncoder.PairsEncoder rows = context.message
-                .beginMessage(encoder)
-                .partitionId(context.partitionId)
-                .incarnation(context.incarnation)
+        PartitionLoadEncoder.PairsEncoder rows = context.beginMessage(encoder)
+                .partitionId(context.getPartitionId())
+                .incarnation(context.getIncarnation())
                 .monotonicNanos(context.getNanos())
-                .busyNanos(context.environment.getBusyNanos())
-                .availableBytes(Math.max(0, context.pages.getAvailableBytes()))
-                .pairsCount(pairs.length);
-        for (HostedPair pair : pairs) {
+                .busyNanos(updateBusyNanos())
+                .availableBytes(Math.max(0, pages.getAvailableBytes()))
+                .pairsCount(pairs.getPairs().length);
+        for (PairLifecycle lifecycle : pairs.getPairs()) {
+            HostedPair pair = lifecycle.getState();
             PairReplica replica = pair.getReplica();
             OwnedPair owned = pair instanceof OwnedPair ownedPair ? ownedPair : null;
-            EntryMark lastEntry = replica == null ? EntryMark.NONE : replica.state.getLastEntryMark();
+            EntryMark lastEntry = replica == null ? EntryMark.NONE : replica.getStartedEntryMark();
             rows.next()
                     .pairId(pair.getPairId())
                     .role(pair.getRole())
                     .tradingStatus(
-                            replica == null
-                                    ? 0
-                                    : replica.state.getTradingStatus().value())
+                            replica == null ? 0 : replica.getTradingStatus().value())
                     .epoch(pair.getEpoch())
-                    .appliedSequence(replica == null ? 0 : replica.state.getAppliedSequence())
-                    .checkpointSequence(replica == null ? 0 : replica.checkpoints.getNewestSequence())
-                    .commandCount(owned == null ? 0 : owned.sequencer.getCommandCount())
+                    .appliedSequence(replica == null ? 0 : replica.getAppliedSequence())
+                    .checkpointSequence(replica == null ? 0 : lifecycle.getCheckpointSequence())
+                    .commandCount(owned == null ? 0 : owned.getSequencer().getCommandCount())
                     .busyNanos(replica == null ? 0 : replica.getBusyNanos())
                     .queueDelayNanos(owned == null ? 0 : owned.takeQueueDelayNanos())
                     .commitStallNanos(owned == null ? 0 : owned.getCommitStallNanos())
-                    .restingOrderCount(replica == null ? 0 : replica.state.getRestingOrderCount())
-                    .sizeBytes(replica == null ? 0 : replica.state.getSizeBytes())
+                    .restingOrderCount(replica == null ? 0 : replica.getRestingOrderCount())
+                    .sizeBytes(replica == null ? 0 : replica.getSizeBytes())
                     .requiredBytes(MemoryBudget.computeRequiredBytes(pair.getChargedBytes()))
                     .workUnitCount(replica == null ? 0 : replica.getWorkUnitCount())
-                    .offeredCommandCount(owned == null ? 0 : owned.sequencer.getCommandCount())
+                    .offeredCommandCount(
+                            owned == null ? 0 : owned.getSequencer().getCommandCount())
                     .migrationId(pair.getMigrationId())
                     .entrySequence(lastEntry.sequence())
                     .entryTimestampNanos(lastEntry.timestampNanos());
         }
-        context.coordinators.broadcast(context.message.getBuffer(), context.message.getLength());
+        context.broadcastToCoordinators();
+    }
+
+    /** Adds the work of the busier thread since the last report, because that thread limits the partition. */
+    private long updateBusyNanos() {
+        long loopNanos = context.getEnvironment().getBusyNanos() - loopBusyNanos;
+        long matcherNanos = matcher.getBusyNanos() - matcherBusyNanos;
+        loopBusyNanos += loopNanos;
+        matcherBusyNanos += matcherNanos;
+        reportedBusyNanos += Math.max(loopNanos, matcherNanos);
+        return reportedBusyNanos;
     }
 }

@@ -1,5 +1,12 @@
 package io.beacon.partition;
 
+import io.beacon.matching.PageAllocator;
+import io.beacon.partition.lifecycle.HostedPair;
+import io.beacon.partition.lifecycle.OwnedPair;
+import io.beacon.partition.lifecycle.PageAccounting;
+import io.beacon.partition.lifecycle.PairLifecycle;
+import io.beacon.partition.lifecycle.PairTable;
+import io.beacon.partition.matcher.PairReplica;
 import io.beacon.runtime.Metric;
 import io.beacon.runtime.MetricSink;
 
@@ -20,23 +27,24 @@ final class PartitionMetrics {
 
     private PartitionMetrics() {}
 
-    static void collectMetrics(PartitionContext context, MetricSink sink) {
-        sink.addValue(MEMORY, (double) context.allocator.getUsedBytes(), "used");
-        sink.addValue(MEMORY, (double) context.allocator.getFreeBytes(), "free");
-        sink.addValue(AVAILABLE_MEMORY, (double) context.pages.getAvailableBytes());
-        for (HostedPair pair : context.pairs.getPairs()) {
+    static void collectMetrics(PageAllocator allocator, PairTable pairs, PageAccounting pages, MetricSink sink) {
+        sink.addValue(MEMORY, (double) allocator.getUsedBytes(), "used");
+        sink.addValue(MEMORY, (double) allocator.getFreeBytes(), "free");
+        sink.addValue(AVAILABLE_MEMORY, (double) pages.getAvailableBytes());
+        for (PairLifecycle lifecycle : pairs.getPairs()) {
+            HostedPair pair = lifecycle.getState();
             PairReplica replica = pair.getReplica();
             if (replica == null) {
                 continue;
             }
-            long appliedSequence = replica.state.getAppliedSequence();
+            long appliedSequence = replica.getAppliedSequence();
             sink.addValue(APPLIED_SEQUENCE, (double) appliedSequence, pair.getPairId(), pair.getRole());
             if (pair instanceof OwnedPair owned) {
-                sink.addValue(COMMANDS, (double) owned.sequencer.getCommandCount(), pair.getPairId());
+                sink.addValue(COMMANDS, (double) owned.getSequencer().getCommandCount(), pair.getPairId());
                 sink.addValue(COMMIT_STALL, owned.getCommitStallNanos() / 1e9, pair.getPairId());
                 sink.addValue(
                         CHECKPOINT_LAG,
-                        (double) (appliedSequence - replica.checkpoints.getNewestSequence()),
+                        (double) (appliedSequence - lifecycle.getCheckpointSequence()),
                         pair.getPairId());
             }
         }

@@ -5,6 +5,13 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
 import io.beacon.journal.JournalClientSettings;
+import io.beacon.partition.context.PartitionContext;
+import io.beacon.partition.lifecycle.PageAccounting;
+import io.beacon.partition.lifecycle.PairLifecycle;
+import io.beacon.partition.lifecycle.PairTable;
+import io.beacon.partition.matcher.MatcherStage;
+import io.beacon.partition.matcher.PairReplica;
+import io.beacon.partition.publisher.RouteAnnouncer;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.MetricSink;
@@ -12,17 +19,17 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A partition: one thread that sequences, matches and publishes its pairs.
+ * A partition. Its event loop admits, sequences and publishes the commands of its pairs, and one thread matches them.
  *
- * <p>A command passes {@link PeerHandler}, {@link Sequencer}, the journal, {@link PairReplica} and {@link Publisher}. A
- * migration runs between a {@link SourceMigration} and a {@link TargetMigration}; a takeover is in {@link
- * FollowedPair}.
+ * <p>A command passes {@link PeerHandler} and the packages ingress, sequencer, matcher and publisher. Migrations and
+ * takeovers change a pair's state in the package lifecycle.
  */
 public final class PartitionNode {
-    static final long TICK_NANOS = 25_000_000;
-
     private final Member member;
     private final PartitionContext context;
+    private final RouteAnnouncer routes;
+    private final PairTable pairs;
+    private final PageAccounting pages;
     private final CoordinatorRequests requests;
     private final LoadReporter loadReporter;
     private boolean ready;
@@ -48,57 +55,62 @@ public final class PartitionNode {
             JournalClientSettings journalSettings,
             MigrationObserver observer) {
         this.member = member;
-        context = new PartitionContext(
-                environment, catalog, member, settings, journalSettings, observer, new CoordinatorEvents());
-        requests = new CoordinatorRequests(context);
-        loadReporter = new LoadReporter(context);
+        context =
+                new PartitionContext(environment, catalog, member, settings, journalSettings, new CoordinatorEvents());
+        MatcherStage matcher = new MatcherStage(environment, settings);
+        routes = new RouteAnnouncer(settings.gatewayLossMillis());
+        pairs = new PairTable(context, matcher, routes, member.spare());
+        pages = new PageAccounting(context.getBudget(), context.getAllocator(), pairs);
+        requests = new CoordinatorRequests(context, pairs, observer);
+        loadReporter = new LoadReporter(context, pairs, pages, matcher);
     }
 
     public void start() {
-        Environment environment = context.environment;
-        environment.listen(member.getInternalAddress(), ConnectionKind.INTERNAL, () -> new PeerHandler(context));
+        Environment environment = context.getEnvironment();
+        environment.listen(
+                member.getInternalAddress(),
+                ConnectionKind.INTERNAL,
+                () -> new PeerHandler(context, pairs, pages, routes));
         environment.addPoller(this::runRound);
-        environment.scheduleRepeating(TICK_NANOS, this::onTick);
+        environment.scheduleRepeating(PartitionContext.TICK_NANOS, this::onTick);
         onTick();
     }
 
     /** Returns the entries in memory, which is 0 when every pair is idle. */
     public long getQueuedEntryCount() {
         long entryCount = 0;
-        for (HostedPair pair : context.pairs.getPairs()) {
-            PairReplica replica = pair.getReplica();
-            entryCount += replica == null ? 0 : replica.entries.getRecordCount();
+        for (PairLifecycle pair : pairs.getPairs()) {
+            PairReplica replica = pair.getState().getReplica();
+            entryCount += replica == null ? 0 : replica.getEntries().getRecordCount();
         }
         return entryCount;
     }
 
     /** Returns the memory in use that belongs to no loaded pair, which is 0 outside snapshots and loads. */
     public long getTransientBytes() {
-        long byteCount = context.allocator.getUsedBytes();
-        for (HostedPair pair : context.pairs.getPairs()) {
-            PairReplica replica = pair.getReplica();
-            byteCount -= replica == null ? 0 : replica.state.getSizeBytes();
+        long byteCount = context.getAllocator().getUsedBytes();
+        for (PairLifecycle pair : pairs.getPairs()) {
+            PairReplica replica = pair.getState().getReplica();
+            byteCount -= replica == null ? 0 : replica.getSizeBytes();
         }
         return byteCount;
     }
 
     private boolean runRound() {
-        boolean hasWork = context.pairs.runRound();
-        context.pages.enforceBudgetIfUsageChanged();
-        if (context.pairs.takeChanged()) {
+        boolean hasWork = pairs.runRound();
+        pages.enforceBudgetIfUsageChanged();
+        if (pairs.takeChanged()) {
             reportToCoordinators();
         }
         return hasWork;
     }
 
     private void onTick() {
-        for (HostedPair pair : context.pairs.getPairs()) {
-            pair.onTick();
-        }
-        context.journalProbes.forEach(JournalProbe::onTick);
-        context.pages.enforceBudget();
-        context.memory.refill();
-        ready |= context.memory.isFilled();
+        pairs.onTick();
+        context.probeJournals();
+        pages.enforceBudget();
+
+        ready |= pairs.getMemoryReserve().isFilled();
     }
 
     private void reportToCoordinators() {
@@ -109,9 +121,8 @@ public final class PartitionNode {
     private final class CoordinatorEvents implements CoordinatorClient.Listener {
         @Override
         public void onCatalog(Catalog catalog) {
-            AccessLists accessLists = AccessLists.copyFromCatalog(catalog);
-            context.revocations = accessLists.createRevocationPredicate();
-            context.routes.announceAccessLists(accessLists);
+            context.applyCatalog(catalog);
+            routes.announceAccessLists(AccessLists.copyFromCatalog(catalog));
         }
 
         @Override
@@ -121,7 +132,7 @@ public final class PartitionNode {
 
         @Override
         public void collectMetrics(MetricSink sink) {
-            PartitionMetrics.collectMetrics(context, sink);
+            PartitionMetrics.collectMetrics(context.getAllocator(), pairs, pages, sink);
         }
 
         @Override

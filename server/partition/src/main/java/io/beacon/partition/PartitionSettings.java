@@ -8,7 +8,7 @@ import static io.beacon.cluster.SettingChecks.requireRange;
  * Limits and timeouts of a partition.
  *
  * @param sliceWorkUnits entries, or orders visited, that one pair may process before the next pair's turn
- * @param roundWorkUnits work between two visits to the network
+ * @param roundWorkUnits work between two reads of the matcher's requests, and the most that the event loop matches itself in a round
  * @param maxUnappliedEntryCount how far sequencing may run ahead of matching on a pair
  * @param maxQueuedEntryCount a pair's bound on entries in memory; beyond it a gateway has to resend later
  * @param outcomeRetentionMillis how long outcomes stay in memory for consumers that change owner or connection
@@ -44,7 +44,6 @@ public record PartitionSettings(
         int progressTimeoutMillis,
         int handoffTimeoutMillis,
         int warmUpMillis) {
-
     public PartitionSettings {
         requirePositive("slice_work_units", sliceWorkUnits);
         requirePositive("round_work_units", roundWorkUnits);
@@ -67,7 +66,7 @@ public record PartitionSettings(
 
     public static PartitionSettings createDefault() {
         return new PartitionSettings(
-                256, 2048, 32_768, 1 << 20, 250, 1 << 20, 9, 32, 384, 30_000, 1000, 0, 1000, 3000, 2000, 400, 4000);
+                256, 512, 32_768, 1 << 20, 250, 1 << 20, 9, 32, 384, 30_000, 1000, 0, 1000, 3000, 2000, 400, 4000);
     }
 
     /** Returns these settings with a small memory reserve, no checkpoints and no cap on the snapshot transfer. */

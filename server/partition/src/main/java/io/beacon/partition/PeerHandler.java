@@ -1,7 +1,12 @@
 package io.beacon.partition;
 
-import io.beacon.cluster.PairDefinition;
-import io.beacon.protocol.EntryMark;
+import io.beacon.partition.context.PartitionContext;
+import io.beacon.partition.lifecycle.OwnedPair;
+import io.beacon.partition.lifecycle.PageAccounting;
+import io.beacon.partition.lifecycle.PairLifecycle;
+import io.beacon.partition.lifecycle.PairTable;
+import io.beacon.partition.migration.TargetMigration;
+import io.beacon.partition.publisher.RouteAnnouncer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.ConsumerHelloDecoder;
@@ -23,13 +28,19 @@ final class PeerHandler implements ConnectionHandler {
     private static final Logger LOG = LoggerFactory.getLogger(PeerHandler.class);
 
     private final PartitionContext context;
+    private final PairTable pairs;
+    private final PageAccounting pages;
+    private final RouteAnnouncer routes;
     private final CommandBatchDecoder batchDecoder = new CommandBatchDecoder();
     private final SubscribeDecoder subscribeDecoder = new SubscribeDecoder();
     private final PingEncoder ping = new PingEncoder();
     private @Nullable TargetMigration migration;
 
-    PeerHandler(PartitionContext context) {
+    PeerHandler(PartitionContext context, PairTable pairs, PageAccounting pages, RouteAnnouncer routes) {
         this.context = context;
+        this.pairs = pairs;
+        this.pages = pages;
+        this.routes = routes;
     }
 
     @Override
@@ -47,7 +58,7 @@ final class PeerHandler implements ConnectionHandler {
             case ReadGatewayOutcomesDecoder.TEMPLATE_ID ->
                 onOutcomeRead(connection, Messages.wrapMessage(new ReadGatewayOutcomesDecoder(), buffer, offset));
             case PingEncoder.TEMPLATE_ID -> {
-                context.message.beginMessage(ping);
+                context.beginMessage(ping);
                 context.sendMessage(connection);
             }
             case MigrationOfferDecoder.TEMPLATE_ID ->
@@ -62,19 +73,17 @@ final class PeerHandler implements ConnectionHandler {
             migration.onClose(connection);
             return;
         }
-        context.routes.removeConsumer(connection);
-        for (HostedPair pair : context.pairs.getPairs()) {
-            if (pair instanceof OwnedPair owned) {
-                owned.publisher.removeSubscription(connection);
-                owned.regeneration.removeRequest(connection);
+        routes.removeConsumer(connection);
+        for (PairLifecycle pair : pairs.getPairs()) {
+            if (pair.getState() instanceof OwnedPair owned) {
+                owned.removeConsumer(connection);
             }
         }
     }
 
-    /** A batch in another epoch is discarded: its subscription has been rejected, so the gateway resends it. */
     private void onCommandBatch(Connection connection, DirectBuffer buffer, int offset, int length) {
         Messages.wrapMessage(batchDecoder, buffer, offset);
-        OwnedPair owner = findOwner(batchDecoder.pairId(), batchDecoder.epoch());
+        OwnedPair owner = pairs.findOwnedPair(batchDecoder.pairId());
         if (owner != null) {
             int payloadOffset = Messages.getPayloadOffset(buffer, offset);
             owner.onCommandBatch(connection, batchDecoder, buffer, payloadOffset, offset + length - payloadOffset);
@@ -82,66 +91,46 @@ final class PeerHandler implements ConnectionHandler {
     }
 
     private void onSubscribe(Connection connection, SubscribeDecoder request) {
-        OwnedPair owner = findOwner(request.pairId(), request.epoch());
-        EntryMark entry = new EntryMark(request.entrySequence(), request.entryTimestampNanos());
-        SubscriptionRejection rejection = owner == null ? null : owner.cursors.findRejection(entry);
+        OwnedPair owner = pairs.findOwnedPair(request.pairId());
+
+        SubscriptionRejection rejection =
+                owner == null ? SubscriptionRejection.WRONG_EPOCH : owner.addSubscription(connection, request);
         if (rejection != null) {
-            context.routes.rejectSubscription(connection, request.pairId(), request.subscriptionId(), rejection, 0);
-        } else if (owner != null
-                && owner.gatewayLossDetector.admitSubscription(request.gatewayId(), request.cursor())) {
-            owner.regeneration.removeRequest(connection);
-            owner.publisher.addSubscription(
-                    connection, request.subscriptionId(), request.gatewayId(), request.cursor());
-        } else {
-            context.routes.rejectSubscription(
-                    connection, request.pairId(), request.subscriptionId(), SubscriptionRejection.WRONG_EPOCH, 0);
+            routes.rejectSubscription(connection, request.pairId(), request.subscriptionId(), rejection, 0);
         }
     }
 
     /** Any other partition ignores the request; the gateway repeats it, and follows the next route. */
     private void onOutcomeRead(Connection connection, ReadGatewayOutcomesDecoder request) {
-        if (context.pairs.findPair(request.pairId()) instanceof OwnedPair owned && owned.getRole() == PairRole.OWNER) {
-            owned.regeneration.addRequest(connection, request);
+        OwnedPair owned = pairs.findOwnedPair(request.pairId());
+        if (owned != null && owned.getRole() == PairRole.OWNER) {
+            owned.getRegeneration().addRequest(connection, request);
         }
     }
 
     private void onConsumerHello(Connection connection, ConsumerHelloDecoder hello) {
-        context.routes.addConsumer(connection, hello.gatewayId());
-        for (HostedPair pair : context.pairs.getPairs()) {
-            if (pair instanceof OwnedPair) {
-                context.routes.sendRoute(connection, pair.getPairId());
+        routes.addConsumer(connection, hello.gatewayId());
+        for (PairLifecycle pair : pairs.getPairs()) {
+            if (pair.getState() instanceof OwnedPair) {
+                routes.sendRoute(connection, pair.getState().getPairId());
             }
         }
     }
 
     private void onMigrationOffer(Connection connection, MigrationOfferDecoder offer) {
-        if (!context.pages.canHostPair(offer.pairId(), offer.sizeBytes())) {
+        if (!pages.canHostPair(offer.pairId(), offer.sizeBytes())) {
             LOG.warn(
                     "refused a pair that does not fit: pairId={}, sizeBytes={}, availableBytes={}",
                     offer.pairId(),
                     offer.sizeBytes(),
-                    context.pages.getAvailableBytes());
+                    pages.getAvailableBytes());
             connection.close();
             return;
         }
-        PairDefinition definition = context.coordinators.getCatalog().findPair(offer.pairId());
-        HostedPair pair = context.pairs.findPair(offer.pairId());
-        if (pair instanceof OwnedPair owned && owned.getEpoch() < offer.epoch()) {
-            pair = owned.becomeFollower();
-        } else if (pair == null && definition != null) {
-            pair = new FollowedPair(context, definition);
-        }
-        if (pair instanceof FollowedPair follower && follower.canAcceptOffer(offer)) {
-            migration = new TargetMigration(context, follower, connection, offer);
-            migration.start();
-        } else {
+        PairLifecycle pair = pairs.findOrAddPair(offer.pairId());
+        migration = pair == null ? null : pair.acceptOffer(connection, offer);
+        if (migration == null) {
             connection.close();
         }
-    }
-
-    private @Nullable OwnedPair findOwner(int pairId, long epoch) {
-        return context.pairs.findPair(pairId) instanceof OwnedPair owned && owned.isAcceptingEpoch(epoch)
-                ? owned
-                : null;
     }
 }

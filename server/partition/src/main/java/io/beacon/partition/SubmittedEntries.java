@@ -1,5 +1,8 @@
 package io.beacon.partition;
 
+import io.beacon.partition.context.PartitionContext;
+import io.beacon.partition.lifecycle.OwnedPair;
+import io.beacon.partition.lifecycle.PairTable;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.EntryAppliedEncoder;
 import io.beacon.protocol.codec.PairRole;
@@ -13,20 +16,24 @@ final class SubmittedEntries {
     private record Submission(OwnedPair owner, long sequence, long requestId) {}
 
     private final PartitionContext context;
+    private final PairTable pairs;
     private final List<Submission> submissions = new ArrayList<>();
 
-    SubmittedEntries(PartitionContext context) {
+    SubmittedEntries(PartitionContext context, PairTable pairs) {
         this.context = context;
+        this.pairs = pairs;
     }
 
     /** Discards the entry unless this partition can sequence it; the coordinator repeats it. */
     void submitEntry(DirectBuffer buffer, int offset) {
         SubmitEntryDecoder request = Messages.wrapMessage(new SubmitEntryDecoder(), buffer, offset);
-        if (context.pairs.findPair(request.pairId()) instanceof OwnedPair owned
+        OwnedPair owned = pairs.findOwnedPair(request.pairId());
+        if (owned != null
                 && owned.getRole() == PairRole.OWNER
-                && owned.sequencer.hasCapacity()) {
-            submissions.add(new Submission(owned, owned.replica.entries.getNextSequence(), request.requestId()));
-            owned.sequencer.enqueueEntries(buffer, Messages.getPayloadOffset(buffer, offset), 1);
+                && owned.getSequencer().hasCapacity()) {
+            submissions.add(
+                    new Submission(owned, owned.getReplica().getEntries().getNextSequence(), request.requestId()));
+            owned.getSequencer().enqueueEntries(buffer, Messages.getPayloadOffset(buffer, offset), 1);
         }
     }
 
@@ -36,13 +43,12 @@ final class SubmittedEntries {
             Submission submission = submissions.get(index);
             if (submission.owner().getRole() != PairRole.OWNER) {
                 submissions.remove(index);
-            } else if (submission.owner().replica.state.getAppliedSequence() >= submission.sequence()) {
+            } else if (submission.owner().getReplica().getAppliedSequence() >= submission.sequence()) {
                 submissions.remove(index);
-                context.message
-                        .beginMessage(new EntryAppliedEncoder())
+                context.beginMessage(new EntryAppliedEncoder())
                         .pairId(submission.owner().getPairId())
                         .requestId(submission.requestId());
-                context.coordinators.broadcast(context.message.getBuffer(), context.message.getLength());
+                context.broadcastToCoordinators();
             }
         }
     }

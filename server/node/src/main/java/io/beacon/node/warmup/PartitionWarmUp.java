@@ -138,7 +138,6 @@ public final class PartitionWarmUp {
         }
         for (Member partition : catalog.getMembers(Role.PARTITION)) {
             NettyEnvironment environment = NettyEnvironment.start(THREAD_NAME_PREFIX + partition.getName());
-            environment.enableWriteOffload();
             addEnvironment(environment);
             environment.execute(
                     () -> new PartitionNode(environment, catalog, partition, settings.createWarmUpSettings()).start());

@@ -1,0 +1,164 @@
+package io.beacon.partition.context;
+
+import io.beacon.cluster.AccessLists;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.LossReporter;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.journal.JournalClient;
+import io.beacon.journal.JournalClientSettings;
+import io.beacon.matching.PageAllocator;
+import io.beacon.partition.PartitionSettings;
+import io.beacon.partition.memory.MemoryBudget;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.Records;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.Environment;
+import io.beacon.snapshot.CheckpointClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.agrona.DirectBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** The identity of a partition process, its memory pools and its clients of other nodes. It knows no pair. */
+public final class PartitionContext {
+    public static final long TICK_NANOS = 25_000_000;
+
+    private final Environment environment;
+    private final PartitionSettings settings;
+    private final JournalClientSettings journalSettings;
+    private final int partitionId;
+
+    /** Distinguishes this process from earlier and later ones with the same partitionId. */
+    private final long incarnation;
+
+    private final MemoryBudget budget;
+    private final PageAllocator allocator;
+    private final RecordQueue.ChunkPool entryPool;
+    private final RecordQueue.ChunkPool outcomePool;
+    private final MessageBuffer message = new MessageBuffer();
+    private final CoordinatorClient coordinators;
+    private final CheckpointClient checkpoints;
+    private final LossReporter losses;
+    private final List<JournalClient> journals = new ArrayList<>();
+    private final List<JournalProbe> journalProbes = new ArrayList<>();
+
+    /** Tests whether the newest catalog revokes a sessionId. */
+    private IntPredicate revocations;
+
+    public PartitionContext(
+            Environment environment,
+            Catalog catalog,
+            Member member,
+            PartitionSettings settings,
+            JournalClientSettings journalSettings,
+            CoordinatorClient.Listener coordinatorListener) {
+        this.environment = environment;
+        this.settings = settings;
+        this.journalSettings = journalSettings;
+        partitionId = member.index();
+        incarnation = environment.getRandom().nextLong(1, Long.MAX_VALUE);
+        budget = MemoryBudget.divideLimit(environment.getDirectMemoryLimitBytes());
+        allocator = new PageAllocator(environment.getRandom().nextLong());
+        entryPool = new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, settings.queueChunkShift());
+        outcomePool = new RecordQueue.ChunkPool(Records.OUTCOME_LENGTH, settings.queueChunkShift());
+        coordinators = new CoordinatorClient(environment, catalog, member, incarnation, coordinatorListener);
+        checkpoints = new CheckpointClient(environment, coordinators::getCatalog, allocator);
+        losses = new LossReporter(environment, catalog, member);
+        applyCatalog(catalog);
+    }
+
+    /** Adopts the revocations of catalog, and opens links to its new journal groups. */
+    public void applyCatalog(Catalog catalog) {
+        revocations = AccessLists.copyFromCatalog(catalog).createRevocationPredicate();
+        for (int group = journals.size(); group < catalog.getJournalGroupCount(); group++) {
+            journals.add(new JournalClient(environment, catalog, group, journalSettings));
+            journalProbes.add(new JournalProbe(journals.get(group)));
+        }
+    }
+
+    /** Runs every {@link #TICK_NANOS}. */
+    public void probeJournals() {
+        journalProbes.forEach(JournalProbe::onTick);
+    }
+
+    public long getJournalSilenceNanos(PairDefinition pair) {
+        return journalProbes.get(pair.journalGroup()).getSilenceNanos();
+    }
+
+    public JournalClient getJournal(PairDefinition pair) {
+        return journals.get(pair.journalGroup());
+    }
+
+    public IntPredicate getRevocations() {
+        return revocations;
+    }
+
+    public Catalog getCatalog() {
+        return coordinators.getCatalog();
+    }
+
+    public long getNanos() {
+        return environment.getMonotonicNanos();
+    }
+
+    /** Starts the message that the next send or broadcast transmits. */
+    public <T extends MessageEncoderFlyweight> T beginMessage(T encoder) {
+        return message.beginMessage(encoder);
+    }
+
+    public void sendMessage(Connection connection) {
+        connection.send(message.getBuffer(), message.getLength());
+    }
+
+    public void sendMessage(Connection connection, DirectBuffer payload, int offset, int length) {
+        connection.send(message.getBuffer(), message.getLength(), payload, offset, length);
+    }
+
+    public void broadcastToCoordinators() {
+        coordinators.broadcast(message.getBuffer(), message.getLength());
+    }
+
+    public Environment getEnvironment() {
+        return environment;
+    }
+
+    public PartitionSettings getSettings() {
+        return settings;
+    }
+
+    public int getPartitionId() {
+        return partitionId;
+    }
+
+    public long getIncarnation() {
+        return incarnation;
+    }
+
+    public MemoryBudget getBudget() {
+        return budget;
+    }
+
+    public PageAllocator getAllocator() {
+        return allocator;
+    }
+
+    public RecordQueue.ChunkPool getEntryPool() {
+        return entryPool;
+    }
+
+    public RecordQueue.ChunkPool getOutcomePool() {
+        return outcomePool;
+    }
+
+    public CheckpointClient getCheckpoints() {
+        return checkpoints;
+    }
+
+    public LossReporter getLosses() {
+        return losses;
+    }
+}

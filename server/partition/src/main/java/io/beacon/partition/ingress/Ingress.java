@@ -1,0 +1,112 @@
+package io.beacon.partition.ingress;
+
+import io.beacon.partition.context.PartitionContext;
+import io.beacon.partition.matcher.PairReplica;
+import io.beacon.partition.publisher.Publisher;
+import io.beacon.partition.publisher.RouteAnnouncer;
+import io.beacon.partition.publisher.Subscription;
+import io.beacon.partition.sequencer.Sequencer;
+import io.beacon.protocol.EntryMark;
+import io.beacon.protocol.codec.CommandBatchDecoder;
+import io.beacon.protocol.codec.SubscribeDecoder;
+import io.beacon.protocol.codec.SubscriptionRejection;
+import io.beacon.runtime.Connection;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2IntHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits subscriptions and commands to one epoch of an owned pair, and adds the entries for lost gateways and revoked
+ * keys.
+ */
+public final class Ingress {
+    private final Sequencer sequencer;
+    private final Publisher publisher;
+    private final CursorVerifier cursors;
+    private final GatewayLossDetector gatewayLossDetector;
+    private final RevocationReconciler revocations;
+    private boolean open;
+
+    /** disconnectedTickCounts are the previous epoch's; see {@link GatewayLossDetector}. */
+    public Ingress(
+            PartitionContext context,
+            PairReplica replica,
+            RouteAnnouncer routes,
+            Publisher publisher,
+            Sequencer sequencer,
+            Int2IntHashMap disconnectedTickCounts) {
+        this.sequencer = sequencer;
+        this.publisher = publisher;
+        cursors = new CursorVerifier(context.getJournal(replica.getDefinition()), context.getLosses(), replica);
+        gatewayLossDetector =
+                new GatewayLossDetector(context, replica, routes, publisher, sequencer, disconnectedTickCounts);
+        revocations = new RevocationReconciler(context, replica, sequencer);
+    }
+
+    /** Runs onOpen once every entry that must precede the first command is queued, which is normally at once. */
+    public void open(Runnable onOpen) {
+        Runnable task = () -> {
+            open = true;
+            onOpen.run();
+        };
+        if (revocations.needsFullCheck()) {
+            revocations.checkSessions(task);
+        } else {
+            revocations.checkSessions(() -> {});
+            task.run();
+        }
+    }
+
+    public boolean isOpen() {
+        return open;
+    }
+
+    /** Returns null if the subscription was added. */
+    public @Nullable SubscriptionRejection addSubscription(Connection connection, SubscribeDecoder request) {
+        SubscriptionRejection rejection =
+                cursors.findRejection(new EntryMark(request.entrySequence(), request.entryTimestampNanos()));
+        if (rejection != null) {
+            return rejection;
+        }
+        if (!gatewayLossDetector.admitSubscription(request.gatewayId(), request.cursor())) {
+            return SubscriptionRejection.WRONG_EPOCH;
+        }
+        publisher.addSubscription(connection, request.subscriptionId(), request.gatewayId(), request.cursor());
+        return null;
+    }
+
+    public void onCommandBatch(
+            Connection connection, CommandBatchDecoder batch, DirectBuffer buffer, int offset, int length) {
+        Subscription subscription = publisher.findSubscription(connection);
+        if (subscription == null || subscription.getSubscriptionId() != batch.subscriptionId()) {
+            return;
+        }
+        if (batch.firstCommandNumber() != subscription.getNextCommandNumber() || !sequencer.hasCapacity()) {
+            publisher.rejectSubscription(subscription, SubscriptionRejection.COMMAND_GAP);
+            return;
+        }
+        int entryCount = Sequencer.getEntryCount(length);
+        subscription.recordCommands(entryCount);
+        sequencer.enqueueEntries(buffer, offset, entryCount);
+    }
+
+    /** serving is false before the epoch is active and after its seal. */
+    public void onTick(boolean serving) {
+        gatewayLossDetector.countDisconnectedTick();
+        if (serving) {
+            gatewayLossDetector.checkGateways();
+            revocations.checkSessions(() -> {});
+        }
+    }
+
+    public Int2IntHashMap getDisconnectedTickCounts() {
+        return gatewayLossDetector.getDisconnectedTickCounts();
+    }
+
+    /** Nothing is admitted or queued afterwards. */
+    public void close() {
+        open = false;
+        cursors.close();
+        revocations.close();
+    }
+}

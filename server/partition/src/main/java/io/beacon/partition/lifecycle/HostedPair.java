@@ -1,0 +1,36 @@
+package io.beacon.partition.lifecycle;
+
+import io.beacon.partition.matcher.PairReplica;
+import io.beacon.protocol.codec.PairRole;
+import org.jspecify.annotations.Nullable;
+
+/** A state of a {@link PairLifecycle}: this partition either owns the pair or follows it. */
+public interface HostedPair {
+    int getPairId();
+
+    PairRole getRole();
+
+    long getEpoch();
+
+    /** Returns null until the pair's state is loaded. */
+    @Nullable
+    PairReplica getReplica();
+
+    /** Returns 0 outside a migration. */
+    long getMigrationId();
+
+    /** Returns the free memory that the pair may need at once: for copy-on-write, or for a snapshot to come. */
+    long getReserveBytes();
+
+    /** Returns the size of the copy, or the size that it will have once it is loaded. */
+    long getChargedBytes();
+
+    /** Runs in each round, after matching. Returns true if work remains that needs no further event. */
+    boolean finishRound();
+
+    /** Runs every {@link PartitionContext#TICK_NANOS}. */
+    void onTick();
+
+    /** Stops all activity and frees the pair's memory. Only the lifecycle calls it. */
+    void release();
+}

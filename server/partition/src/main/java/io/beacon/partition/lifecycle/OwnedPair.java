@@ -1,0 +1,443 @@
+package io.beacon.partition.lifecycle;
+
+import io.beacon.journal.LogWriter;
+import io.beacon.matching.Snapshot;
+import io.beacon.partition.admission.AdmissionController;
+import io.beacon.partition.admission.CreditController;
+import io.beacon.partition.admission.IntakeMeter;
+import io.beacon.partition.checkpoint.CheckpointSchedule;
+import io.beacon.partition.context.PartitionContext;
+import io.beacon.partition.ingress.Ingress;
+import io.beacon.partition.matcher.PairReplica;
+import io.beacon.partition.memory.GrowthLimit;
+import io.beacon.partition.migration.MigrationReport;
+import io.beacon.partition.migration.MigrationSource;
+import io.beacon.partition.migration.SourceMigration;
+import io.beacon.partition.publisher.OutcomeRegeneration;
+import io.beacon.partition.publisher.Publisher;
+import io.beacon.partition.sequencer.Sequencer;
+import io.beacon.partition.sequencer.WriterEvents;
+import io.beacon.protocol.Epochs;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.AbortReason;
+import io.beacon.protocol.codec.CommandBatchDecoder;
+import io.beacon.protocol.codec.PairRole;
+import io.beacon.protocol.codec.SubscribeDecoder;
+import io.beacon.protocol.codec.SubscriptionRejection;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.Connection;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2IntHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A pair in an epoch that this partition owns: it sequences gateways' commands, and publishes outcomes once the epoch's
+ * first entry has committed. The object ends with the epoch, by a seal and handoff or by a fence.
+ */
+public final class OwnedPair implements HostedPair, MigrationSource, WriterEvents.Receiver {
+    interface Transitions {
+        void onRoleChange();
+
+        void onFenced(OwnedPair owner);
+
+        void onHandoffConfirmed(OwnedPair owner, boolean retainsCopy);
+
+        void onHandoffUnconfirmed(OwnedPair owner);
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(OwnedPair.class);
+    /** A new owner keeps its outcomes this long, so that consumers can resume from their cursors. */
+    private static final long RESUBSCRIPTION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Idle cursors cost a message per pair and gateway shard. The interval must stay well below the outcome retention. */
+    private static final int IDLE_CURSOR_TICK_COUNT = 4;
+
+    private static final int FEED_HEARTBEAT_TICK_COUNT = 20;
+
+    private static final long NO_SAMPLE = Long.MAX_VALUE;
+
+    private final PartitionContext context;
+    private final PairServices services;
+    private final Transitions transitions;
+    private final CheckpointSchedule checkpoints;
+    private final Ingress ingress;
+    private final Sequencer sequencer;
+    private final PairReplica replica;
+    private final Publisher publisher;
+    private final AdmissionController admission;
+    private final OutcomeRegeneration regeneration;
+    private final LogWriter writer;
+
+    private final IntakeMeter intake;
+    private final CreditController credits;
+    private final GrowthLimit growthLimit;
+    private final long epoch;
+    private final long epochStartSequence;
+    private final long startNanos;
+    private final Runnable onActive;
+    private @Nullable SourceMigration migration;
+    private boolean active;
+    private boolean sealed;
+    private boolean retainsCopy;
+    private long tickCount;
+    private long sizeLimitBytes = Long.MAX_VALUE;
+    private long sampledSequence = NO_SAMPLE;
+    private long sampledCommitNanos;
+    private long queueDelayNanos;
+
+    OwnedPair(PairServices services, Transitions transitions, CheckpointSchedule checkpoints, EpochStart start) {
+        this.services = services;
+        this.transitions = transitions;
+        this.checkpoints = checkpoints;
+        context = services.context();
+        replica = start.replica();
+        writer = start.writer();
+        writer.setFollowedClosely(false);
+        onActive = start.onActive();
+        WriterEvents events = start.events();
+        epoch = events.getEpoch();
+        epochStartSequence = events.getEpochStartSequence();
+        startNanos = context.getNanos();
+        intake = new IntakeMeter(startNanos);
+        sequencer = new Sequencer(context, replica, writer);
+        publisher = new Publisher(context, services.publishing(), replica, epoch);
+        admission = new AdmissionController(startNanos);
+        credits = new CreditController(
+                publisher::countSenders,
+                sequencer.getCommitLatency(),
+                startNanos,
+                replica.getWorkUnitCount(),
+                replica.getAppliedSequence());
+        growthLimit = new GrowthLimit(getPairId(), replica.getSizeBytes());
+        checkpoints.postponeStore();
+
+        regeneration = new OutcomeRegeneration(context, services.matcher(), services.publishing(), replica, epoch);
+        ingress = new Ingress(
+                context,
+                replica,
+                services.publishing().getRoutes(),
+                publisher,
+                sequencer,
+                start.disconnectedTickCounts());
+
+        events.setReceiver(this);
+    }
+
+    /** Opens the ingress and announces the route. */
+    void start() {
+        if (replica.getRulesVersion() < Records.RULES_VERSION) {
+            sequencer.enqueueEntries(sequencer.getControlEntries().encodeConfiguration(replica.getDefinition()), 0, 1);
+        }
+        ingress.open(
+                () -> services.publishing().getRoutes().announceRoute(getPairId(), context.getPartitionId(), epoch));
+    }
+
+    /** A batch in another epoch is discarded: its subscription has been rejected, so the gateway resends it. */
+    public void onCommandBatch(
+            Connection connection, CommandBatchDecoder batch, DirectBuffer buffer, int offset, int length) {
+        if (batch.epoch() == epoch && ingress.isOpen()) {
+            ingress.onCommandBatch(connection, batch, buffer, offset, length);
+        }
+    }
+
+    /** Returns null if the subscription was added. */
+    public @Nullable SubscriptionRejection addSubscription(Connection connection, SubscribeDecoder request) {
+        SubscriptionRejection rejection = request.epoch() == epoch && ingress.isOpen()
+                ? ingress.addSubscription(connection, request)
+                : SubscriptionRejection.WRONG_EPOCH;
+        if (rejection == null) {
+            regeneration.removeRequest(connection);
+        }
+        return rejection;
+    }
+
+    public void removeConsumer(Connection connection) {
+        publisher.removeSubscription(connection);
+        regeneration.removeRequest(connection);
+    }
+
+    public OutcomeRegeneration getRegeneration() {
+        return regeneration;
+    }
+
+    @Override
+    public Sequencer getSequencer() {
+        return sequencer;
+    }
+
+    void sequenceCommands() {
+        if (!sealed) {
+            sequencer.sequenceEntries();
+        }
+    }
+
+    @Override
+    public void onCommit(long committedSequence) {
+        replica.advanceCommittedSequence(committedSequence);
+        sequencer.onCommit();
+        if (sampledSequence == NO_SAMPLE) {
+            sampledSequence = committedSequence;
+            sampledCommitNanos = context.getNanos();
+        }
+    }
+
+    @Override
+    public boolean finishRound() {
+        if (!active && replica.getCommittedSequence() >= epochStartSequence) {
+            activate();
+        }
+        updateCreditLimit();
+        boolean hasWork = active && publisher.publishOutcomes(false);
+        hasWork |= !sealed && regeneration.advance();
+        if (replica.getAppliedSequence() >= sampledSequence) {
+            queueDelayNanos = Math.max(queueDelayNanos, context.getNanos() - sampledCommitNanos);
+            sampledSequence = NO_SAMPLE;
+        }
+        long firstKeptSequence = replica.getAppliedSequence() + 1;
+        if (migration != null) {
+            firstKeptSequence = Math.min(firstKeptSequence, migration.getFirstRequiredSequence());
+        }
+        replica.getEntries().removeBefore(firstKeptSequence);
+        if (replica.getOutcomes().getRecordCount() > replica.getMaxOutcomeCount()) {
+            replica.trimOutcomes(0);
+        }
+        if (migration != null) {
+            migration.advance();
+        }
+        return hasWork || (!sealed && sequencer.getSequenceableCount() > 0);
+    }
+
+    @Override
+    public void onTick() {
+        ingress.onTick(active && !sealed);
+        if (!active || sealed) {
+            return;
+        }
+        admission.recordIntake(context.getNanos(), sequencer.getCommandCount());
+        intake.addSample(context.getNanos(), sequencer.getCommandCount());
+        publisher.publishOutcomes(++tickCount % IDLE_CURSOR_TICK_COUNT == 0);
+        // An owner that the journal does not answer may have been replaced.
+        if (tickCount % FEED_HEARTBEAT_TICK_COUNT == 0
+                && getCommitStallNanos() < FEED_HEARTBEAT_TICK_COUNT * PartitionContext.TICK_NANOS) {
+            publisher.sendFeedHeartbeats();
+        }
+        regeneration.onTick();
+        if (context.getNanos() - startNanos > RESUBSCRIPTION_NANOS && !regeneration.isRunning()) {
+            replica.trimOutcomes(publisher.getRequiredSequence());
+        }
+
+        if (migration == null) {
+            checkpoints.storeAsOwner(replica, this::advanceCursors);
+        }
+    }
+
+    @Override
+    public boolean tryRequestSnapshot(Consumer<Snapshot> onFrozen) {
+        if (replica.hasOpenSnapshot()) {
+            services.finalCheckpoints().cancelStore(getPairId());
+            return false;
+        }
+        replica.requestSnapshot(snapshot -> {
+            advanceCursors();
+            onFrozen.accept(snapshot);
+        });
+        return true;
+    }
+
+    @Override
+    public long planFinalCheckpoint() {
+        return checkpoints.planFinalStore(replica);
+    }
+
+    @Override
+    public void limitIntake(long commandsPerSecond) {
+        admission.setLimitPerSecond(commandsPerSecond);
+    }
+
+    @Override
+    public Int2IntHashMap getDisconnectedTickCounts() {
+        return ingress.getDisconnectedTickCounts();
+    }
+
+    @Override
+    public void onHandoffEnded(boolean confirmed) {
+        if (confirmed) {
+            checkpoints.startFinalStore(replica);
+            transitions.onHandoffConfirmed(this, retainsCopy);
+        } else {
+            transitions.onHandoffUnconfirmed(this);
+        }
+    }
+
+    void startMigration(MigrationReport report, Address targetAddress) {
+        checkpoints.cancelStore();
+        retainsCopy = false;
+        migration = new SourceMigration(context, services.snapshotEncoder(), this, report);
+        writer.setFollowedClosely(true);
+        migration.start(targetAddress);
+    }
+
+    /** Keeps the book as a standby once the running migration, if any, has completed. */
+    void followAfterMigration() {
+        retainsCopy = true;
+    }
+
+    public void abortMigration(long migrationId, AbortReason reason) {
+        if (migration != null && migration.getMigrationId() == migrationId && !sealed) {
+            migration.abort(reason);
+        }
+    }
+
+    @Override
+    public void onMigrationEnded() {
+        migration = null;
+        writer.setFollowedClosely(false);
+        admission.setLimitPerSecond(0);
+    }
+
+    @Override
+    public void sealEpoch(int targetPartitionId, long targetIncarnation) {
+        sealed = true;
+        ingress.close();
+        long nextEpoch = Epochs.getNextHandoffEpoch(epoch);
+        sequencer.appendSeal(sequencer.getControlEntries().encodeSeal(nextEpoch, targetPartitionId, targetIncarnation));
+        transitions.onRoleChange();
+    }
+
+    @Override
+    public void redirectConsumers(int partitionId, long laterEpoch) {
+        if (active) {
+            publisher.publishOutcomes(true);
+        }
+        services.publishing().getRoutes().announceRoute(getPairId(), partitionId, laterEpoch);
+        publisher.rejectAllSubscriptions();
+    }
+
+    @Override
+    public void onFenced(long higherEpoch, int ownerPartitionId) {
+        if (sealed && higherEpoch == Epochs.getNextHandoffEpoch(epoch)) {
+            return; // The target's first append. Its confirmation, or the handoff timeout, ends the migration.
+        }
+        LOG.warn(
+                "fenced: pairId={}, epoch={}, higherEpoch={}, ownerPartitionId={}",
+                getPairId(),
+                Epochs.formatEpoch(epoch),
+                Epochs.formatEpoch(higherEpoch),
+                ownerPartitionId);
+        // higherEpoch is only a promise: it may never start, or start on another partition. Its owner announces it.
+        transitions.onFenced(this);
+    }
+
+    @Override
+    public void release() {
+        stop();
+
+        replica.release();
+    }
+
+    @Override
+    public int getPairId() {
+        return replica.getDefinition().pairId();
+    }
+
+    @Override
+    public PairRole getRole() {
+        if (sealed) {
+            return PairRole.SEALED;
+        }
+        return active ? PairRole.OWNER : PairRole.TAKING_OVER;
+    }
+
+    @Override
+    public long getEpoch() {
+        return epoch;
+    }
+
+    @Override
+    public PairReplica getReplica() {
+        return replica;
+    }
+
+    @Override
+    public long getMigrationId() {
+        return migration == null ? 0 : migration.getMigrationId();
+    }
+
+    @Override
+    public long getReserveBytes() {
+        return replica.getSnapshotReserveBytes();
+    }
+
+    @Override
+    public long getChargedBytes() {
+        return replica.getSizeBytes();
+    }
+
+    void releaseTransientMemory() {
+        regeneration.close();
+
+        if (migration != null && replica.hasOpenSnapshot()) {
+            abortMigration(migration.getMigrationId(), AbortReason.SOURCE_REFUSED);
+        }
+    }
+
+    void setSizeLimitBytes(long limitBytes) {
+        sizeLimitBytes = limitBytes;
+    }
+
+    @Override
+    public long getIntakePerSecond() {
+        return intake.getRatePerSecond(context.getNanos(), sequencer.getCommandCount());
+    }
+
+    /** Returns how long an entry has waited for the journal, or how long one would have. */
+    public long getCommitStallNanos() {
+        return Math.max(sequencer.getCommitStallNanos(), context.getJournalSilenceNanos(replica.getDefinition()));
+    }
+
+    /** Returns the longest time from a commit to the publication of its outcomes since the last call. */
+    public long takeQueueDelayNanos() {
+        long result = queueDelayNanos;
+        queueDelayNanos = 0;
+        return result;
+    }
+
+    private void updateCreditLimit() {
+        long appliedSequence = replica.getAppliedSequence();
+        credits.recordRound(
+                context.getNanos(),
+                replica.getWorkUnitCount(),
+                appliedSequence,
+                replica.getCommittedSequence() - appliedSequence);
+        publisher.setCreditLimit(credits.computeCreditLimit());
+        growthLimit.recordSize(replica.getSizeBytes(), replica.getRestingOrderCount(), sizeLimitBytes);
+        publisher.setRefusalPermille(growthLimit.isReached() ? 1000 : admission.getRefusalPermille());
+    }
+
+    private void activate() {
+        active = true;
+        transitions.onRoleChange();
+        onActive.run();
+    }
+
+    /** A successor that starts from a snapshot has no earlier outcomes, so every consumer's cursor must reach it. */
+    private void advanceCursors() {
+        publisher.publishOutcomes(true);
+    }
+
+    /** Ends the epoch here, and leaves the replica to the caller. */
+    void stop() {
+        sealed = true;
+        if (migration != null) {
+            migration.abort(AbortReason.SOURCE_FENCED);
+        }
+        writer.close();
+        regeneration.close();
+        ingress.close();
+        publisher.rejectAllSubscriptions();
+    }
+}

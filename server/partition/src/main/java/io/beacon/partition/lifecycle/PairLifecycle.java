@@ -1,0 +1,237 @@
+package io.beacon.partition.lifecycle;
+
+import io.beacon.cluster.PairDefinition;
+import io.beacon.partition.checkpoint.CheckpointSchedule;
+import io.beacon.partition.matcher.PairReplica;
+import io.beacon.partition.migration.MigrationReport;
+import io.beacon.partition.migration.TargetMigration;
+import io.beacon.protocol.EntryMark;
+import io.beacon.protocol.Epochs;
+import io.beacon.protocol.codec.MigrationOfferDecoder;
+import io.beacon.protocol.codec.PairFailureEncoder;
+import io.beacon.protocol.codec.PairRole;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.Connection;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The state machine of one pair on this partition. It alone changes between following and owning, and it checks each
+ * change of role against {@link #isTransitionAllowed}.
+ *
+ * <p>A request may be repeated, late, or from a former leader. The worst result is a needless takeover or migration,
+ * because the journal alone decides who may append.
+ */
+public final class PairLifecycle {
+    interface Listener {
+        void markChanged();
+
+        void removePair(int pairId);
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(PairLifecycle.class);
+
+    private final PairServices services;
+    private final Listener listener;
+    private final PairDefinition definition;
+    private final CheckpointSchedule checkpoints;
+    private final Transitions transitions = new Transitions();
+    private HostedPair state;
+    private PairRole role = PairRole.LOADING;
+
+    PairLifecycle(PairServices services, Listener listener, PairDefinition definition) {
+        this.services = services;
+        this.listener = listener;
+        this.definition = definition;
+        checkpoints = new CheckpointSchedule(services.context(), services.finalCheckpoints());
+        state = new FollowedPair(services, transitions, checkpoints, definition);
+    }
+
+    /** A pair may be released in any role. */
+    static boolean isTransitionAllowed(PairRole from, PairRole to) {
+        return switch (to) {
+            case LOADING -> from != PairRole.STANDBY;
+            case STANDBY, TAKING_OVER -> from != PairRole.OWNER && from != PairRole.SEALED;
+            case TARGET -> from == PairRole.LOADING || from == PairRole.STANDBY;
+            case OWNER -> from == PairRole.TAKING_OVER;
+            case SEALED -> from == PairRole.OWNER;
+            default -> false;
+        };
+    }
+
+    public HostedPair getState() {
+        return state;
+    }
+
+    public long getCheckpointSequence() {
+        return checkpoints.getNewestSequence();
+    }
+
+    public void requestTakeover(long observedEpoch, EntryMark observedEntry) {
+        endEpochBelow(observedEpoch);
+        if (state instanceof FollowedPair follower && follower.getEpoch() <= observedEpoch) {
+            follower.recordObservedEntry(observedEntry);
+            follower.requestTakeover(observedEpoch);
+        }
+    }
+
+    public void requestStandby() {
+        if (state instanceof OwnedPair owner) {
+            owner.followAfterMigration();
+        } else if (state instanceof FollowedPair follower && role == PairRole.LOADING) {
+            follower.loadCheckpoint();
+        }
+    }
+
+    /** Has no effect during a migration, which ends by itself and reports how. */
+    public void requestRelease(long observedEpoch) {
+        if (state.getMigrationId() == 0 && (state instanceof FollowedPair || state.getEpoch() < observedEpoch)) {
+            release();
+        }
+    }
+
+    public void delegateCheckpoints(long checkpointSequence) {
+        if (state.getReplica() != null) {
+            checkpoints.recordCheckpoint(checkpointSequence);
+            checkpoints.renewDelegation();
+        }
+    }
+
+    public boolean tryStartMigration(MigrationReport report, Address targetAddress) {
+        if (state instanceof OwnedPair owner
+                && role == PairRole.OWNER
+                && owner.getEpoch() == report.getEpoch()
+                && owner.getMigrationId() == 0) {
+            owner.startMigration(report, targetAddress);
+            return true;
+        }
+        return false;
+    }
+
+    /** Returns the handler of the source's later frames, or null if the offer is stale. */
+    public @Nullable TargetMigration acceptOffer(Connection source, MigrationOfferDecoder offer) {
+        endEpochBelow(offer.epoch());
+        if (state instanceof FollowedPair follower && follower.canAcceptOffer(offer)) {
+            TargetMigration migration =
+                    new TargetMigration(services.context(), services.memory(), follower, source, offer);
+            follower.attachMigration(migration);
+            migration.start();
+            return migration;
+        }
+        return null;
+    }
+
+    /** Returns whether the pair is a standby, or is loading to become one. */
+    boolean isStandby() {
+        return role == PairRole.STANDBY || role == PairRole.LOADING;
+    }
+
+    long getChargedBytes() {
+        return state.getChargedBytes();
+    }
+
+    boolean finishRound() {
+        PairReplica replica = state.getReplica();
+        RuntimeException failure = replica == null ? null : replica.getFailure();
+        if (failure == null) {
+            return state.finishRound();
+        }
+        LOG.error("cannot apply an entry: pairId={}", definition.pairId(), failure);
+        failPair(failure.toString());
+        return false;
+    }
+
+    /** Ends the snapshots and the regeneration of outcomes, which hold pages beside the copy. */
+    void releaseTransientMemory() {
+        checkpoints.cancelStore();
+        checkpoints.postponeStore();
+        if (state instanceof OwnedPair owner) {
+            owner.releaseTransientMemory();
+        }
+    }
+
+    /** Drops a copy that cannot continue here, and tells the coordinators. The other pairs are unaffected. */
+    void failPair(String cause) {
+        LOG.error("dropped a pair: pairId={}, role={}, cause={}", definition.pairId(), role, cause);
+        release();
+        services.context()
+                .beginMessage(new PairFailureEncoder())
+                .pairId(definition.pairId())
+                .cause(cause);
+        services.context().broadcastToCoordinators();
+    }
+
+    void release() {
+        checkpoints.cancelStore();
+        state.release();
+        listener.removePair(definition.pairId());
+    }
+
+    private void endEpochBelow(long laterEpoch) {
+        if (state instanceof OwnedPair owner && owner.getEpoch() < laterEpoch) {
+            becomeFollower(owner);
+        }
+    }
+
+    private FollowedPair becomeFollower(OwnedPair owner) {
+        owner.stop();
+        PairReplica replica = owner.getReplica();
+        replica.discardUncommittedEntries();
+        FollowedPair follower = new FollowedPair(services, transitions, checkpoints, definition);
+        enterState(follower);
+        follower.followReplica(replica);
+        return follower;
+    }
+
+    private void enterState(HostedPair entered) {
+        PairRole enteredRole = entered.getRole();
+        if (enteredRole != role && !isTransitionAllowed(role, enteredRole)) {
+            throw new IllegalStateException("invalid transition: pairId=" + definition.pairId() + ", role=" + role
+                    + ", enteredRole=" + enteredRole);
+        }
+        state = entered;
+        role = enteredRole;
+        listener.markChanged();
+    }
+
+    private final class Transitions implements FollowedPair.Transitions, OwnedPair.Transitions {
+        @Override
+        public void onRoleChange() {
+            enterState(state);
+        }
+
+        @Override
+        public void becomeOwner(EpochStart start) {
+            OwnedPair owner = new OwnedPair(services, this, checkpoints, start);
+            enterState(owner);
+            owner.start();
+        }
+
+        @Override
+        public void onFenced(OwnedPair owner) {
+            becomeFollower(owner);
+        }
+
+        @Override
+        public void onHandoffConfirmed(OwnedPair owner, boolean retainsCopy) {
+            if (retainsCopy) {
+                becomeFollower(owner);
+            } else {
+                release();
+            }
+        }
+
+        /** The source may never append in the sealed epoch again, so it takes the pair over in a new term. */
+        @Override
+        public void onHandoffUnconfirmed(OwnedPair owner) {
+            becomeFollower(owner)
+                    .requestTakeBack(Epochs.getNextHandoffEpoch(owner.getEpoch()), owner.getDisconnectedTickCounts());
+        }
+
+        @Override
+        public void release() {
+            PairLifecycle.this.release();
+        }
+    }
+}

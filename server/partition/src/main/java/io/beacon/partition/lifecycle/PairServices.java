@@ -1,0 +1,17 @@
+package io.beacon.partition.lifecycle;
+
+import io.beacon.partition.checkpoint.FinalCheckpoints;
+import io.beacon.partition.context.PartitionContext;
+import io.beacon.partition.matcher.MatcherStage;
+import io.beacon.partition.memory.MemoryReserve;
+import io.beacon.partition.publisher.PublisherResources;
+import io.beacon.runtime.Worker;
+
+/** What all pairs of a partition share. */
+record PairServices(
+        PartitionContext context,
+        MatcherStage matcher,
+        PublisherResources publishing,
+        FinalCheckpoints finalCheckpoints,
+        MemoryReserve memory,
+        Worker snapshotEncoder) {}

@@ -1,0 +1,85 @@
+package io.beacon.partition.matcher;
+
+import io.beacon.partition.PartitionSettings;
+import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.Records;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
+
+/**
+ * The matching thread: it runs requests, and gives each pair with committed entries equal slices in turn. It never waits.
+ * Only the three queues are shared with the event loop.
+ */
+final class Matcher {
+    record Request(MatchedPair pair, Consumer<MatchedPair> action) {}
+
+    /** With the default slice, the matcher can run about 5 ms ahead of the event loop. */
+    private static final int RESULT_COUNT = 128;
+
+    private static final int REQUEST_CAPACITY = 1024;
+    private static final int MAX_CHUNK_SHIFT = 7;
+
+    final Queue<Request> requests = new OneToOneConcurrentArrayQueue<>(REQUEST_CAPACITY);
+    final Queue<TurnResult> results = new OneToOneConcurrentArrayQueue<>(RESULT_COUNT);
+    final Queue<TurnResult> consumedResults = new OneToOneConcurrentArrayQueue<>(RESULT_COUNT);
+
+    /** A stack, so that a lightly loaded partition reuses memory that is still cached. */
+    private final ArrayDeque<TurnResult> freeResults = new ArrayDeque<>();
+
+    private final ArrayDeque<MatchedPair> scheduledPairs = new ArrayDeque<>();
+    private final int sliceWorkUnits;
+    private final int roundWorkUnits;
+
+    Matcher(PartitionSettings settings) {
+        sliceWorkUnits = settings.sliceWorkUnits();
+        roundWorkUnits = settings.roundWorkUnits();
+        RecordQueue.ChunkPool pool = new RecordQueue.ChunkPool(
+                Records.OUTCOME_LENGTH, Math.min(settings.queueChunkShift(), MAX_CHUNK_SHIFT));
+        if (settings.reserveMebibytes() > 0) {
+            pool.addMemory(pool.allocateMemory(RESULT_COUNT * (3 << MAX_CHUNK_SHIFT)));
+        }
+        for (int index = 0; index < RESULT_COUNT; index++) {
+            freeResults.push(new TurnResult(pool));
+        }
+    }
+
+    boolean hasScheduledPairs() {
+        return !scheduledPairs.isEmpty();
+    }
+
+    /** Does about roundWorkUnits of work. Returns false if no work, or no free result, is left. */
+    boolean runStep() {
+        for (TurnResult result = consumedResults.poll(); result != null; result = consumedResults.poll()) {
+            result.outcomes.reset(0);
+            result.handlers.clear();
+            result.workUnitCount = 0;
+            result.elapsedNanos = 0;
+            freeResults.push(result);
+        }
+        for (Request request = requests.poll(); request != null; request = requests.poll()) {
+            request.action().accept(request.pair());
+            schedulePair(request.pair());
+        }
+        int remainingUnits = roundWorkUnits;
+        while (remainingUnits > 0 && hasScheduledPairs() && !freeResults.isEmpty()) {
+            MatchedPair pair = scheduledPairs.removeFirst();
+            pair.scheduled = false;
+            TurnResult result = freeResults.pop();
+            pair.runTurn(sliceWorkUnits, result);
+            remainingUnits -= result.workUnitCount;
+            results.add(result);
+            schedulePair(pair);
+        }
+        boolean hasFreeResult = !freeResults.isEmpty() || !consumedResults.isEmpty();
+        return hasFreeResult && (hasScheduledPairs() || !requests.isEmpty());
+    }
+
+    private void schedulePair(MatchedPair pair) {
+        if (!pair.scheduled && pair.needsTurn()) {
+            pair.scheduled = true;
+            scheduledPairs.addLast(pair);
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package io.beacon.partition.matcher;
+
+import io.beacon.matching.PairState;
+import io.beacon.protocol.EntryMark;
+import io.beacon.protocol.codec.TradingStatus;
+import java.util.function.IntConsumer;
+import org.agrona.collections.IntArrayList;
+
+/** What the event loop knows of a pair's state. The matcher fills one after each turn, so its values are consistent. */
+final class PairProgress {
+    final IntArrayList cancelOnDisconnectGatewayIds = new IntArrayList();
+    long appliedSequence;
+    EntryMark lastEntry = EntryMark.NONE;
+    long epoch;
+    int rulesVersion;
+    TradingStatus tradingStatus = TradingStatus.NULL_VAL;
+    long restingOrderCount;
+    long sizeBytes;
+
+    private final IntConsumer gatewayCollector = cancelOnDisconnectGatewayIds::addInt;
+
+    void copyFromState(PairState state) {
+        appliedSequence = state.getAppliedSequence();
+        lastEntry = state.getLastEntryMark();
+        epoch = state.getEpoch();
+        rulesVersion = state.getRulesVersion();
+        tradingStatus = state.getTradingStatus();
+        restingOrderCount = state.getRestingOrderCount();
+        sizeBytes = state.getSizeBytes();
+        cancelOnDisconnectGatewayIds.clear();
+        state.forEachCancelOnDisconnectGateway(gatewayCollector);
+    }
+}

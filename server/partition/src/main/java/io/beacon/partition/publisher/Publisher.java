@@ -1,0 +1,350 @@
+package io.beacon.partition.publisher;
+
+import io.beacon.partition.context.PartitionContext;
+import io.beacon.partition.matcher.PairReplica;
+import io.beacon.protocol.EntryMark;
+import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.OutcomeBatchEncoder;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.SubscriptionRejection;
+import io.beacon.runtime.Connection;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a pair's outcomes to its subscribers in one epoch. Each subscriber has its own cursor in the retained outcomes,
+ * so a slow one delays nobody; one that falls out of them is told to use the feed.
+ */
+public final class Publisher {
+    private static final int GATEWAY_ID_OFFSET = OutcomeDecoder.gatewayIdEncodingOffset();
+    private static final long MAX_QUEUED_BYTES = 2 << 20;
+    private static final int MAX_SCAN_COUNT = 8192;
+    /** A feed is off the ack path, so its outcomes wait for a batch of this size or for FEED_DELAY_NANOS. */
+    private static final int FEED_BATCH_COUNT = 512;
+
+    private static final long FEED_DELAY_NANOS = 2_000_000;
+    /** Lengthens that delay on a machine that is short of cores. */
+    private static final int FEED_DELAY_ROUND_COUNT = 6;
+
+    private final PartitionContext context;
+    private final PublisherResources resources;
+    private final RecordQueue outcomes;
+    private final int pairId;
+    private final long epoch;
+    private final List<Subscription> subscriptions = new ArrayList<>();
+    private final List<Subscription> readyGateways = new ArrayList<>();
+    private final Int2ObjectHashMap<Subscription> passGateways = new Int2ObjectHashMap<>();
+    private final Runnable feedFlush = this::flushFeeds;
+    private final OutcomeBatchEncoder batchEncoder = new OutcomeBatchEncoder();
+    private int creditLimit = Records.DEFAULT_CREDIT_LIMIT;
+    private int refusalPermille;
+    private boolean feedFlushScheduled;
+    /** Every gateway subscription has been answered and has scanned this far, or -1. */
+    private long publishedSequence = -1;
+
+    public Publisher(PartitionContext context, PublisherResources resources, PairReplica replica, long epoch) {
+        this.context = context;
+        this.resources = resources;
+        this.epoch = epoch;
+        outcomes = replica.getOutcomes();
+        pairId = replica.getDefinition().pairId();
+    }
+
+    /**
+     * Keeps only a gateway's newest subscription. A connection that the gateway has replaced may still deliver frames, and
+     * a late copy of a login would supersede the session's next login.
+     */
+    public void addSubscription(Connection connection, int subscriptionId, int gatewayId, long cursor) {
+        removeSubscription(connection);
+        Subscription other = gatewayId == Records.NO_GATEWAY_ID ? null : findGatewaySubscription(gatewayId);
+        if (other != null && other.subscriptionId > subscriptionId) {
+            resources
+                    .getRoutes()
+                    .rejectSubscription(connection, pairId, subscriptionId, SubscriptionRejection.WRONG_EPOCH, 0);
+            return;
+        }
+        if (other != null) {
+            rejectSubscription(other, SubscriptionRejection.WRONG_EPOCH);
+        }
+        long startCursor = cursor == Records.NEWEST_CURSOR ? outcomes.getNextSequence() - 1 : cursor;
+        Subscription subscription = new Subscription(connection, subscriptionId, gatewayId, startCursor);
+        subscriptions.add(subscription);
+        publishedSequence = -1;
+        checkRetained(subscription);
+    }
+
+    public @Nullable Subscription findSubscription(Connection connection) {
+        for (int index = 0; index < subscriptions.size(); index++) {
+            if (subscriptions.get(index).connection == connection) {
+                return subscriptions.get(index);
+            }
+        }
+        return null;
+    }
+
+    public void removeSubscription(Connection connection) {
+        subscriptions.remove(findSubscription(connection));
+    }
+
+    public void rejectSubscription(Subscription subscription, SubscriptionRejection reason) {
+        subscriptions.remove(subscription);
+        resources
+                .getRoutes()
+                .rejectSubscription(
+                        subscription.connection,
+                        pairId,
+                        subscription.subscriptionId,
+                        reason,
+                        outcomes.getFirstSequence());
+    }
+
+    public void rejectAllSubscriptions() {
+        while (!subscriptions.isEmpty()) {
+            rejectSubscription(subscriptions.get(0), SubscriptionRejection.WRONG_EPOCH);
+        }
+    }
+
+    public void rejectGatewaySubscription(int gatewayId) {
+        Subscription subscription = findGatewaySubscription(gatewayId);
+        if (subscription != null) {
+            rejectSubscription(subscription, SubscriptionRejection.WRONG_EPOCH);
+        }
+    }
+
+    /** Lets a feed tell an idle pair from an owner that it no longer hears. */
+    public void sendFeedHeartbeats() {
+        for (int index = 0; index < subscriptions.size(); index++) {
+            Subscription subscription = subscriptions.get(index);
+            if (subscription.gatewayId == Records.NO_GATEWAY_ID && canSend(subscription)) {
+                sendBatch(subscription, resources.getFrameBuffer(0), 0, 0);
+            }
+        }
+    }
+
+    public boolean isSubscribed(int gatewayId) {
+        return findGatewaySubscription(gatewayId) != null;
+    }
+
+    /** Returns the number of gateway shards that have sent a command in this epoch. */
+    public int countSenders() {
+        int senderCount = 0;
+        for (int index = 0; index < subscriptions.size(); index++) {
+            senderCount += subscriptions.get(index).nextCommandNumber > 0 ? 1 : 0;
+        }
+        return senderCount;
+    }
+
+    /** A shard learns the limit with its next batch. A first reduction is sent at once: a scan yields no outcomes. */
+    public void setCreditLimit(int limit) {
+        if (limit < Records.DEFAULT_CREDIT_LIMIT && creditLimit >= Records.DEFAULT_CREDIT_LIMIT) {
+            requestBatches();
+        }
+        creditLimit = limit;
+    }
+
+    /** A gateway that refuses most orders gets few batches, so a change is sent even without an outcome. */
+    public void setRefusalPermille(int permille) {
+        if (permille != refusalPermille) {
+            refusalPermille = permille;
+            requestBatches();
+        }
+    }
+
+    private void requestBatches() {
+        publishedSequence = -1;
+        for (int index = 0; index < subscriptions.size(); index++) {
+            subscriptions.get(index).answered = false;
+        }
+    }
+
+    /** Returns the first outcome that some subscriber has not been sent. */
+    public long getRequiredSequence() {
+        long cursor = outcomes.getNextSequence() - 1;
+        for (int index = 0; index < subscriptions.size(); index++) {
+            cursor = Math.min(cursor, subscriptions.get(index).sentCursor);
+        }
+        return cursor + 1;
+    }
+
+    /**
+     * Sends new outcomes. Returns true if more could be sent at once.
+     *
+     * @param flush also send a feed's incomplete batch, and the cursor of a gateway that had no outcome
+     */
+    public boolean publishOutcomes(boolean flush) {
+        long newestSequence = outcomes.getNextSequence() - 1;
+        if (publishedSequence == newestSequence && !flush) {
+            return false;
+        }
+        publishedSequence = newestSequence;
+        boolean hasMore = false;
+        for (int index = subscriptions.size() - 1; index >= 0; index--) {
+            Subscription subscription = subscriptions.get(index);
+            if (!checkRetained(subscription)) {
+                continue;
+            }
+            if (!canSend(subscription)) {
+                publishedSequence = -1;
+                continue;
+            }
+            long lastSequence = Math.min(newestSequence, subscription.scannedCursor + MAX_SCAN_COUNT);
+            hasMore |= lastSequence < newestSequence;
+            if (subscription.gatewayId == Records.NO_GATEWAY_ID) {
+                publishToFeed(subscription, lastSequence, flush);
+            } else {
+                readyGateways.add(subscription);
+            }
+        }
+        while (!readyGateways.isEmpty()) {
+            publishToGateways(newestSequence, flush);
+        }
+        if (hasMore) {
+            publishedSequence = -1;
+        }
+        return hasMore;
+    }
+
+    /** Sends the incomplete batches of feeds. */
+    private void flushFeeds() {
+        feedFlushScheduled = false;
+        for (int index = 0; index < subscriptions.size(); index++) {
+            Subscription subscription = subscriptions.get(index);
+            long lastSequence = outcomes.getNextSequence() - 1;
+            if (subscription.gatewayId == Records.NO_GATEWAY_ID
+                    && subscription.answered
+                    && subscription.sentCursor + 1 >= outcomes.getFirstSequence()
+                    && lastSequence - subscription.sentCursor < FEED_BATCH_COUNT
+                    && canSend(subscription)) {
+                publishToFeed(subscription, lastSequence, true);
+            }
+        }
+    }
+
+    private @Nullable Subscription findGatewaySubscription(int gatewayId) {
+        for (int index = 0; index < subscriptions.size(); index++) {
+            if (subscriptions.get(index).gatewayId == gatewayId) {
+                return subscriptions.get(index);
+            }
+        }
+        return null;
+    }
+
+    private boolean canSend(Subscription subscription) {
+        long shareBytes = context.getBudget().sendQueueBytes()
+                / Math.max(1, resources.getRoutes().getConsumerCount());
+        return subscription.connection.getQueuedBytes() <= Math.min(MAX_QUEUED_BYTES, shareBytes);
+    }
+
+    private boolean checkRetained(Subscription subscription) {
+        boolean retained = subscription.scannedCursor + 1 >= outcomes.getFirstSequence();
+        if (!retained) {
+            rejectSubscription(subscription, SubscriptionRejection.CURSOR_NOT_RETAINED);
+        }
+        return retained;
+    }
+
+    private void publishToFeed(Subscription subscription, long lastSequence, boolean flush) {
+        if (!subscription.answered) {
+            sendBatch(subscription, resources.getFrameBuffer(0), 0, 0);
+        }
+        if (!flush && lastSequence - subscription.sentCursor < FEED_BATCH_COUNT) {
+            if (!feedFlushScheduled) {
+                feedFlushScheduled = true;
+                resources.scheduleFeedFlush(
+                        feedFlush,
+                        Math.max(
+                                FEED_DELAY_NANOS,
+                                FEED_DELAY_ROUND_COUNT
+                                        * context.getEnvironment().getBatchNanos()));
+            }
+            return;
+        }
+        while (subscription.scannedCursor < lastSequence) {
+            long sequence = subscription.scannedCursor + 1;
+            int count = outcomes.getContiguousCount(sequence, lastSequence);
+            subscription.scannedCursor += count;
+            sendBatch(
+                    subscription,
+                    outcomes.getBuffer(sequence),
+                    outcomes.getOffset(sequence),
+                    count * Records.OUTCOME_LENGTH);
+        }
+    }
+
+    /** Serves the last ready gateway and all others with its cursor, which normally are all, in one pass. */
+    private void publishToGateways(long newestSequence, boolean flush) {
+        long cursor = readyGateways.get(readyGateways.size() - 1).scannedCursor;
+        for (int index = readyGateways.size() - 1; index >= 0; index--) {
+            if (readyGateways.get(index).scannedCursor == cursor) {
+                Subscription subscription = readyGateways.remove(index);
+                subscription.frame.wrap(resources.getFrameBuffer(passGateways.size()));
+                passGateways.put(subscription.gatewayId, subscription);
+            }
+        }
+        long lastSequence = Math.max(cursor, Math.min(newestSequence, cursor + MAX_SCAN_COUNT));
+        for (long sequence = cursor + 1; sequence <= lastSequence; ) {
+            int count = outcomes.getContiguousCount(sequence, lastSequence);
+            appendToFrames(sequence, count);
+            sequence += count;
+        }
+        for (Subscription subscription : passGateways.values()) {
+            subscription.scannedCursor = lastSequence;
+            if (subscription.frameLength > 0
+                    || !subscription.answered
+                    || (flush && subscription.sentCursor < lastSequence)) {
+                sendFrame(subscription);
+            }
+        }
+        passGateways.clear();
+    }
+
+    private void appendToFrames(long firstSequence, int outcomeCount) {
+        UnsafeBuffer chunk = outcomes.getBuffer(firstSequence);
+        int offset = outcomes.getOffset(firstSequence);
+        for (int index = 0; index < outcomeCount; index++, offset += Records.OUTCOME_LENGTH) {
+            Subscription subscription =
+                    passGateways.get(chunk.getInt(offset + GATEWAY_ID_OFFSET, ByteOrder.LITTLE_ENDIAN));
+            if (subscription == null) {
+                continue;
+            }
+            subscription.frame.putBytes(subscription.frameLength, chunk, offset, Records.OUTCOME_LENGTH);
+            subscription.frameLength += Records.OUTCOME_LENGTH;
+            if (subscription.frameLength == subscription.frame.capacity()) {
+                subscription.scannedCursor = firstSequence + index;
+                sendFrame(subscription);
+            }
+        }
+    }
+
+    private void sendFrame(Subscription subscription) {
+        sendBatch(subscription, subscription.frame, 0, subscription.frameLength);
+        subscription.frameLength = 0;
+    }
+
+    private void sendBatch(Subscription subscription, UnsafeBuffer payload, int offset, int length) {
+        // The entry of any outcome from the cursor on identifies the cursor's history.
+        long sequence = Math.max(subscription.scannedCursor, outcomes.getFirstSequence());
+        EntryMark entry = sequence < outcomes.getNextSequence()
+                ? EntryMark.readOutcomeMark(outcomes.getBuffer(sequence), outcomes.getOffset(sequence))
+                : EntryMark.NONE;
+        context.beginMessage(batchEncoder)
+                .pairId(pairId)
+                .subscriptionId(subscription.subscriptionId)
+                .partitionId(context.getPartitionId())
+                .epoch(epoch)
+                .previousCursor(subscription.sentCursor)
+                .cursor(subscription.scannedCursor)
+                .entrySequence(entry.sequence())
+                .entryTimestampNanos(entry.timestampNanos())
+                .creditLimit(creditLimit)
+                .refusalPermille(refusalPermille);
+        context.sendMessage(subscription.connection, payload, offset, length);
+        subscription.sentCursor = subscription.scannedCursor;
+        subscription.answered = true;
+    }
+}

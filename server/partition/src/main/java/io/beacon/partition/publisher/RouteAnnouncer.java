@@ -1,0 +1,110 @@
+package io.beacon.partition.publisher;
+
+import io.beacon.cluster.AccessLists;
+import io.beacon.protocol.Epochs;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.RouteEncoder;
+import io.beacon.protocol.codec.SubscriptionRejectedEncoder;
+import io.beacon.protocol.codec.SubscriptionRejection;
+import io.beacon.runtime.Connection;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Remembers the newest route of each pair that this partition has held, and tells gateways and feeds about it. */
+public final class RouteAnnouncer {
+    private record KnownRoute(int partitionId, long epoch) {}
+
+    private record Consumer(Connection connection, int gatewayId) {}
+
+    private static final KnownRoute UNKNOWN = new KnownRoute(-1, Epochs.NONE);
+
+    private final Int2ObjectHashMap<KnownRoute> routes = new Int2ObjectHashMap<>();
+    private final List<Consumer> consumers = new ArrayList<>();
+    private final MessageBuffer message = new MessageBuffer();
+    private final RouteEncoder routeEncoder = new RouteEncoder();
+    private final SubscriptionRejectedEncoder rejectionEncoder = new SubscriptionRejectedEncoder();
+
+    private final int gatewayLossMillis;
+    private @Nullable AccessLists accessLists;
+
+    public RouteAnnouncer(int gatewayLossMillis) {
+        this.gatewayLossMillis = gatewayLossMillis;
+    }
+
+    public void addConsumer(Connection connection, int gatewayId) {
+        consumers.add(new Consumer(connection, gatewayId));
+        if (accessLists != null) {
+            accessLists.sendUpdate(connection, message);
+        }
+    }
+
+    public void announceAccessLists(AccessLists lists) {
+        if (accessLists == null || !accessLists.hasSameContent(lists)) {
+            consumers.forEach(consumer -> lists.sendUpdate(consumer.connection(), message));
+        }
+        accessLists = lists;
+    }
+
+    public void removeConsumer(Connection connection) {
+        consumers.removeIf(consumer -> consumer.connection() == connection);
+    }
+
+    int getConsumerCount() {
+        return consumers.size();
+    }
+
+    public boolean isGatewayConnected(int gatewayId) {
+        for (int index = 0; index < consumers.size(); index++) {
+            if (consumers.get(index).gatewayId() == gatewayId) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Sends the route to every consumer, unless a newer one is known. */
+    public void announceRoute(int pairId, int partitionId, long epoch) {
+        if (epoch < getRoute(pairId).epoch()) {
+            return;
+        }
+        routes.put(pairId, new KnownRoute(partitionId, epoch));
+        for (int index = 0; index < consumers.size(); index++) {
+            Connection connection = consumers.get(index).connection();
+            sendRoute(connection, pairId);
+            connection.flush(); // Commands wait for this message, so it bypasses write pacing.
+        }
+    }
+
+    public void sendRoute(Connection connection, int pairId) {
+        KnownRoute route = getRoute(pairId);
+        message.beginMessage(routeEncoder)
+                .pairId(pairId)
+                .partitionId(route.partitionId())
+                .epoch(route.epoch())
+                .gatewayLossMillis(gatewayLossMillis);
+        connection.send(message.getBuffer(), message.getLength());
+    }
+
+    public void rejectSubscription(
+            Connection connection,
+            int pairId,
+            int subscriptionId,
+            SubscriptionRejection reason,
+            long firstRetainedSequence) {
+        KnownRoute route = getRoute(pairId);
+        message.beginMessage(rejectionEncoder)
+                .pairId(pairId)
+                .subscriptionId(subscriptionId)
+                .reason(reason)
+                .partitionId(route.partitionId())
+                .epoch(route.epoch())
+                .firstRetainedSequence(firstRetainedSequence);
+        connection.send(message.getBuffer(), message.getLength());
+    }
+
+    private KnownRoute getRoute(int pairId) {
+        return routes.getOrDefault(pairId, UNKNOWN);
+    }
+}

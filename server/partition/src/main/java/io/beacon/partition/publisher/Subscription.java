@@ -1,0 +1,40 @@
+package io.beacon.partition.publisher;
+
+import io.beacon.runtime.Connection;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A gateway's or feed's subscription, and for a gateway the position in its command stream. */
+public final class Subscription {
+    final Connection connection;
+    final int subscriptionId;
+    final int gatewayId;
+    long nextCommandNumber;
+    long sentCursor;
+    long scannedCursor;
+    boolean answered;
+
+    /** During a pass over the outcomes: the ones that have been selected for this gateway and not sent. */
+    final UnsafeBuffer frame = new UnsafeBuffer();
+
+    int frameLength;
+
+    Subscription(Connection connection, int subscriptionId, int gatewayId, long cursor) {
+        this.connection = connection;
+        this.subscriptionId = subscriptionId;
+        this.gatewayId = gatewayId;
+        sentCursor = cursor;
+        scannedCursor = cursor;
+    }
+
+    public int getSubscriptionId() {
+        return subscriptionId;
+    }
+
+    public long getNextCommandNumber() {
+        return nextCommandNumber;
+    }
+
+    public void recordCommands(int commandCount) {
+        nextCommandNumber += commandCount;
+    }
+}

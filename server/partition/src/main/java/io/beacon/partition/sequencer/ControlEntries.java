@@ -1,0 +1,64 @@
+package io.beacon.partition.sequencer;
+
+import io.beacon.cluster.PairDefinition;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.ConfigurationEntryEncoder;
+import io.beacon.protocol.codec.EntryEncoder;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.EpochEntryEncoder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Encodes the entries that an owner writes itself. Each result is at offset 0, and valid until the next call. */
+public final class ControlEntries {
+    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
+    private final EpochEntryEncoder epochEntry = new EpochEntryEncoder();
+
+    public DirectBuffer encodeSeal(long nextEpoch, int targetPartitionId, long targetIncarnation) {
+        epochEntry
+                .wrap(clearBuffer(), 0)
+                .entryType(EntryType.SEAL)
+                .epoch(nextEpoch)
+                .partitionId(targetPartitionId)
+                .incarnation(targetIncarnation);
+        return buffer;
+    }
+
+    public DirectBuffer encodeConfiguration(PairDefinition pair) {
+        new ConfigurationEntryEncoder()
+                .wrap(clearBuffer(), 0)
+                .entryType(EntryType.PAIR_CONFIGURATION)
+                .rulesVersion(Records.RULES_VERSION)
+                .tickUnscaledValue(pair.tickSize().unscaledValue().intValueExact())
+                .tickScale((byte) pair.tickSize().scale())
+                .lotUnscaledValue(pair.lotSize().unscaledValue().intValueExact())
+                .lotScale((byte) pair.lotSize().scale())
+                .maxPrice(pair.maxPrice())
+                .minQuantity(pair.minQuantity())
+                .maxQuantity(pair.maxQuantity())
+                .maxAccountOrderCount(pair.maxAccountOrderCount())
+                .maxRestingOrderCount(pair.maxRestingOrderCount());
+        return buffer;
+    }
+
+    public DirectBuffer encodeGatewayLost(int gatewayId) {
+        new EntryEncoder()
+                .wrap(clearBuffer(), 0)
+                .entryType(EntryType.GATEWAY_LOST)
+                .gatewayId(gatewayId);
+        return buffer;
+    }
+
+    public DirectBuffer encodeRevocation(int sessionId) {
+        new EntryEncoder()
+                .wrap(clearBuffer(), 0)
+                .entryType(EntryType.REVOKE_SESSION)
+                .sessionId(sessionId);
+        return buffer;
+    }
+
+    private UnsafeBuffer clearBuffer() {
+        buffer.setMemory(0, Records.ENTRY_LENGTH, (byte) 0);
+        return buffer;
+    }
+}

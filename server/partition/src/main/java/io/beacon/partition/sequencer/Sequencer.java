@@ -1,0 +1,130 @@
+package io.beacon.partition.sequencer;
+
+import io.beacon.journal.LogWriter;
+import io.beacon.partition.admission.CommitLatencyMeter;
+import io.beacon.partition.context.PartitionContext;
+import io.beacon.partition.matcher.PairReplica;
+import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.Records;
+import java.nio.ByteOrder;
+import org.agrona.DirectBuffer;
+
+/**
+ * Moves an owner's entries to the journal. Arriving entries wait at the end of the replica's entry queue, and are
+ * sequenced when they are handed to the log writer: one append per round.
+ */
+public final class Sequencer {
+    private final CommitLatencyMeter commitLatency = new CommitLatencyMeter();
+    private final PartitionContext context;
+    private final PairReplica replica;
+    private final RecordQueue entries;
+    private final LogWriter writer;
+    private final ControlEntries controlEntries = new ControlEntries();
+    private long commandCount;
+    private long commitWaitStartNanos;
+    /** The last entry of the one append whose commit is being timed, or 0. */
+    private long timedSequence;
+
+    private long timedAppendNanos;
+
+    public Sequencer(PartitionContext context, PairReplica replica, LogWriter writer) {
+        this.context = context;
+        this.replica = replica;
+        this.writer = writer;
+        entries = replica.getEntries();
+        if (entries.getNextSequence() != writer.getNextSequence()) {
+            throw new IllegalStateException("entry queue and log disagree: pairId="
+                    + replica.getDefinition().pairId()
+                    + ", queueNextSequence=" + entries.getNextSequence() + ", logNextSequence="
+                    + writer.getNextSequence());
+        }
+        commitWaitStartNanos = context.getNanos();
+    }
+
+    public CommitLatencyMeter getCommitLatency() {
+        return commitLatency;
+    }
+
+    public ControlEntries getControlEntries() {
+        return controlEntries;
+    }
+
+    public boolean hasCapacity() {
+        return replica.canQueueEntries(context.getSettings().maxQueuedEntryCount() - 1);
+    }
+
+    /** Copies entries to the queue and gives them their timestamp. */
+    public void enqueueEntries(DirectBuffer buffer, int offset, int entryCount) {
+        long sequence = entries.getNextSequence();
+        entries.appendRecords(buffer, offset, entryCount);
+        long timestampNanos = context.getEnvironment().getEpochNanos();
+        for (; sequence < entries.getNextSequence(); sequence++) {
+            entries.getBuffer(sequence)
+                    .putLong(
+                            entries.getOffset(sequence) + PairReplica.TIMESTAMP_OFFSET,
+                            timestampNanos,
+                            ByteOrder.LITTLE_ENDIAN);
+        }
+        commandCount += entryCount;
+    }
+
+    public void sequenceEntries() {
+        long count = getSequenceableCount();
+        if (count > 0) {
+            appendThrough(getLastSequence() + count);
+        }
+    }
+
+    /** Returns how many waiting entries the matcher's backlog admits now. */
+    public long getSequenceableCount() {
+        long lastAllowedSequence =
+                replica.getAppliedSequence() + context.getSettings().maxUnappliedEntryCount();
+        return Math.min(entries.getNextSequence() - 1, lastAllowedSequence) - getLastSequence();
+    }
+
+    /** Drops the waiting entries, which their gateways resend to the next owner, and appends seal. */
+    public void appendSeal(DirectBuffer seal) {
+        entries.removeFrom(writer.getNextSequence());
+        enqueueEntries(seal, 0, 1);
+        appendThrough(entries.getNextSequence() - 1);
+    }
+
+    public void onCommit() {
+        commitWaitStartNanos = context.getNanos();
+        if (timedSequence != 0 && replica.getCommittedSequence() >= timedSequence) {
+            timedSequence = 0;
+            commitLatency.addSample(commitWaitStartNanos - timedAppendNanos);
+        }
+    }
+
+    public long getLastSequence() {
+        return writer.getNextSequence() - 1;
+    }
+
+    public long getCommandCount() {
+        return commandCount;
+    }
+
+    public long getCommitStallNanos() {
+        return replica.getCommittedSequence() < getLastSequence() ? context.getNanos() - commitWaitStartNanos : 0;
+    }
+
+    private void appendThrough(long lastSequence) {
+        if (timedSequence == 0) {
+            timedSequence = lastSequence;
+            timedAppendNanos = context.getNanos();
+        }
+        if (replica.getCommittedSequence() >= getLastSequence()) {
+            commitWaitStartNanos = context.getNanos();
+        }
+        for (long sequence = writer.getNextSequence(); sequence <= lastSequence; ) {
+            int count = entries.getContiguousCount(sequence, lastSequence);
+            writer.appendEntries(entries.getBuffer(sequence), entries.getOffset(sequence), count);
+            sequence += count;
+        }
+    }
+
+    public static int getEntryCount(int payloadLength) {
+        return payloadLength / Records.ENTRY_LENGTH;
+    }
+}
