@@ -13,7 +13,7 @@
       <type name="blockLength" primitiveType="uint16"/>
       <type name="numInGroup" primitiveType="uint16"/>
     </composite>
-    <!-- A replica has one log per FIX session, so it can have more than groupSizeEncoding can count. -->
+    <!-- A page of logs can be longer than groupSizeEncoding can count. -->
     <composite name="largeGroupSizeEncoding">
       <type name="blockLength" primitiveType="uint16"/>
       <type name="numInGroup" primitiveType="uint32" maxValue="16777216"/>
@@ -128,24 +128,31 @@
         <field name="lastSequence" id="8" type="int64"/>
   </sbe:message>
 
-  <!-- Learner to peer: merge incarnationVector, sync, and answer with JournalRecoveryState. -->
+  <!-- Learner to peer: merge incarnationVector, sync, and answer with a page of logs from firstPairId on. -->
   <sbe:message name="JournalRecover" id="220">
     <field name="incarnationVector" id="1" type="int64"/>
+    <field name="firstPairId" id="2" type="int32"/>
   </sbe:message>
 
-  <!-- Peer to learner. requestVector repeats the vector of the request. incomplete means that the peer's disk was
-         empty or damaged and has not caught up since. -->
+  <!-- Peer to learner. requestVector and firstPairId repeat the request. The page has every log up to lastPairId.
+       incomplete: the peer's disk was empty or damaged and has not caught up since. archiveIntact: its archive has no gap
+       and no known damage.  -->
   <sbe:message name="JournalRecoveryState" id="221">
     <field name="requestVector" id="1" type="int64"/>
     <field name="incarnationVector" id="2" type="int64"/>
     <field name="incomplete" id="10" type="BooleanType"/>
-        <group name="pairs" id="3" dimensionType="largeGroupSizeEncoding">
+        <field name="archiveIntact" id="11" type="BooleanType"/>
+    <field name="firstPairId" id="12" type="int32"/>
+    <field name="lastPairId" id="13" type="int32"/>
+    <group name="pairs" id="3" dimensionType="largeGroupSizeEncoding">
       <field name="pairId" id="4" type="int32"/>
       <field name="partitionId" id="5" type="int32"/>
       <field name="promisedEpoch" id="6" type="int64"/>
       <field name="ownerId" id="7" type="int64"/>
       <field name="lastSequence" id="8" type="int64"/>
       <field name="lastEpoch" id="9" type="int64"/>
+      <field name="archivedSequence" id="14" type="int64"/>
+      <field name="archivedEpoch" id="15" type="int64"/>
     </group>
   </sbe:message>
 

@@ -1,10 +1,12 @@
 package io.beacon.snapshot;
 
 import io.beacon.runtime.Disk;
+import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +19,7 @@ final class CheckpointDirectory {
     private static final String TEMPORARY_SUFFIX = ".tmp";
 
     private static final int MAX_GAP_FACTOR = 3;
+    private static final long SCAN_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Disk disk;
     private final Worker writer;
@@ -41,26 +44,24 @@ final class CheckpointDirectory {
     }
 
     /** Lists the files of an earlier process and deletes its unfinished ones. */
-    void scanFiles(Runnable onScanned) {
-        List<CheckpointId> found = new ArrayList<>();
-        writer.submit(
-                () -> {
-                    for (String fileName : disk.listFiles(NAME)) {
-                        CheckpointId id = CheckpointId.parseFileName(fileName);
-                        if (id != null) {
-                            found.add(id);
-                        } else if (fileName.endsWith(TEMPORARY_SUFFIX)) {
-                            disk.deleteFile(NAME + "/" + fileName);
-                        }
-                    }
-                },
-                failure -> {
-                    if (failure != null) {
-                        LOG.warn("cannot scan directory={}: {}", NAME, failure.toString());
-                    }
-                    found.forEach(this::addCheckpoint);
-                    onScanned.run();
-                });
+    void scanFiles(Environment environment, Runnable onScanned) {
+        List<String> fileNames = new ArrayList<>();
+        writer.submit(() -> fileNames.addAll(disk.listFiles(NAME)), failure -> {
+            if (failure != null) {
+                LOG.warn("cannot scan directory={}, which is retried: {}", NAME, failure.toString());
+                environment.schedule(SCAN_RETRY_NANOS, () -> scanFiles(environment, onScanned));
+                return;
+            }
+            for (String fileName : fileNames) {
+                CheckpointId id = CheckpointId.parseFileName(fileName);
+                if (id != null) {
+                    addCheckpoint(id);
+                } else if (fileName.endsWith(TEMPORARY_SUFFIX)) {
+                    deleteFile(NAME + "/" + fileName);
+                }
+            }
+            onScanned.run();
+        });
     }
 
     List<CheckpointId> getCheckpoints(int pairId) {
@@ -93,9 +94,13 @@ final class CheckpointDirectory {
         if (checkpoints != null) {
             checkpoints.remove(id);
         }
-        writer.submit(() -> disk.deleteFile(getPath(id)), failure -> {
+        deleteFile(getPath(id));
+    }
+
+    private void deleteFile(String path) {
+        writer.submit(() -> disk.deleteFile(path), failure -> {
             if (failure != null) {
-                LOG.warn("cannot delete checkpoint: path={}: {}", getPath(id), failure.toString());
+                LOG.warn("cannot delete checkpoint: path={}: {}", path, failure.toString());
             }
         });
     }

@@ -13,8 +13,6 @@ import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +25,9 @@ public final class CheckpointServer {
 
     /** One checkpoint in transit on a connection. */
     interface Transfer extends Environment.Poller {
+        /** Returns the most memory that the transfer takes from its first poll on. */
+        long getMaxBufferBytes();
+
         void onFrame(DirectBuffer buffer, int offset, int length);
 
         void close();
@@ -43,11 +44,14 @@ public final class CheckpointServer {
 
     private final Member member;
     private final Resources resources;
-    private final List<Transfer> transfers = new ArrayList<>();
+    private final TransferScheduler stores;
+    private final TransferScheduler loads;
     private final MessageBuffer message = new MessageBuffer();
 
     public CheckpointServer(Environment environment, Member member, CheckpointSettings settings) {
         this.member = member;
+        stores = new TransferScheduler(environment.getRandom());
+        loads = new TransferScheduler(environment.getRandom());
         Worker writer = environment.createWorker("checkpoint-writer");
         resources = new Resources(
                 environment,
@@ -60,23 +64,14 @@ public final class CheckpointServer {
 
     public void start() {
         Environment environment = resources.environment();
-        environment.addPoller(this::pollTransfers);
+        environment.addPoller(loads);
+        environment.addPoller(stores);
         resources
                 .directory()
-                .scanFiles(() -> environment.listen(
-                        member.getCheckpointAddress(), ConnectionKind.INTERNAL, RequestHandler::new));
-    }
-
-    private boolean pollTransfers() {
-        if (transfers.size() > 1) {
-            // A random start shares the write rate evenly, whatever the period of the poll rounds.
-            Collections.rotate(transfers, resources.environment().getRandom().nextInt(transfers.size()));
-        }
-        boolean hasMore = false;
-        for (Transfer transfer : transfers) {
-            hasMore |= transfer.poll();
-        }
-        return hasMore;
+                .scanFiles(
+                        environment,
+                        () -> environment.listen(
+                                member.getCheckpointAddress(), ConnectionKind.INTERNAL, RequestHandler::new));
     }
 
     private final class RequestHandler implements ConnectionHandler {
@@ -108,7 +103,8 @@ public final class CheckpointServer {
         @Override
         public void onClose(Connection connection) {
             if (transfer != null) {
-                transfers.remove(transfer);
+                stores.removeTransfer(transfer);
+                loads.removeTransfer(transfer);
                 transfer.close();
             }
         }
@@ -135,7 +131,7 @@ public final class CheckpointServer {
         private void startStore(Connection connection, StoreCheckpointDecoder request) {
             CheckpointId id = new CheckpointId(request.pairId(), request.appliedSequence(), request.outcomeSequence());
             transfer = new IncomingCheckpoint(resources, connection, id, request.chunkCount(), request.sizeBytes());
-            transfers.add(transfer);
+            stores.addTransfer(transfer);
         }
 
         private void startLoad(Connection connection, LoadCheckpointDecoder request) {
@@ -145,7 +141,7 @@ public final class CheckpointServer {
                 return;
             }
             transfer = new OutgoingCheckpoint(resources, connection, id);
-            transfers.add(transfer);
+            loads.addTransfer(transfer);
         }
     }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class ChunkPrefetcher {
     private static final int BATCH_LENGTH = Math.max(256 << 10, Snapshot.MAX_CHUNK_LENGTH);
     private static final int MAX_BATCH_COUNT = 6;
+    static final int MAX_BUFFER_BYTES = MAX_BATCH_COUNT * (BATCH_LENGTH + Snapshot.MAX_CHUNK_LENGTH);
 
     /** Consecutive chunks in one buffer. The worker owns it from submission to completion. */
     static final class Batch {

@@ -29,6 +29,7 @@ final class IncomingCheckpoint implements CheckpointServer.Transfer {
     private final CheckpointServer.Resources server;
     private final Connection connection;
     private final CheckpointId id;
+    private final long sizeBytes;
     private final CheckpointFileWriter file;
     private final ChunkAssembler assembler = new ChunkAssembler(this::addChunk);
     private final ArrayDeque<WriteStep> fullSteps = new ArrayDeque<>();
@@ -43,6 +44,7 @@ final class IncomingCheckpoint implements CheckpointServer.Transfer {
         this.server = server;
         this.connection = connection;
         this.id = id;
+        this.sizeBytes = sizeBytes;
         remainingChunkCount = chunkCount;
         file = new CheckpointFileWriter(
                 server.environment().getDisk(),
@@ -50,6 +52,15 @@ final class IncomingCheckpoint implements CheckpointServer.Transfer {
                 sizeBytes + server.settings().minFreeBytes());
         openStep.buffer.putBytes(0, CheckpointFormat.encodeHeader(id, chunkCount));
         openStep.length = CheckpointFormat.HEADER_LENGTH;
+    }
+
+    /** The buffers of the steps grow by half at a time. */
+    @Override
+    public long getMaxBufferBytes() {
+        long stepBytes = (MAX_ACKNOWLEDGED_STEP_COUNT + 2L) * server.settings().syncIntervalBytes();
+        return Math.min(
+                TransferScheduler.MAX_BUFFER_BYTES,
+                Math.min(sizeBytes, CongestionWindow.MAX_WINDOW_BYTES + stepBytes) * 3 / 2);
     }
 
     @Override

@@ -19,14 +19,18 @@ final class OutgoingCheckpoint implements CheckpointServer.Transfer {
     private final CheckpointId id;
     private @Nullable ChunkPrefetcher chunks;
     private @Nullable ChunkSender sender;
+    private boolean started;
     private boolean closed;
 
     OutgoingCheckpoint(CheckpointServer.Resources server, Connection connection, CheckpointId id) {
         this.server = server;
         this.connection = connection;
         this.id = id;
-        FileSource source = new FileSource();
-        server.reader().submit(source::openFile, failure -> onFileOpened(source, failure));
+    }
+
+    @Override
+    public long getMaxBufferBytes() {
+        return ChunkPrefetcher.MAX_BUFFER_BYTES;
     }
 
     @Override
@@ -38,6 +42,11 @@ final class OutgoingCheckpoint implements CheckpointServer.Transfer {
 
     @Override
     public boolean poll() {
+        if (!started) {
+            started = true;
+            FileSource source = new FileSource();
+            server.reader().submit(source::openFile, failure -> onFileOpened(source, failure));
+        }
         if (sender == null || chunks == null) {
             return false;
         }

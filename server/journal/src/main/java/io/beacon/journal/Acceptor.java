@@ -13,18 +13,19 @@ import io.beacon.protocol.codec.JournalPromiseConflictEncoder;
 import io.beacon.runtime.Connection;
 import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The voting part of a replica: it grants promises and accepts appends. */
 final class Acceptor {
+    /** Fits the default heap of a replica of group 0. */
+    static final int MAX_LOG_COUNT = 700_000;
+
     private final JournalStorage storage;
     private final DurableReplies replies;
     private final CatchUp catchUp;
     private final BooleanSupplier isRecovered;
     private final MessageBuffer message = new MessageBuffer();
     private final JournalAppendRefusedEncoder refusedEncoder = new JournalAppendRefusedEncoder();
-    /** Where to tell each pair's writer that it is fenced. */
-    private final Int2ObjectHashMap<Connection> writerConnections = new Int2ObjectHashMap<>();
 
     Acceptor(JournalStorage storage, DurableReplies replies, CatchUp catchUp, BooleanSupplier isRecovered) {
         this.storage = storage;
@@ -33,7 +34,19 @@ final class Acceptor {
         this.isRecovered = isRecovered;
     }
 
+    @Nullable
+    String getLimitReason() {
+        return storage.getState().getLogCount() < MAX_LOG_COUNT
+                ? null
+                : "it admits no new FIX session: maxLogCount=" + MAX_LOG_COUNT;
+    }
+
     void onFence(Connection connection, JournalFenceDecoder fence) {
+        if (fence.pairId() >= JournalClient.FIRST_SESSION_LOG_ID
+                && !storage.getState().hasLog(fence.pairId())
+                && getLimitReason() != null) {
+            return;
+        }
         PairLog log = storage.getState().getLog(fence.pairId());
         long ownerId = fence.ownerId();
         if (!log.getPromise().admitsWriter(fence.epoch(), ownerId)) {
@@ -98,7 +111,7 @@ final class Acceptor {
     }
 
     private void promiseEpoch(PairLog log, long epoch, long ownerId, int partitionId, Connection connection) {
-        Connection previousConnection = writerConnections.put(log.getPairId(), connection);
+        Connection previousConnection = log.replaceWriterConnection(connection);
         Promise previous = log.getPromise();
         if (epoch > previous.epoch()) {
             Promise promise = new Promise(epoch, ownerId, partitionId);

@@ -10,22 +10,26 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * What replaces a closed segment: each pair's newly committed entries, and the rest of the replica's state as {@link
- * StateRecords}. Committed entries never change, so a worker may read them in place.
+ * What replaces a closed segment. Committed entries never change, so a worker may read them in place.
+ *
+ * @param pairs the logs that changed since the previous file, in ascending order of pairId
+ * @param stateRecords the incarnation vector and the entries that are not known to be committed
+ * @param indexBuilder holds the index of the previous file when this one is written
  */
-record ArchiveContent(long segmentId, List<PairEntries> pairs, ByteBuffer stateRecords) {
-    /** A pair's entries from firstSequence to lastSequence, which may be none. Each slice holds whole entries. */
-    record PairEntries(int pairId, long firstSequence, long lastSequence, List<DirectBuffer> slices) {
-        /** The caller keeps the entries in the queue until they are archived. */
-        static PairEntries referenceEntries(int pairId, RecordQueue queue, long firstSequence, long lastSequence) {
+record ArchiveContent(long segmentId, List<PairEntries> pairs, ByteBuffer stateRecords, IndexBuilder indexBuilder) {
+    /** A row without blocks, and the entries of its range. Each slice holds whole entries. */
+    record PairEntries(IndexRow row, List<DirectBuffer> slices) {
+        /** The entries start at queueSequence. The caller keeps them in the queue until they are archived. */
+        static PairEntries referenceEntries(IndexRow row, RecordQueue queue, long queueSequence) {
             List<DirectBuffer> slices = new ArrayList<>();
-            for (long sequence = firstSequence; sequence <= lastSequence; ) {
+            long lastSequence = queueSequence + row.getEntryCount() - 1;
+            for (long sequence = queueSequence; sequence <= lastSequence; ) {
                 int count = queue.getContiguousCount(sequence, lastSequence);
                 slices.add(
                         new UnsafeBuffer(queue.getBuffer(sequence), queue.getOffset(sequence), count * ENTRY_LENGTH));
                 sequence += count;
             }
-            return new PairEntries(pairId, firstSequence, lastSequence, slices);
+            return new PairEntries(row, List.copyOf(slices));
         }
     }
 }

@@ -5,56 +5,60 @@ import io.beacon.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 
 /**
- * The table of contents of an archive file, stored before the file's fixed footer.
- *
- * @param blockEntryCount entries in each block of a pair except its last
- * @param state the location of the state records, which are empty in a repaired file
+ * The index of one archive file. It holds the directory of the index pages and the page that was used last, and reads
+ * other pages on demand. One worker uses it.
  */
-record ArchiveIndex(long segmentId, int blockEntryCount, Extent state, Map<Integer, PairBlocks> pairs) {
-    /** A checksummed range of the file. */
-    record Extent(long position, int length, int checksum) {
-        private static final int ENCODED_LENGTH = 16;
-
-        /** Describes the remaining bytes of content, stored at position. */
-        static Extent describeContent(long position, ByteBuffer content) {
-            int length = content.remaining();
-            return new Extent(position, length, JournalFiles.computeChecksum(content, content.position(), length));
-        }
-
-        private static Extent decodeExtent(ByteBuffer source) {
-            return new Extent(source.getLong(), source.getInt(), source.getInt());
-        }
-
-        private void encodeExtent(ByteBuffer target) {
-            target.putLong(position).putInt(length).putInt(checksum);
-        }
-
-        /** Reads the range to the start of destination and verifies it. */
-        ByteBuffer readContent(DiskFile file, long segmentId, ByteBuffer destination) throws IOException {
-            if (file.read(destination.clear().limit(length), position) != length
-                    || JournalFiles.computeChecksum(destination, 0, length) != checksum) {
-                throw new DamageException(segmentId, "checksum mismatch, offset=" + position);
-            }
-            return destination.flip();
-        }
-    }
-
-    record PairBlocks(long firstSequence, long lastSequence, List<Extent> blocks) {}
+final class ArchiveIndex {
+    record PageLocation(int firstPairId, Extent extent) {}
 
     /** "BJAR" in file order. */
     private static final int MAGIC = 0x52414A42;
 
+    private static final int FORMAT_VERSION = 2;
     private static final int FOOTER_LENGTH = 40;
     private static final int FOOTER_CHECKSUM_OFFSET = 36;
-    private static final int PAIR_HEADER_LENGTH = 24;
+    private static final int HEAP_BYTES_PER_PAGE = 128;
+    private static final int HEAP_BYTES_PER_ROW = 320;
+
+    private final long segmentId;
+    private final int version;
+    private final int blockEntryCount;
+    private final Extent state;
+    private final List<Extent> pageExtents = new ArrayList<>();
+    private final int[] firstPairIds;
+
+    /** The whole index of a version 1 file, which has no pages on disk. */
+    private final List<IndexPage> convertedPages;
+
+    private int decodedPageIndex = -1;
+    private List<IndexRow> decodedRows = List.of();
+
+    private ArchiveIndex(long segmentId, int version, ByteBuffer directory) {
+        this.segmentId = segmentId;
+        this.version = version;
+        blockEntryCount = directory.getInt();
+        state = Extent.decodeExtent(directory);
+        if (version == 1) {
+            convertedPages = convertVersion1Rows(directory);
+            firstPairIds =
+                    convertedPages.stream().mapToInt(IndexPage::firstPairId).toArray();
+        } else {
+            convertedPages = List.of();
+            firstPairIds = new int[directory.remaining() / (Integer.BYTES + Extent.ENCODED_LENGTH)];
+            for (int index = 0; index < firstPairIds.length; index++) {
+                firstPairIds[index] = directory.getInt();
+                pageExtents.add(Extent.decodeExtent(directory));
+            }
+        }
+    }
 
     static ArchiveIndex readIndex(JournalFiles files, DiskFile file, long segmentId) throws IOException {
-        String path = JournalFiles.getArchivePath(segmentId);
         ByteBuffer footer = JournalFiles.readBytes(file, Math.max(0, file.getSize() - FOOTER_LENGTH), FOOTER_LENGTH);
         if (footer.limit() < FOOTER_LENGTH
                 || footer.getInt() != MAGIC
@@ -62,51 +66,92 @@ record ArchiveIndex(long segmentId, int blockEntryCount, Extent state, Map<Integ
                         != JournalFiles.computeChecksum(footer, 0, FOOTER_CHECKSUM_OFFSET)) {
             throw new DamageException(segmentId, "missing or invalid footer");
         }
-        files.requireCompatibleFile(path, footer.getInt(), footer.getInt());
+        int version = footer.getInt();
+        files.requireCompatibleFile(JournalFiles.getArchivePath(segmentId), version, FORMAT_VERSION, footer.getInt());
         if (footer.getLong() != segmentId) {
             throw new DamageException(segmentId, "the footer names another segment");
         }
-        Extent extent = Extent.decodeExtent(footer);
-        ByteBuffer index = extent.readContent(file, segmentId, JournalFiles.allocateBuffer(extent.length()));
-        int blockEntryCount = index.getInt();
-        Extent state = Extent.decodeExtent(index);
-        Map<Integer, PairBlocks> pairs = new LinkedHashMap<>();
-        while (index.hasRemaining()) {
-            int pairId = index.getInt();
-            PairBlocks pair = new PairBlocks(index.getLong(), index.getLong(), new ArrayList<>());
-            for (int remaining = index.getInt(); remaining > 0; remaining--) {
-                pair.blocks().add(Extent.decodeExtent(index));
-            }
-            pairs.put(pairId, pair);
-        }
-        return new ArchiveIndex(segmentId, blockEntryCount, state, pairs);
+        return new ArchiveIndex(segmentId, version, Extent.decodeExtent(footer).readContent(file, segmentId));
     }
 
-    /** Returns the pair's range in this file. A pair that did not exist yet has the empty range from 1 to 0. */
-    PairBlocks getPair(int pairId) {
-        return pairs.getOrDefault(pairId, new PairBlocks(1, 0, List.of()));
-    }
-
-    /** Returns the index and the footer, to be written at position. */
-    ByteBuffer encodeIndex(int memberIndex, long position) {
-        int length = Integer.BYTES + Extent.ENCODED_LENGTH;
-        for (PairBlocks pair : pairs.values()) {
-            length += PAIR_HEADER_LENGTH + pair.blocks().size() * Extent.ENCODED_LENGTH;
-        }
+    /** Returns the directory and the footer, to be written at position. */
+    static ByteBuffer encodeDirectory(
+            int memberIndex,
+            long segmentId,
+            int blockEntryCount,
+            Extent state,
+            List<PageLocation> pages,
+            long position) {
+        int length = (pages.size() + 1) * (Integer.BYTES + Extent.ENCODED_LENGTH);
         ByteBuffer target = JournalFiles.allocateBuffer(length + FOOTER_LENGTH).putInt(blockEntryCount);
         state.encodeExtent(target);
-        pairs.forEach((pairId, pair) -> {
-            target.putInt(pairId).putLong(pair.firstSequence()).putLong(pair.lastSequence());
-            target.putInt(pair.blocks().size());
-            pair.blocks().forEach(block -> block.encodeExtent(target));
-        });
+        pages.forEach(page -> page.extent().encodeExtent(target.putInt(page.firstPairId())));
         int footerOffset = target.position();
-        target.putInt(MAGIC)
-                .putInt(JournalFiles.FORMAT_VERSION)
-                .putInt(memberIndex)
-                .putLong(segmentId);
+        target.putInt(MAGIC).putInt(FORMAT_VERSION).putInt(memberIndex).putLong(segmentId);
         Extent.describeContent(position, target.slice(0, length)).encodeExtent(target);
         return target.putInt(JournalFiles.computeChecksum(target, footerOffset, FOOTER_CHECKSUM_OFFSET))
                 .flip();
+    }
+
+    /** Returns the entries in each block of a log except its last. */
+    int getBlockEntryCount() {
+        return blockEntryCount;
+    }
+
+    /** Returns the location of the state records, which are empty in a file that was copied from the peers. */
+    Extent getState() {
+        return state;
+    }
+
+    /** Returns whether the rows hold the promises and epochs. In version 1 the state records do. */
+    boolean hasStateInRows() {
+        return version > 1;
+    }
+
+    int getPageCount() {
+        return firstPairIds.length;
+    }
+
+    long estimateHeapBytes() {
+        return (long) HEAP_BYTES_PER_PAGE * firstPairIds.length
+                + (long) HEAP_BYTES_PER_ROW * IndexPage.MAX_ROW_COUNT
+                + convertedPages.stream()
+                        .mapToLong(page -> page.content().capacity())
+                        .sum();
+    }
+
+    IndexPage readPage(JournalFiles files, int pageIndex) throws DamageException {
+        if (version == 1) {
+            return convertedPages.get(pageIndex);
+        }
+        ByteBuffer content =
+                files.readArchive(segmentId, file -> pageExtents.get(pageIndex).readContent(file, segmentId));
+        return new IndexPage(firstPairIds[pageIndex], content, true);
+    }
+
+    /** A log that did not exist yet has the empty range from 1 to 0. */
+    IndexRow readRow(JournalFiles files, int pairId) throws DamageException {
+        IndexRow absent = IndexRow.createWithoutState(pairId, 1, 0, List.of());
+        int position = Arrays.binarySearch(firstPairIds, pairId);
+        int pageIndex = position >= 0 ? position : -position - 2;
+        if (pageIndex < 0) {
+            return absent;
+        }
+        if (pageIndex != decodedPageIndex) {
+            decodedRows = readPage(files, pageIndex).decodeRows();
+            decodedPageIndex = pageIndex;
+        }
+        int rowIndex = Collections.binarySearch(decodedRows, absent, Comparator.comparingInt(IndexRow::pairId));
+        return rowIndex >= 0 ? decodedRows.get(rowIndex) : absent;
+    }
+
+    private static List<IndexPage> convertVersion1Rows(ByteBuffer source) {
+        List<IndexRow> rows = new ArrayList<>();
+        while (source.hasRemaining()) {
+            rows.add(IndexRow.createWithoutState(
+                    source.getInt(), source.getLong(), source.getLong(), Extent.decodeExtents(source)));
+        }
+        rows.sort(Comparator.comparingInt(IndexRow::pairId));
+        return new IndexBuilder().buildPages(rows.iterator());
     }
 }

@@ -2,29 +2,36 @@ package io.beacon.journal;
 
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
-import io.beacon.journal.ArchiveIndex.Extent;
-import io.beacon.journal.ArchiveIndex.PairBlocks;
+import io.beacon.journal.JournalFiles.DamageException;
 import io.beacon.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * Reads entries from archive files, on one worker. A pair's last archived sequence never decreases from one file to the
- * next, so a binary search over the files replaces an index in memory.
+ * Reads archive files, on one worker. A pair's last archived sequence never decreases from one file to the next, so a
+ * binary search over the files replaces an index in memory.
  */
 final class ArchiveReader {
+    interface RowVisitor {
+        void visitRow(IndexRow row) throws IOException;
+    }
+
     private static final LZ4SafeDecompressor DECOMPRESSOR =
             LZ4Factory.fastestInstance().safeDecompressor();
-    private static final int MAX_CACHED_INDEX_COUNT = 64;
+    private static final long MAX_CACHED_INDEX_BYTES = 16 << 20;
+    private static final int MAX_RECENT_PAIR_COUNT = 4096;
 
     private final JournalFiles files;
     private final LinkedHashMap<Long, ArchiveIndex> indexCache = new LinkedHashMap<>(16, 0.75f, true);
     private final Long2LongHashMap recentSegmentIdByPairId = new Long2LongHashMap(0);
+    private long cachedIndexBytes;
     private ByteBuffer compressedBlock = ByteBuffer.allocate(0);
     private byte[] rawBlock = new byte[0];
 
@@ -32,104 +39,167 @@ final class ArchiveReader {
         this.files = files;
     }
 
-    /** Copies at least one entry to the start of destination, and returns the count. */
+    /** Copies entries to the start of destination and returns their count, which is 0 if the first one is in a gap. */
     int readEntries(
-            int pairId, long firstSequence, long lastSequence, long newestSegmentId, MutableDirectBuffer destination)
+            int pairId, long firstSequence, long lastSequence, ArchiveRange range, MutableDirectBuffer destination)
             throws IOException {
-        ArchiveIndex index = readIndex(findSegmentId(pairId, firstSequence, newestSegmentId));
-        PairBlocks pair = index.getPair(pairId);
-        if (firstSequence < pair.firstSequence() || firstSequence > pair.lastSequence()) {
-            throw new IOException("entry is in no archive file: pairId=" + pairId + ", sequence=" + firstSequence);
+        long segmentId = findSegmentId(pairId, firstSequence, range);
+        if (segmentId == 0) {
+            if (range.gaps().isEmpty()) {
+                throw new IOException("entry is in no archive file: pairId=" + pairId + ", sequence=" + firstSequence);
+            }
+            return 0;
         }
-        recentSegmentIdByPairId.put(pairId, index.segmentId());
-        long endSequence = Math.min(lastSequence, pair.lastSequence()) + 1;
-        long sequence = firstSequence;
-        try (DiskFile file = openFile(index.segmentId())) {
+        if (recentSegmentIdByPairId.size() >= MAX_RECENT_PAIR_COUNT) {
+            recentSegmentIdByPairId.clear();
+        }
+        recentSegmentIdByPairId.put(pairId, segmentId);
+        IndexRow row = readRow(segmentId, pairId);
+        int blockEntryCount = readIndex(segmentId).getBlockEntryCount();
+        long endSequence = Math.min(lastSequence, row.lastSequence()) + 1;
+        return files.readArchive(segmentId, file -> {
+            long sequence = firstSequence;
             while (sequence < endSequence) {
-                int entryIndex = (int) (sequence - pair.firstSequence());
-                int skippedCount = entryIndex % index.blockEntryCount();
-                int count = (int) Math.min(endSequence - sequence, index.blockEntryCount() - skippedCount);
-                if (sequence > firstSequence && count < index.blockEntryCount() && endSequence <= pair.lastSequence()) {
+                int entryIndex = (int) (sequence - row.firstSequence());
+                int skippedCount = entryIndex % blockEntryCount;
+                int count = (int) Math.min(endSequence - sequence, blockEntryCount - skippedCount);
+                if (sequence > firstSequence && count < blockEntryCount && endSequence <= row.lastSequence()) {
                     break; // Ending at a block boundary lets a sequential reader decompress each block once.
                 }
-                readBlock(file, index, pair.blocks().get(entryIndex / index.blockEntryCount()));
+                readBlock(file, segmentId, row.blocks().get(entryIndex / blockEntryCount), blockEntryCount);
                 int destinationOffset = (int) (sequence - firstSequence) * ENTRY_LENGTH;
                 destination.putBytes(destinationOffset, rawBlock, skippedCount * ENTRY_LENGTH, count * ENTRY_LENGTH);
                 sequence += count;
             }
-        }
-        return (int) (sequence - firstSequence);
+            return (int) (sequence - firstSequence);
+        });
     }
 
-    ArchiveIndex readIndex(long segmentId) throws IOException {
-        ArchiveIndex index = indexCache.get(segmentId);
-        if (index == null) {
-            try (DiskFile file = openFile(segmentId)) {
-                index = ArchiveIndex.readIndex(files, file, segmentId);
-            }
-            indexCache.put(segmentId, index);
-            if (indexCache.size() > MAX_CACHED_INDEX_COUNT) {
-                indexCache.remove(indexCache.keySet().iterator().next());
-            }
-        }
-        return index;
+    IndexRow readRow(long segmentId, int pairId) throws DamageException {
+        return readIndex(segmentId).readRow(files, pairId);
     }
 
-    /** Forgets what is known about a file that was replaced. */
-    void evictIndex(long segmentId) {
-        indexCache.remove(segmentId);
-    }
-
-    /** Returns a file's state records, which are empty if the file was repaired. */
-    ByteBuffer readStateRecords(long segmentId) throws IOException {
-        Extent state = readIndex(segmentId).state();
-        try (DiskFile file = openFile(segmentId)) {
-            return state.readContent(file, segmentId, JournalFiles.allocateBuffer(state.length()));
-        }
-    }
-
-    /** Verifies every checksum of a file, and returns its index. */
-    ArchiveIndex verifyFile(long segmentId) throws IOException {
-        if (!files.hasArchive(segmentId)) {
-            throw new JournalFiles.DamageException(segmentId, "missing");
-        }
+    /** Visits the row of every log in ascending order of pairId. */
+    void visitRows(long segmentId, RowVisitor visitor) throws IOException {
         ArchiveIndex index = readIndex(segmentId);
-        readStateRecords(segmentId);
-        try (DiskFile file = openFile(segmentId)) {
-            for (PairBlocks pair : index.pairs().values()) {
-                for (Extent block : pair.blocks()) {
+        for (int pageIndex = 0; pageIndex < index.getPageCount(); pageIndex++) {
+            for (IndexRow row : index.readPage(files, pageIndex).decodeRows()) {
+                visitor.visitRow(row);
+            }
+        }
+    }
+
+    List<IndexPage> readPages(long segmentId) throws DamageException {
+        ArchiveIndex index = readIndex(segmentId);
+        List<IndexPage> pages = new ArrayList<>();
+        for (int pageIndex = 0; pageIndex < index.getPageCount(); pageIndex++) {
+            pages.add(index.readPage(files, pageIndex));
+        }
+        return pages;
+    }
+
+    /** Returns false for a file that was copied from the peers. */
+    boolean hasState(long segmentId) throws DamageException {
+        return readIndex(segmentId).getState().length() > 0;
+    }
+
+    /** Loads a file's state into an empty one, which an exception leaves unchanged. */
+    void restoreState(long segmentId, ReplicaState state) throws DamageException {
+        ArchiveIndex index = readIndex(segmentId);
+        ByteBuffer records =
+                files.readArchive(segmentId, file -> index.getState().readContent(file, segmentId));
+        if (index.hasStateInRows()) {
+            state.restoreLogs(readPages(segmentId));
+        }
+        StateRecords.applyRecords(records, state);
+    }
+
+    /** Forgets what is known about a file. */
+    void evictIndex(long segmentId) {
+        ArchiveIndex index = indexCache.remove(segmentId);
+        cachedIndexBytes -= index == null ? 0 : index.estimateHeapBytes();
+    }
+
+    /** Verifies every checksum of a file, and that it continues its predecessor if that is readable. */
+    void verifyFile(long segmentId) throws IOException {
+        if (!files.hasArchive(segmentId)) {
+            throw new DamageException(segmentId, "missing");
+        }
+        files.readArchive(segmentId, file -> {
+            visitRows(segmentId, row -> {
+                for (Extent block : row.blocks()) {
                     readCompressedBlock(file, segmentId, block);
                 }
+            });
+            return readIndex(segmentId).getState().readContent(file, segmentId);
+        });
+        try {
+            if (segmentId == 1 || files.hasArchive(segmentId - 1)) {
+                visitRows(segmentId, row -> verifyContinuity(segmentId, row));
             }
+        } catch (DamageException e) {
+            if (e.getSegmentId() == segmentId) {
+                throw e;
+            }
+        }
+    }
+
+    private void verifyContinuity(long segmentId, IndexRow row) throws DamageException {
+        long expectedSequence =
+                segmentId == 1 ? 1 : readRow(segmentId - 1, row.pairId()).lastSequence() + 1;
+        if (row.firstSequence() != expectedSequence) {
+            throw new DamageException(
+                    segmentId,
+                    "pairId=" + row.pairId() + ", firstSequence=" + row.firstSequence() + ", expectedSequence="
+                            + expectedSequence);
+        }
+    }
+
+    private ArchiveIndex readIndex(long segmentId) throws DamageException {
+        ArchiveIndex index = indexCache.get(segmentId);
+        if (index == null) {
+            index = files.readArchive(segmentId, file -> ArchiveIndex.readIndex(files, file, segmentId));
+            cachedIndexBytes += index.estimateHeapBytes();
+            while (cachedIndexBytes > MAX_CACHED_INDEX_BYTES && !indexCache.isEmpty()) {
+                evictIndex(indexCache.keySet().iterator().next());
+            }
+            indexCache.put(segmentId, index);
         }
         return index;
     }
 
-    /** Returns the first file in which the pair's range ends at or after sequence. */
-    private long findSegmentId(int pairId, long sequence, long newestSegmentId) throws IOException {
+    /** Returns the file that holds the entry, or 0. It opens no file in a gap. */
+    private long findSegmentId(int pairId, long sequence, ArchiveRange range) throws DamageException {
         long low = 1;
-        long high = newestSegmentId;
+        long high = range.newestId();
+        for (ArchiveRange.Gap gap : range.gaps()) {
+            if (sequence < readRow(gap.endId(), pairId).firstSequence()) {
+                high = gap.firstId() - 1;
+                break;
+            }
+            low = gap.endId();
+        }
         // A sequential reader needs the file that it read last, or the next one.
         long recentSegmentId = recentSegmentIdByPairId.get(pairId);
-        for (int probeCount = 0; low < high; probeCount++) {
+        for (int probeCount = 0; low <= high; probeCount++) {
             long guess = recentSegmentId + probeCount;
-            long probe = probeCount < 2 && guess >= low && guess < high ? guess : (low + high) >>> 1;
-            PairBlocks pair = readIndex(probe).getPair(pairId);
-            if (pair.lastSequence() < sequence) {
+            long probe = probeCount < 2 && guess >= low && guess <= high ? guess : (low + high) >>> 1;
+            IndexRow row = readRow(probe, pairId);
+            if (row.lastSequence() < sequence) {
                 low = probe + 1;
-            } else if (pair.firstSequence() <= sequence) {
+            } else if (row.firstSequence() <= sequence) {
                 return probe;
             } else {
                 high = probe - 1;
             }
         }
-        return low;
+        return 0;
     }
 
-    private void readBlock(DiskFile file, ArchiveIndex index, Extent block) throws IOException {
-        readCompressedBlock(file, index.segmentId(), block);
-        if (rawBlock.length < index.blockEntryCount() * ENTRY_LENGTH) {
-            rawBlock = new byte[index.blockEntryCount() * ENTRY_LENGTH];
+    private void readBlock(DiskFile file, long segmentId, Extent block, int blockEntryCount) throws IOException {
+        readCompressedBlock(file, segmentId, block);
+        if (rawBlock.length < blockEntryCount * ENTRY_LENGTH) {
+            rawBlock = new byte[blockEntryCount * ENTRY_LENGTH];
         }
         DECOMPRESSOR.decompress(compressedBlock.array(), 0, block.length(), rawBlock, 0);
     }
@@ -139,9 +209,5 @@ final class ArchiveReader {
             compressedBlock = ByteBuffer.allocate(2 * block.length());
         }
         block.readContent(file, segmentId, compressedBlock);
-    }
-
-    private DiskFile openFile(long segmentId) throws IOException {
-        return files.disk().openFile(JournalFiles.getArchivePath(segmentId));
     }
 }

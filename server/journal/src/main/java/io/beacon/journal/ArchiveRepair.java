@@ -5,16 +5,16 @@ import io.beacon.journal.ArchiveContent.PairEntries;
 import io.beacon.journal.JournalFiles.DamageException;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.RecordQueue;
-import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.JournalCommitNoticeEncoder;
 import io.beacon.runtime.Environment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeSet;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
@@ -24,16 +24,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies archive files in turn, and those that a read found damaged, and rewrites a damaged one from the peers. An
- * archive holds only committed entries, so the replica keeps voting meanwhile; it fails reads, and never denies them.
+ * Verifies archive files in turn, and those that a read found damaged, and writes damaged ones and those of a gap from the
+ * peers' entries. An archive holds only committed entries, so the replica keeps voting meanwhile; it fails reads, and
+ * never denies them. One file is handled at a time. After a failure it goes to the end of the queue.
  */
 final class ArchiveRepair {
-    private record Range(int pairId, long firstSequence, long lastSequence) {}
-
-    /** The file segmentId must be rewritten with these ranges. */
-    private record Plan(long segmentId, List<Range> ranges) {}
-
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveRepair.class);
+    private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Periodic verification finds the files that did not fit. */
+    private static final int MAX_SUSPECT_COUNT = 1024;
 
     private final Environment environment;
     private final JournalFiles files;
@@ -43,12 +44,19 @@ final class ArchiveRepair {
     private final ReplicaLinks peers;
     private final LongConsumer onReplaced;
     private final BackgroundJobs jobs;
-    private final TreeSet<Long> suspectIds = new TreeSet<>();
+    private final Set<Long> suspectIds = new LinkedHashSet<>();
+
+    /** The suspects that failed verification, with the cause. */
+    private final TreeMap<Long, String> damageBySegmentId = new TreeMap<>();
+
     private final MessageBuffer message = new MessageBuffer();
+
+    /** The entries of the file that is being copied. */
+    private final RecordQueue entries;
+
     private @Nullable ReaderChannel readers;
-    private @Nullable Range awaitedRange;
+    private @Nullable Download download;
     private long scrubbedId;
-    private long damagedId;
     private boolean busy;
 
     /** onReplaced receives the segmentId of each rewritten file. */
@@ -67,103 +75,133 @@ final class ArchiveRepair {
         this.group = group;
         this.peers = peers;
         this.onReplaced = onReplaced;
+        entries = new RecordQueue(storage.getState().getPool(), 0);
         jobs = new BackgroundJobs(environment, "journal-repair", settings, () -> false);
-        environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(settings.scrubIntervalMillis()), () -> {
-            if (suspectIds.isEmpty() && storage.getNewestArchiveId() > 0) {
-                scrubbedId = scrubbedId > 1 ? scrubbedId - 1 : storage.getNewestArchiveId();
-                suspectIds.add(scrubbedId);
-            }
-        });
+        environment.scheduleRepeating(
+                TimeUnit.MILLISECONDS.toNanos(settings.scrubIntervalMillis()), this::scrubNextFile);
     }
 
+    /** Returns null if the archive is complete, as far as is known. */
     @Nullable
     String getDegradedReason() {
-        return damagedId == 0
-                ? jobs.getFailureMessage()
-                : JournalFiles.getArchivePath(damagedId) + " is damaged, and not yet rewritten from the peers";
+        if (!damageBySegmentId.isEmpty()) {
+            return "a damaged file is not yet rewritten from the peers: "
+                    + damageBySegmentId.firstEntry().getValue();
+        }
+        long missingFileCount = storage.getArchiveRange().countMissingFiles();
+        return missingFileCount == 0
+                ? null
+                : "copying old entries from the peers: missingFileCount=" + missingFileCount;
     }
 
     void reportDamage(long segmentId) {
-        suspectIds.add(segmentId);
+        if (suspectIds.size() < MAX_SUSPECT_COUNT) {
+            suspectIds.add(segmentId);
+        }
     }
 
     void onTimer() {
-        if (awaitedRange != null) {
-            announceCommit(awaitedRange);
+        if (download != null) {
+            download.onTimer();
         }
+        checkNextFile();
+    }
+
+    private void scrubNextFile() {
+        ArchiveRange range = storage.getArchiveRange();
+        scrubbedId = scrubbedId > 1 ? scrubbedId - 1 : range.newestId();
+        if (range.skipGap(scrubbedId) != scrubbedId) {
+            scrubbedId = range.newestId();
+        }
+        if (scrubbedId > 0) {
+            reportDamage(scrubbedId);
+        }
+    }
+
+    private void checkNextFile() {
+        ArchiveRange range = storage.getArchiveRange();
+        range.gaps().forEach(gap -> suspectIds.add(gap.firstId()));
         if (busy || suspectIds.isEmpty()) {
             return;
         }
         busy = true;
-        long segmentId = suspectIds.first();
-        long newestId = storage.getNewestArchiveId();
-        AtomicReference<@Nullable Plan> result = new AtomicReference<>();
+        long suspectId = suspectIds.iterator().next();
+        boolean missing = range.skipGap(suspectId) != suspectId;
+        AtomicReference<@Nullable String> damage = new AtomicReference<>();
+        AtomicReference<@Nullable RepairPlan> plan = new AtomicReference<>();
         BackgroundJobs.Job job = stepBytes -> {
-            result.set(planRepair(new ArchiveReader(files), segmentId, newestId));
+            damage.set(missing ? null : findDamage(suspectId));
+            if (missing || damage.get() != null) {
+                plan.set(RepairPlan.createPlan(files, suspectId, range));
+            }
             return true;
         };
-        jobs.startJob(job, () -> true, () -> {
-            Plan plan = result.get();
-            damagedId = plan == null ? 0 : segmentId;
-            if (plan == null) {
-                suspectIds.remove(segmentId);
-                busy = false;
-            } else if (plan.segmentId() > newestId) {
-                // A rewritten file has no state records, so it needs an intact successor.
-                storage.requestSegmentClose();
-                busy = false;
-            } else {
-                LOG.error("rewriting a damaged file from the peers: {}", JournalFiles.getArchivePath(plan.segmentId()));
-                new Rewrite(plan).readNextRange();
-            }
+        runJob(suspectId, job, () -> onFileChecked(suspectId, missing, damage.get(), plan.get()));
+    }
+
+    private @Nullable String findDamage(long segmentId) throws IOException {
+        try {
+            new ArchiveReader(files).verifyFile(segmentId);
+            return null;
+        } catch (DamageException e) {
+            return e.getMessage();
+        }
+    }
+
+    private void onFileChecked(long suspectId, boolean missing, @Nullable String damage, @Nullable RepairPlan plan) {
+        if (damage != null) {
+            recordDamage(suspectId, damage);
+        }
+        if (plan != null) {
+            download = new Download(suspectId, plan);
+            download.readNextRange();
+        } else if (missing || damage != null) {
+            // A rewritten file has no state, so it needs an intact successor.
+            storage.requestSegmentClose();
+            postponeFile(suspectId);
+        } else {
+            completeFile(suspectId);
+        }
+    }
+
+    private void recordDamage(long segmentId, String damage) {
+        if (damageBySegmentId.put(segmentId, damage) == null) {
+            LOG.error("rewriting a damaged file from the peers: {}", damage);
+        }
+    }
+
+    private void runJob(long suspectId, BackgroundJobs.Job job, Runnable onComplete) {
+        jobs.attemptJob(job, () -> false, onComplete, failure -> {
+            recordDamage(suspectId, JournalFiles.getArchivePath(suspectId) + ": " + failure);
+            postponeFile(suspectId);
         });
     }
 
-    /** Returns null if the file is intact, and a segmentId above newestId if no later file is readable. */
-    private static @Nullable Plan planRepair(ArchiveReader reader, long suspectId, long newestId) throws IOException {
-        try {
-            reader.verifyFile(suspectId);
-            return null;
-        } catch (DamageException e) {
-            LOG.debug("verification failed: {}", e.getMessage());
-        }
-        // Only the readable indexes around a run of damaged files tell which entries the run held.
-        long segmentId = suspectId;
-        while (segmentId > 1 && findIndex(reader, segmentId - 1) == null) {
-            segmentId--;
-        }
-        ArchiveIndex previous = segmentId > 1 ? reader.readIndex(segmentId - 1) : null;
-        for (long nextId = segmentId + 1; nextId <= newestId; nextId++) {
-            ArchiveIndex next = findIndex(reader, nextId);
-            if (next != null) {
-                List<Range> ranges = new ArrayList<>();
-                for (int pairId : next.pairs().keySet()) {
-                    long previousLast =
-                            previous == null ? 0 : previous.getPair(pairId).lastSequence();
-                    long missingCount = next.getPair(pairId).firstSequence() - 1 - previousLast;
-                    ranges.add(new Range(pairId, previousLast + 1, previousLast + missingCount / (nextId - segmentId)));
-                }
-                return new Plan(segmentId, ranges);
-            }
-        }
-        return new Plan(newestId + 1, List.of());
+    private void postponeFile(long suspectId) {
+        entries.reset(0);
+        suspectIds.remove(suspectId);
+        suspectIds.add(suspectId);
+        environment.schedule(RETRY_DELAY_NANOS, () -> busy = false);
     }
 
-    private static @Nullable ArchiveIndex findIndex(ArchiveReader reader, long segmentId) throws IOException {
-        try {
-            return reader.readIndex(segmentId);
-        } catch (DamageException e) {
-            return null;
+    private void completeFile(long segmentId) {
+        entries.reset(0);
+        suspectIds.remove(segmentId);
+        if (damageBySegmentId.remove(segmentId) != null) {
+            LOG.info("{} is intact again", JournalFiles.getArchivePath(segmentId));
         }
+        busy = false;
+        checkNextFile();
     }
 
     /** A peer serves only entries that it knows to be committed, and this replica may be the only one that knows. */
-    private void announceCommit(Range range) {
+    private void announceCommit(IndexRow range) {
         EpochHistory history = storage.getState().getLog(range.pairId()).getEpochHistory();
+        long sequence = Math.max(range.lastSequence(), history.getFirstSequence());
         message.beginMessage(new JournalCommitNoticeEncoder())
                 .pairId(range.pairId())
-                .sequence(range.lastSequence())
-                .epoch(history.getEpoch(range.lastSequence()));
+                .sequence(sequence)
+                .epoch(history.getEpoch(sequence));
         peers.broadcastMessage(message);
     }
 
@@ -175,54 +213,58 @@ final class ArchiveRepair {
     }
 
     /** Reads the ranges of a plan one after another, then writes the file. */
-    private final class Rewrite implements LogReader.Listener {
-        private final RecordQueue.ChunkPool pool =
-                new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, settings.memoryChunkShift());
-        private final long segmentId;
-        private final ArrayDeque<Range> ranges;
+    private final class Download implements LogReader.Listener {
+        private final long suspectId;
+        private final RepairPlan plan;
         private final List<PairEntries> pairs = new ArrayList<>();
-        private RecordQueue entries = new RecordQueue(pool, 1);
         private @Nullable LogReader reader;
+        private long progressNanos = environment.getMonotonicNanos();
 
-        Rewrite(Plan plan) {
-            segmentId = plan.segmentId();
-            ranges = new ArrayDeque<>(plan.ranges());
+        Download(long suspectId, RepairPlan plan) {
+            this.suspectId = suspectId;
+            this.plan = plan;
         }
 
         @Override
         public void onEntries(long firstSequence, DirectBuffer buffer, int offset, int entryCount) {
-            entries.appendRecords(buffer, offset, entryCount);
-            if (entries.getNextSequence() > ranges.element().lastSequence()) {
+            progressNanos = environment.getMonotonicNanos();
+            IndexRow range = plan.ranges().get(pairs.size());
+            long remainingCount = range.lastSequence() + 1 - firstSequence;
+            entries.appendRecords(buffer, offset, (int) Math.min(entryCount, remainingCount));
+            if (entryCount >= remainingCount) {
                 Objects.requireNonNull(reader).close();
-                completeRange();
+                pairs.add(PairEntries.referenceEntries(
+                        range, entries, entries.getNextSequence() - range.getEntryCount()));
                 readNextRange();
             }
         }
 
-        void readNextRange() {
-            while (!ranges.isEmpty()) {
-                Range range = ranges.element();
-                entries = new RecordQueue(pool, range.firstSequence());
-                if (range.firstSequence() <= range.lastSequence()) {
-                    awaitedRange = range;
-                    reader = getReaders().openReader(range.pairId(), range.firstSequence(), this);
-                    return;
-                }
-                completeRange();
+        void onTimer() {
+            announceCommit(plan.ranges().get(pairs.size()));
+            if (environment.getMonotonicNanos() - progressNanos > PROGRESS_TIMEOUT_NANOS) {
+                Objects.requireNonNull(reader).close();
+                download = null;
+                postponeFile(suspectId);
             }
-            ArchiveContent content = new ArchiveContent(segmentId, pairs, ByteBuffer.allocate(0));
-            jobs.startJob(new ArchiveWriter(files, settings, content), () -> false, () -> {
-                LOG.info("rewrote {}", JournalFiles.getArchivePath(segmentId));
-                onReplaced.accept(segmentId);
-                busy = false;
-            });
         }
 
-        private void completeRange() {
-            awaitedRange = null;
-            Range range = ranges.remove();
-            pairs.add(
-                    PairEntries.referenceEntries(range.pairId(), entries, range.firstSequence(), range.lastSequence()));
+        void readNextRange() {
+            if (pairs.size() < plan.ranges().size()) {
+                IndexRow range = plan.ranges().get(pairs.size());
+                reader = getReaders().openReader(range.pairId(), range.firstSequence(), this);
+                return;
+            }
+            download = null;
+            IndexBuilder indexBuilder = new IndexBuilder();
+            indexBuilder.setPreviousPages(plan.previousPages());
+            ArchiveContent content = new ArchiveContent(plan.segmentId(), pairs, ByteBuffer.allocate(0), indexBuilder);
+            runJob(suspectId, new ArchiveWriter(files, settings, content), () -> {
+                storage.addCopiedArchive(plan.segmentId());
+                onReplaced.accept(plan.segmentId());
+                // If the next file was unreadable only for a while, it may no longer continue this one.
+                suspectIds.add(plan.segmentId() + 1);
+                completeFile(plan.segmentId());
+            });
         }
     }
 }

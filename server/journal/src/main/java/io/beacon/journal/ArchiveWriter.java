@@ -2,14 +2,13 @@ package io.beacon.journal;
 
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
-import io.beacon.journal.ArchiveIndex.Extent;
-import io.beacon.journal.ArchiveIndex.PairBlocks;
 import io.beacon.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.Arrays;
+import java.util.List;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
 import org.agrona.DirectBuffer;
@@ -21,7 +20,11 @@ final class ArchiveWriter implements BackgroundJobs.Job {
     private final JournalFiles files;
     private final JournalSettings settings;
     private final ArchiveContent content;
-    private final Map<Integer, PairBlocks> pairs = new LinkedHashMap<>();
+    private final ArrayDeque<Extent> blocks = new ArrayDeque<>();
+
+    /** The bytes before position that are not written yet. Small logs have small blocks. */
+    private final ByteBuffer pendingBytes = ByteBuffer.allocate(8 << 10);
+
     private final byte[] rawBlock;
     private final byte[] compressedBlock;
     private long position;
@@ -49,6 +52,7 @@ final class ArchiveWriter implements BackgroundJobs.Job {
                 if (complete) {
                     writeStateAndIndex(file);
                 }
+                flushBytes(file);
                 JournalFiles.syncFile(file);
             }
             if (complete) {
@@ -57,12 +61,14 @@ final class ArchiveWriter implements BackgroundJobs.Job {
             }
             return complete;
         } catch (IOException e) {
-            // The next step overwrites the file from its start.
-            pairs.clear();
+            // The next step starts a new file, whose disk blocks may be better.
+            blocks.clear();
+            pendingBytes.clear();
             position = 0;
             pairIndex = 0;
             sliceIndex = 0;
             sliceOffset = 0;
+            files.discardFile(temporaryPath, e);
             throw e;
         }
     }
@@ -72,15 +78,13 @@ final class ArchiveWriter implements BackgroundJobs.Job {
         long stepEnd = position + stepBytes;
         for (; pairIndex < content.pairs().size(); pairIndex++, sliceIndex = 0) {
             ArchiveContent.PairEntries pair = content.pairs().get(pairIndex);
-            PairBlocks written = pairs.computeIfAbsent(
-                    pair.pairId(),
-                    pairId -> new PairBlocks(pair.firstSequence(), pair.lastSequence(), new ArrayList<>()));
+
             while (sliceIndex < pair.slices().size()) {
                 if (position >= stepEnd) {
                     return false;
                 }
                 int length = COMPRESSOR.compress(rawBlock, 0, fillRawBlock(pair), compressedBlock, 0);
-                written.blocks().add(writeExtent(file, ByteBuffer.wrap(compressedBlock, 0, length)));
+                blocks.add(writeExtent(file, ByteBuffer.wrap(compressedBlock, 0, length)));
             }
         }
         return true;
@@ -104,14 +108,42 @@ final class ArchiveWriter implements BackgroundJobs.Job {
 
     private void writeStateAndIndex(DiskFile file) throws IOException {
         Extent state = writeExtent(file, content.stateRecords().duplicate());
-        ArchiveIndex index = new ArchiveIndex(content.segmentId(), settings.blockEntryCount(), state, pairs);
-        writeExtent(file, index.encodeIndex(files.memberIndex(), position));
+        List<ArchiveIndex.PageLocation> pages = new ArrayList<>();
+        for (IndexPage page : content.indexBuilder()
+                .buildPages(content.pairs().stream().map(this::takeBlocks).iterator())) {
+            pages.add(new ArchiveIndex.PageLocation(
+                    page.firstPairId(), writeExtent(file, page.content().duplicate())));
+        }
+        writeExtent(
+                file,
+                ArchiveIndex.encodeDirectory(
+                        files.memberIndex(), content.segmentId(), settings.blockEntryCount(), state, pages, position));
+        flushBytes(file);
         file.truncate(position);
+    }
+
+    private IndexRow takeBlocks(ArchiveContent.PairEntries pair) {
+        int blockEntryCount = settings.blockEntryCount();
+        Extent[] extents = new Extent[(int) ((pair.row().getEntryCount() + blockEntryCount - 1) / blockEntryCount)];
+        Arrays.setAll(extents, index -> blocks.remove());
+        return pair.row().withBlocks(List.of(extents));
+    }
+
+    private void flushBytes(DiskFile file) throws IOException {
+        if (pendingBytes.position() > 0) {
+            file.write(pendingBytes.flip(), position - pendingBytes.limit());
+            pendingBytes.clear();
+        }
     }
 
     private Extent writeExtent(DiskFile file, ByteBuffer bytes) throws IOException {
         Extent extent = Extent.describeContent(position, bytes);
-        file.write(bytes, position);
+        if (bytes.remaining() > pendingBytes.remaining()) {
+            flushBytes(file);
+            file.write(bytes, position);
+        } else {
+            pendingBytes.put(bytes);
+        }
         position += extent.length();
         return extent;
     }

@@ -5,13 +5,14 @@ import io.beacon.runtime.Worker;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs disk work on a worker in small steps with pauses, so that the device never has much of it queued before a
- * write-ahead log sync. A step that fails, for example on a full disk, is repeated until it succeeds.
+ * write-ahead log sync.
  */
 final class BackgroundJobs {
     interface Job {
@@ -51,19 +52,26 @@ final class BackgroundJobs {
         return failureMessage;
     }
 
-    /** While isOverdue holds, the pauses are omitted. */
+    /** Repeats a step that fails, for example on a full disk, until it succeeds. */
     void startJob(Job job, BooleanSupplier isOverdue, Runnable onComplete) {
+        attemptJob(job, isOverdue, onComplete, failure -> {
+            if (failureMessage == null) {
+                LOG.error("{} failed and is retried: {}", name, failure.toString());
+            }
+            failureMessage = failure.toString();
+            environment.schedule(RETRY_NANOS, () -> startJob(job, isOverdue, onComplete));
+        });
+    }
+
+    /** Runs the steps until one fails. While isOverdue holds, the pauses are omitted. */
+    void attemptJob(Job job, BooleanSupplier isOverdue, Runnable onComplete, Consumer<IOException> onFailure) {
         boolean[] complete = {false};
         int stepBytes = needsLargeSteps.getAsBoolean() ? LARGE_STEP_FACTOR * pacedStepBytes : pacedStepBytes;
         worker.submit(() -> complete[0] = job.runStep(stepBytes), failure -> {
-            Runnable nextStep = () -> startJob(job, isOverdue, onComplete);
+            Runnable nextStep = () -> attemptJob(job, isOverdue, onComplete, onFailure);
             if (failure != null) {
                 JournalFiles.stopOnSyncFailure(failure);
-                if (failureMessage == null) {
-                    LOG.error("{} failed and is retried: {}", name, failure.toString());
-                }
-                failureMessage = failure.toString();
-                environment.schedule(RETRY_NANOS, nextStep);
+                onFailure.accept(failure);
                 return;
             }
             failureMessage = null;

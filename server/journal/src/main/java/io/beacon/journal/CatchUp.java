@@ -1,5 +1,6 @@
 package io.beacon.journal;
 
+import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.JournalReadEncoder;
@@ -125,7 +126,9 @@ final class CatchUp {
             return;
         }
         long previousSequence = result.firstSequence() - 1;
-        if (copy.log.holdsEntry(previousSequence, result.previousEpoch())) {
+        // The peer may have forgotten the epoch of a committed entry.
+        if ((result.previousEpoch() == Epochs.NONE && previousSequence <= copy.log.getCommittedSequence())
+                || copy.log.holdsEntry(previousSequence, result.previousEpoch())) {
             storage.storeEntries(copy.log, previousSequence, entries, offset, entryCount, result.committedSequence());
             copy.matchSequence = previousSequence + entryCount;
             copy.failureCount = 0;

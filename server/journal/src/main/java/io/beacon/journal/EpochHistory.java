@@ -6,13 +6,21 @@ import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.LongArrayList;
 
-/** Where each epoch of a log starts. An entry belongs to the last EPOCH_START at or before it. */
+/**
+ * Where the recent epochs of a log start. An entry belongs to the last EPOCH_START at or before it. The epochs of the
+ * entries before the first known one are forgotten.
+ */
 final class EpochHistory {
-    private final LongArrayList startSequences = new LongArrayList();
-    private final LongArrayList epochs = new LongArrayList();
+    private static final long[] NO_EPOCHS = {};
+
+    /** The start sequence and then the epoch, for each epoch. A replica has up to 700,000 of these arrays. */
+    private long[] values = NO_EPOCHS;
+
+    private int epochCount;
 
     static boolean isEpochStart(DirectBuffer entries, int offset) {
         return entries.getByte(offset + EpochEntryDecoder.entryTypeEncodingOffset()) == EntryType.EPOCH_START.value();
@@ -25,37 +33,41 @@ final class EpochHistory {
                 : previousEpoch;
     }
 
-    long getStartSequenceAt(int index) {
-        return startSequences.getLong(index);
+    /** Returns the first entry whose epoch is known, or 0. */
+    long getFirstSequence() {
+        return epochCount == 0 ? 0 : values[0];
     }
 
-    long getEpochAt(int index) {
-        return epochs.getLong(index);
-    }
-
-    /** Returns how many epochs start at or before sequence. */
-    int countEpochsUpTo(long sequence) {
-        int count = epochs.size();
-        while (count > 0 && startSequences.getLong(count - 1) > sequence) {
-            count--;
-        }
-        return count;
-    }
-
+    /** Returns Epochs.NONE for an entry before {@link #getFirstSequence}. */
     long getEpoch(long sequence) {
         int count = countEpochsUpTo(sequence);
-        return count == 0 ? Epochs.NONE : epochs.getLong(count - 1);
+        return count == 0 ? Epochs.NONE : values[2 * count - 1];
     }
 
     /** Returns the last sequence of the epoch that contains sequence, or limitSequence if that is lower. */
     long getEpochEnd(long sequence, long limitSequence) {
         int count = countEpochsUpTo(sequence);
-        return count == epochs.size() ? limitSequence : Math.min(limitSequence, startSequences.getLong(count) - 1);
+        return count == epochCount ? limitSequence : Math.min(limitSequence, values[2 * count] - 1);
     }
 
     void addEpoch(long startSequence, long epoch) {
-        startSequences.addLong(startSequence);
-        epochs.addLong(epoch);
+        if (2 * epochCount == values.length) {
+            values = Arrays.copyOf(values, Math.max(2, 2 * values.length));
+        }
+        values[2 * epochCount] = startSequence;
+        values[2 * epochCount++ + 1] = epoch;
+    }
+
+    /** Forgets all but the last retainedCount epochs that start at or before sequence, and returns those. */
+    List<LogPosition> trimEpochs(long sequence, int retainedCount) {
+        int count = countEpochsUpTo(sequence);
+        if (count > retainedCount) {
+            values = Arrays.copyOfRange(values, 2 * (count - retainedCount), 2 * epochCount);
+            epochCount = values.length / 2;
+        }
+        LogPosition[] starts = new LogPosition[Math.min(count, retainedCount)];
+        Arrays.setAll(starts, index -> new LogPosition(values[2 * index], values[2 * index + 1]));
+        return List.of(starts);
     }
 
     /** Records the EPOCH_START entries among entries that extend the log. */
@@ -68,9 +80,14 @@ final class EpochHistory {
     }
 
     void removeFrom(long sequence) {
-        for (int index = epochs.size() - 1; index >= 0 && startSequences.getLong(index) >= sequence; index--) {
-            startSequences.removeAt(index);
-            epochs.removeAt(index);
+        epochCount = countEpochsUpTo(sequence - 1);
+    }
+
+    private int countEpochsUpTo(long sequence) {
+        int count = epochCount;
+        while (count > 0 && values[2 * count - 2] > sequence) {
+            count--;
         }
+        return count;
     }
 }

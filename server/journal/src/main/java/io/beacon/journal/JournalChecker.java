@@ -5,8 +5,6 @@ import io.beacon.runtime.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** Verifies every checksum and the continuity of a stopped replica's files, without changing them. */
 public final class JournalChecker {
@@ -37,9 +35,9 @@ public final class JournalChecker {
     private Report createReport() throws IOException {
         List<Long> segmentIds = files.listSegmentIds();
         long newestArchiveId = files.findNewestArchiveId(segmentIds.isEmpty() ? 0 : segmentIds.get(0));
-        checkArchives(newestArchiveId);
+        checkArchives(files.readArchiveRange(newestArchiveId));
         if (stateArchiveId > 0) {
-            StateRecords.applyRecords(reader.readStateRecords(stateArchiveId), state);
+            reader.restoreState(stateArchiveId, state);
         }
         checkSegments(segmentIds);
         if (segmentIds.isEmpty()) {
@@ -48,46 +46,33 @@ public final class JournalChecker {
         if (files.isMarkedIncomplete()) {
             problems.add("the replica has not caught up since it found its disk empty or damaged");
         }
-        Map<Integer, PairSummary> pairs = new TreeMap<>();
-        for (PairLog log : state.getLogs()) {
-            pairs.put(
+        List<PairSummary> pairs = new ArrayList<>();
+        for (PairLog log : state.listLogs(Integer.MIN_VALUE, Integer.MAX_VALUE)) {
+            pairs.add(new PairSummary(
                     log.getPairId(),
-                    new PairSummary(
-                            log.getPairId(),
-                            log.getLastSequence(),
-                            log.getCommittedSequence(),
-                            log.getLastEpoch(),
-                            log.getPromise().epoch()));
+                    log.getLastSequence(),
+                    log.getCommittedSequence(),
+                    log.getLastEpoch(),
+                    log.getPromise().epoch()));
         }
-        return new Report(newestArchiveId, segmentIds.size(), List.copyOf(pairs.values()), problems);
+        return new Report(newestArchiveId, segmentIds.size(), pairs, problems);
     }
 
-    private void checkArchives(long newestArchiveId) throws IOException {
-        ArchiveIndex previous = null;
-        for (long segmentId = 1; segmentId <= newestArchiveId; segmentId++) {
+    private void checkArchives(ArchiveRange range) throws IOException {
+        for (long segmentId = range.skipGap(1);
+                segmentId <= range.newestId();
+                segmentId = range.skipGap(segmentId + 1)) {
             try {
-                ArchiveIndex index = reader.verifyFile(segmentId);
-                if (previous != null || segmentId == 1) {
-                    checkContinuity(previous == null ? Map.of() : previous.pairs(), index);
-                }
-                stateArchiveId = index.state().length() > 0 ? segmentId : stateArchiveId;
-                previous = index;
+                reader.verifyFile(segmentId);
+                stateArchiveId = reader.hasState(segmentId) ? segmentId : stateArchiveId;
             } catch (DamageException e) {
                 problems.add(String.valueOf(e.getMessage()));
-                previous = null;
             }
         }
-    }
-
-    private void checkContinuity(Map<Integer, ArchiveIndex.PairBlocks> previousPairs, ArchiveIndex index) {
-        index.pairs().forEach((pairId, pair) -> {
-            ArchiveIndex.PairBlocks previous = previousPairs.get(pairId);
-            long expectedSequence = previous == null ? 1 : previous.lastSequence() + 1;
-            if (pair.firstSequence() != expectedSequence) {
-                problems.add(JournalFiles.getArchivePath(index.segmentId()) + ": pairId=" + pairId + ", firstSequence="
-                        + pair.firstSequence() + ", expectedSequence=" + expectedSequence);
-            }
-        });
+        if (!range.gaps().isEmpty()) {
+            problems.add(
+                    "old entries are not yet copied from the peers: missingFileCount=" + range.countMissingFiles());
+        }
     }
 
     private void checkSegments(List<Long> segmentIds) throws IOException {

@@ -8,7 +8,7 @@ import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.runtime.Environment;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -18,11 +18,17 @@ import org.agrona.DirectBuffer;
 
 /** Writes and reads the logs of one journal group. Create one per environment and group; it keeps its links open. */
 public final class JournalClient {
+    /** The logs from this identifier on belong to sessions, and a replica limits their number. */
+    public static final int FIRST_SESSION_LOG_ID = 1 << 30;
+
+    /** The replicas reject a second use of any SEAL. Remembering the recent ones reports the caller's defect. */
+    private static final int MAX_USED_SEAL_COUNT = 4096;
+
     private record Seal(int pairId, long epoch) {}
 
     private final WriterChannel writers;
     private final ReaderChannel readers;
-    private final Set<Seal> usedSeals = new HashSet<>();
+    private final Set<Seal> usedSeals = new LinkedHashSet<>();
 
     public JournalClient(Environment environment, Catalog catalog, int group) {
         this(environment, catalog, group, JournalClientSettings.createDefault());
@@ -99,6 +105,9 @@ public final class JournalClient {
                     "SEAL was already used: pairId=" + pairId + ", epoch=" + Epochs.formatEpoch(epoch));
         }
 
+        if (usedSeals.size() > MAX_USED_SEAL_COUNT) {
+            usedSeals.remove(usedSeals.iterator().next());
+        }
         Promise promise = writers.createPromise(epoch, partitionId, incarnation);
         LogPosition base = new LogPosition(previousSequence, previousEpoch);
         EpochWriter writer = new EpochWriter(writers, pairId, promise, base, previousSequence, listener);

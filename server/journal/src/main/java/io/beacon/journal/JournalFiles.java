@@ -11,17 +11,26 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** The names of a replica's files, and the operations that all of them share. Usable from any thread. */
 record JournalFiles(Disk disk, int memberIndex) {
-    /** An archive file's content fails a check. */
+    interface ArchiveRead<T> {
+        T readFile(DiskFile file) throws IOException;
+    }
+
+    /** An archive file's content fails a check or, if there is a cause, cannot be read. */
     static final class DamageException extends IOException {
         private static final long serialVersionUID = 1;
 
         private final long segmentId;
 
         DamageException(long segmentId, String problem) {
-            super(getArchivePath(segmentId) + ": " + problem);
+            this(segmentId, problem, null);
+        }
+
+        DamageException(long segmentId, String problem, @Nullable IOException cause) {
+            super(getArchivePath(segmentId) + ": " + problem, cause);
             this.segmentId = segmentId;
         }
 
@@ -39,7 +48,6 @@ record JournalFiles(Disk disk, int memberIndex) {
         }
     }
 
-    static final int FORMAT_VERSION = 1;
     static final String WAL_DIRECTORY = "journal/wal";
     static final String SEGMENT_SUFFIX = ".wal";
     static final String ARCHIVE_SUFFIX = ".lz4";
@@ -47,6 +55,7 @@ record JournalFiles(Disk disk, int memberIndex) {
     private static final String INCOMPLETE_MARKER_NAME = "incomplete";
 
     static final String INCOMPLETE_MARKER_PATH = WAL_DIRECTORY + "/" + INCOMPLETE_MARKER_NAME;
+    private static final String GAP_SUFFIX = ".gap";
     private static final int FILES_PER_DIRECTORY = 1000;
 
     static String getSegmentPath(long segmentId) {
@@ -103,10 +112,62 @@ record JournalFiles(Disk disk, int memberIndex) {
     }
 
     /** Stops the node rather than use or discard a file of another member or format version. */
-    void requireCompatibleFile(String path, int version, int fileMemberIndex) {
-        if (version != FORMAT_VERSION || fileMemberIndex != memberIndex) {
+    void requireCompatibleFile(String path, int version, int maxVersion, int fileMemberIndex) {
+        if (version < 1 || version > maxVersion || fileMemberIndex != memberIndex) {
             throw new IllegalStateException(path + " has formatVersion=" + version + ", memberIndex=" + fileMemberIndex
-                    + "; expected formatVersion=" + FORMAT_VERSION + ", memberIndex=" + memberIndex);
+                    + "; expected formatVersion=" + maxVersion + " or lower, memberIndex=" + memberIndex);
+        }
+    }
+
+    /** Opens an archive file for one read, and attributes any I/O error to that file. */
+    <T> T readArchive(long segmentId, ArchiveRead<T> read) throws DamageException {
+        try (DiskFile file = disk.openFile(getArchivePath(segmentId))) {
+            return read.readFile(file);
+        } catch (DamageException e) {
+            throw e;
+        } catch (IOException e) {
+            throw new DamageException(segmentId, e.toString(), e);
+        }
+    }
+
+    /** Deletes a file whose write failed, if the disk permits. */
+    void discardFile(String path, IOException failure) {
+        try {
+            disk.deleteFile(path);
+        } catch (IOException e) {
+            failure.addSuppressed(e);
+        }
+    }
+
+    /** Records a gap before the file at its end is written. No directory stays empty, as that ends a search. */
+    void markGap(ArchiveRange.Gap gap) throws IOException {
+        for (long id = gap.firstId();
+                id / FILES_PER_DIRECTORY < gap.endId() / FILES_PER_DIRECTORY;
+                id += FILES_PER_DIRECTORY) {
+            disk.openFile(getArchiveDirectory(id) + "/reserved").close();
+            syncDirectory(getArchiveDirectory(id));
+        }
+        disk.openFile(getGapMarkerPath(gap.endId())).close();
+        syncDirectory(WAL_DIRECTORY);
+    }
+
+    /** Returns the gaps that remain. A gap is filled from its start. */
+    ArchiveRange readArchiveRange(long newestId) throws IOException {
+        List<ArchiveRange.Gap> gaps = new ArrayList<>();
+        for (long endId : listIds(WAL_DIRECTORY, GAP_SUFFIX)) {
+            long firstId = findArchiveIdBefore(endId) + 1;
+            if (firstId < endId && endId <= newestId) {
+                gaps.add(new ArchiveRange.Gap(firstId, endId));
+            }
+        }
+        return new ArchiveRange(newestId, gaps);
+    }
+
+    void deleteUnusedGapMarkers(ArchiveRange range) throws IOException {
+        for (long endId : listIds(WAL_DIRECTORY, GAP_SUFFIX)) {
+            if (range.skipGap(endId - 1) != endId) {
+                disk.deleteFile(getGapMarkerPath(endId));
+            }
         }
     }
 
@@ -128,17 +189,27 @@ record JournalFiles(Disk disk, int memberIndex) {
     /** Returns the identifier of the newest archive file, or 0. The search starts at that of a recent segment. */
     long findNewestArchiveId(long recentSegmentId) throws IOException {
         long start = recentSegmentId - recentSegmentId % FILES_PER_DIRECTORY;
-        while (!listIds(getArchiveDirectory(start + FILES_PER_DIRECTORY), ARCHIVE_SUFFIX)
-                .isEmpty()) {
+        while (!disk.listFiles(getArchiveDirectory(start + FILES_PER_DIRECTORY)).isEmpty()) {
             start += FILES_PER_DIRECTORY;
         }
-        for (; start >= 0; start -= FILES_PER_DIRECTORY) {
-            List<Long> ids = listIds(getArchiveDirectory(start), ARCHIVE_SUFFIX);
-            if (!ids.isEmpty()) {
-                return ids.get(ids.size() - 1);
+        return findArchiveIdBefore(start + FILES_PER_DIRECTORY);
+    }
+
+    /** Returns the highest identifier of an archive file below endId, or 0. */
+    long findArchiveIdBefore(long endId) throws IOException {
+        for (long start = endId - 1; start >= 0; start -= FILES_PER_DIRECTORY) {
+            long highestId = listIds(getArchiveDirectory(start), ARCHIVE_SUFFIX).stream()
+                    .filter(id -> id < endId)
+                    .reduce(0L, Math::max);
+            if (highestId > 0) {
+                return highestId;
             }
         }
         return 0;
+    }
+
+    private static String getGapMarkerPath(long endId) {
+        return String.format(Locale.ROOT, "%s/%012d%s", WAL_DIRECTORY, endId, GAP_SUFFIX);
     }
 
     private List<Long> listIds(String directory, String suffix) throws IOException {

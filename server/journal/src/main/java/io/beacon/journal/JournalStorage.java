@@ -9,6 +9,7 @@ import io.beacon.runtime.MetricSink;
 import io.beacon.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
@@ -21,7 +22,13 @@ import org.slf4j.LoggerFactory;
  * open batch; one batch at a time is written and synced. A full segment is closed and replaced by an archive file.
  */
 final class JournalStorage {
-    private record ClosedSegment(ArchiveContent content, long writtenBytes) {}
+    private record ClosedSegment(ArchiveContent content, long chargedBytes) {}
+
+    /** The heap that a changed log takes until its segment is archived. It counts toward maxUnarchivedBytes. */
+    private static final long CHANGED_LOG_BYTES = 512;
+
+    /** A segment with this many changed logs is closed early. */
+    private static final int MAX_CHANGED_LOG_COUNT = 100_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(JournalStorage.class);
 
@@ -54,13 +61,14 @@ final class JournalStorage {
     private @Nullable Segment nextSegment;
     private boolean writing;
     private boolean closeRequested;
+    private boolean skipping;
     private boolean incomplete;
     private @Nullable String writeFailureMessage;
     private long closedBytes;
     private long syncCount;
     private long syncStartNanos;
     private long totalSyncNanos;
-    private long newestArchiveId;
+    private ArchiveRange archiveRange;
 
     /** onDurable runs when the batch of the last {@link #writeBatch} call is durable. */
     JournalStorage(
@@ -74,7 +82,7 @@ final class JournalStorage {
         this.settings = settings;
         this.onDurable = onDurable;
         state = loaded.state();
-        newestArchiveId = loaded.newestArchiveId();
+        archiveRange = loaded.archiveRange();
         incomplete = loaded.incomplete();
         openBatch = StateRecords.createBatch(settings.maxBatchBytes());
         sealedBatch = StateRecords.createBatch(settings.maxBatchBytes());
@@ -84,7 +92,7 @@ final class JournalStorage {
         walWorker = environment.createWorker("journal-wal");
         archiveJobs = new BackgroundJobs(environment, "journal-archive", settings, this::isNearLimit);
         preparer = new SegmentPreparer(
-                environment, files, settings, newestArchiveId + 1, () -> segment == null || isNearLimit());
+                environment, files, settings, archiveRange.newestId() + 1, () -> segment == null || isNearLimit());
         loaded.reusableSegmentIds().forEach(preparer::releaseSegment);
         preparer.prepareSegment(() -> true, this::activateSegment);
     }
@@ -100,8 +108,58 @@ final class JournalStorage {
         return state;
     }
 
-    long getNewestArchiveId() {
-        return newestArchiveId;
+    ArchiveRange getArchiveRange() {
+        return archiveRange;
+    }
+
+    /** Returns whether logs have skipped entries for which {@link #getArchiveRange} has no gap yet. */
+    boolean isSkipping() {
+        return skipping;
+    }
+
+    void addCopiedArchive(long segmentId) {
+        archiveRange = archiveRange.withFile(segmentId);
+    }
+
+    /**
+     * Advances logs past entries that are copied later, unless they are few. One archive file makes that durable, and a gap
+     * of identifiers before it reserves the files for those entries. Returns false if the caller has to try again.
+     */
+    boolean trySkipHistory(SkippedHistory history, Runnable onComplete) {
+        long fileCount = history.computeWeight() * ENTRY_LENGTH / settings.segmentBytes();
+        if (fileCount == 0) {
+            onComplete.run();
+            return true;
+        }
+        if (writing || segment == null || nextSegment == null || !closedSegments.isEmpty()) {
+            return false;
+        }
+        List<Segment> replacedSegments = List.of(segment, nextSegment);
+        ArchiveRange.Gap gap = new ArchiveRange.Gap(segment.getSegmentId(), nextSegment.getSegmentId() + fileCount);
+        segment = null;
+        nextSegment = null;
+        skipping = true;
+        history.advanceLogs();
+        openBatch.clearRecords();
+        ArchiveContent content = state.captureArchiveContent(gap.endId());
+        ArchiveWriter writer = new ArchiveWriter(files, settings, content);
+        BackgroundJobs.Job job = stepBytes -> {
+            for (Segment replaced : replacedSegments) {
+                replaced.closeFile();
+            }
+            files.markGap(gap);
+            return writer.runStep(Integer.MAX_VALUE);
+        };
+        archiveJobs.startJob(job, () -> true, () -> {
+            skipping = false;
+            archiveRange = archiveRange.withFile(gap.endId());
+            state.releaseArchivedEntries(content);
+            replacedSegments.forEach(replaced -> preparer.releaseSegment(replaced.getSegmentId()));
+            preparer.setNextSegmentId(gap.endId() + 1);
+            preparer.prepareSegment(() -> true, this::activateSegment);
+            onComplete.run();
+        });
+        return true;
     }
 
     /** Returns whether the disk was found empty or damaged, and has not caught up since. */
@@ -229,7 +287,8 @@ final class JournalStorage {
 
     /** Until its successor is prepared, a full segment grows instead of delaying appends. */
     private boolean shouldCloseSegment() {
-        return nextSegment != null && (closeRequested || isSegmentFilledTo(15));
+        return nextSegment != null
+                && (closeRequested || isSegmentFilledTo(state.countChangedLogs() < MAX_CHANGED_LOG_COUNT ? 15 : 4));
     }
 
     private boolean isNearLimit() {
@@ -260,8 +319,10 @@ final class JournalStorage {
         totalSyncNanos += environment.getMonotonicNanos() - syncStartNanos;
         position += sealedBatch.getBuffer().position();
         if (closingContent != null) {
-            closedSegments.add(new ClosedSegment(closingContent, position));
-            closedBytes += position;
+            long chargedBytes =
+                    position + CHANGED_LOG_BYTES * closingContent.pairs().size();
+            closedSegments.add(new ClosedSegment(closingContent, chargedBytes));
+            closedBytes += chargedBytes;
             closingContent = null;
             activateSegment(Objects.requireNonNull(nextSegment));
             if (closedSegments.size() == 1) {
@@ -283,10 +344,10 @@ final class JournalStorage {
         ArchiveWriter writer = new ArchiveWriter(files, settings, closed.content());
         archiveJobs.startJob(writer, () -> closedSegments.size() > 1 || !hasCapacity(), () -> {
             closedSegments.remove();
-            closedBytes -= closed.writtenBytes();
-            newestArchiveId = closed.content().segmentId();
+            closedBytes -= closed.chargedBytes();
+            archiveRange = archiveRange.withFile(closed.content().segmentId());
             state.releaseArchivedEntries(closed.content());
-            preparer.releaseSegment(newestArchiveId);
+            preparer.releaseSegment(closed.content().segmentId());
             if (!closedSegments.isEmpty()) {
                 archiveOldestSegment();
             }

@@ -35,6 +35,7 @@ final class ReadServer {
     private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_QUEUED_READ_COUNT = 4096;
     private static final long MAX_CONNECTION_QUEUE_BYTES = 16 << 20;
+    private static final long MAX_TOTAL_QUEUE_BYTES = 256 << 20;
 
     private final Environment environment;
     private final JournalStorage storage;
@@ -54,7 +55,9 @@ final class ReadServer {
     /** The first one is running on the worker. */
     private final ArrayDeque<Read> archiveReads = new ArrayDeque<>();
 
-    /**  onDamagedArchive receives the segmentId of a damaged file. */
+    private int connectionCount;
+
+    /** onDamagedArchive receives the segmentId of a damaged file. */
     ReadServer(
             Environment environment,
             JournalStorage storage,
@@ -71,6 +74,14 @@ final class ReadServer {
         readEntryCount = settings.readEntryCount();
     }
 
+    void onConnectionOpened() {
+        connectionCount++;
+    }
+
+    void onConnectionClosed() {
+        connectionCount--;
+    }
+
     void onRead(Connection connection, JournalReadDecoder request) {
         PairLog log = storage.getState().getLog(request.pairId());
         Read read = new Read(
@@ -81,8 +92,9 @@ final class ReadServer {
                 Math.min(request.maxEntryCount(), readEntryCount),
                 environment.getMonotonicNanos());
         if (read.firstSequence() < 1
+                || storage.isSkipping()
                 || waitingReads.size() + archiveReads.size() >= MAX_QUEUED_READ_COUNT
-                || connection.getQueuedBytes() > MAX_CONNECTION_QUEUE_BYTES
+                || isCongested(connection)
                 || !log.holdsEntry(request.targetSequence(), request.targetEpoch())) {
             sendResult(read, memoryEntries, 0, BooleanType.TRUE);
         } else if (request.targetSequence() > 0) {
@@ -115,6 +127,11 @@ final class ReadServer {
         archiveWorker.submit(() -> archiveReader.evictIndex(segmentId), failure -> {});
     }
 
+    private boolean isCongested(Connection connection) {
+        return connection.getQueuedBytes()
+                > Math.min(MAX_CONNECTION_QUEUE_BYTES, MAX_TOTAL_QUEUE_BYTES / Math.max(1, connectionCount));
+    }
+
     private static boolean isCommitted(Read read) {
         return read.firstSequence() <= read.log().getCommittedSequence();
     }
@@ -125,8 +142,9 @@ final class ReadServer {
 
     private void serveRead(Read read, long limitSequence) {
         int entryCount = (int) Math.max(0, Math.min(read.maxEntryCount(), limitSequence - read.firstSequence() + 1));
-        if (entryCount > 0
-                && read.firstSequence() < read.log().getMemoryEntries().getFirstSequence()) {
+        if (entryCount == 0) {
+            sendResult(read, memoryEntries, 0, BooleanType.FALSE);
+        } else if (read.firstSequence() <= read.log().getArchivedSequence()) {
             archiveReads.add(new Read(
                     read.connection(),
                     read.requestId(),
@@ -141,7 +159,7 @@ final class ReadServer {
             read.log()
                     .getMemoryEntries()
                     .copyRecords(read.firstSequence(), read.firstSequence() + entryCount - 1, memoryEntries);
-            sendResult(read, memoryEntries, entryCount, BooleanType.FALSE);
+            sendEntries(read, memoryEntries, entryCount);
         }
     }
 
@@ -149,27 +167,29 @@ final class ReadServer {
         Read read = archiveReads.element();
         int pairId = read.log().getPairId();
         long lastSequence = read.firstSequence() + read.maxEntryCount() - 1;
-        long newestArchiveId = storage.getNewestArchiveId();
+        ArchiveRange range = storage.getArchiveRange();
         int[] entryCount = {0};
         archiveWorker.submit(
-                () -> entryCount[0] = archiveReader.readEntries(
-                        pairId, read.firstSequence(), lastSequence, newestArchiveId, archiveEntries),
+                () -> entryCount[0] =
+                        archiveReader.readEntries(pairId, read.firstSequence(), lastSequence, range, archiveEntries),
                 failure -> {
                     if (failure instanceof DamageException damage) {
                         onDamagedArchive.accept(damage.getSegmentId());
                     } else if (failure != null) {
                         LOG.error("archive read failed: pairId={}, cause={}", pairId, failure.toString());
                     }
-                    sendResult(
-                            read,
-                            archiveEntries,
-                            entryCount[0],
-                            failure == null ? BooleanType.FALSE : BooleanType.TRUE);
+                    sendEntries(read, archiveEntries, entryCount[0]);
                     archiveReads.remove();
                     if (!archiveReads.isEmpty()) {
                         startArchiveRead();
                     }
                 });
+    }
+
+    /** The connection's queue may have grown while the read waited. */
+    private void sendEntries(Read read, DirectBuffer entries, int entryCount) {
+        boolean failed = entryCount == 0 || isCongested(read.connection());
+        sendResult(read, entries, failed ? 0 : entryCount, failed ? BooleanType.TRUE : BooleanType.FALSE);
     }
 
     private void sendResult(Read read, DirectBuffer entries, int entryCount, BooleanType failed) {

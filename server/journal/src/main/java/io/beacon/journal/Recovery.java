@@ -3,27 +3,33 @@ package io.beacon.journal;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.MessageBuffer;
-import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.JournalRecoverDecoder;
 import io.beacon.protocol.codec.JournalRecoverEncoder;
 import io.beacon.protocol.codec.JournalRecoveryStateDecoder;
-import io.beacon.protocol.codec.JournalRecoveryStateEncoder;
 import io.beacon.runtime.Connection;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Turns a started replica, whose disk may be old, from a learner into a voter. It also answers the peers' recoveries,
- * in every phase, so that three restarted replicas recover together.
+ * in every phase, so that three restarted replicas recover together. The logs are compared one page at a time.
  */
 final class Recovery {
     private enum Phase {
-        /** Learns the highest incarnation number that the peers know for this replica. */
+        /** Learns the highest incarnation number that the peers know for this replica, and what both have archived. */
         QUERYING,
+        /** Waits until the storage can skip the entries that both peers have archived. */
+        AWAITING_STORAGE,
+        /** Waits until that is durable. */
+        SKIPPING,
         /** No peer knows one, so this replica has never voted. It records that its empty disk has lost nothing. */
         INITIALIZING,
         /** Registers a higher incarnation number, and adopts the highest promise and log of all three replicas. */
@@ -33,16 +39,13 @@ final class Recovery {
         RECOVERED
     }
 
-    private record PairSummary(int pairId, Promise promise, LogPosition end) {}
-
     private static final class Peer {
         private final Member member;
         private boolean lost;
         private boolean requestOutstanding;
-        /** Whether the peer's disk was empty or damaged, according to its newest answer. */
-        private boolean incomplete;
+
         /** The newest answer in the current phase. */
-        private @Nullable List<PairSummary> answer;
+        private @Nullable RecoveryPage answer;
 
         Peer(Member member) {
             this.member = member;
@@ -65,7 +68,17 @@ final class Recovery {
     private final MessageBuffer message = new MessageBuffer();
     private Phase phase = Phase.QUERYING;
     private long incarnation;
-    private int copyingPairCount;
+
+    /** Whether the peers have answered, but their state does not permit a vote. */
+    private boolean blocked;
+
+    private final int pageLogCount;
+    private final Set<Integer> copyingPairIds = new LinkedHashSet<>();
+    private SkippedHistory skippedHistory = new SkippedHistory();
+
+    // The logs of the current page.
+    private int firstPairId = Integer.MIN_VALUE;
+    private int lastPairId;
 
     Recovery(
             Member self,
@@ -73,7 +86,9 @@ final class Recovery {
             JournalStorage storage,
             DurableReplies replies,
             ReplicaLinks links,
-            CatchUp catchUp) {
+            CatchUp catchUp,
+            int pageLogCount) {
+        this.pageLogCount = pageLogCount;
         this.self = self;
         this.storage = storage;
         this.replies = replies;
@@ -98,12 +113,15 @@ final class Recovery {
                     + " were both empty or damaged, so committed entries may be lost; restore one of them, or see"
                     + " `beacon journal declare-lost --accept-data-loss`";
         }
+        if (needsSkippedHistory()) {
+            return "learner: copying old entries, because a peer's archive is not intact either";
+        }
         List<String> awaitedNames = peers.stream()
                 .filter(Peer::isAwaited)
                 .map(peer -> peer.member.getName())
                 .toList();
         return awaitedNames.isEmpty()
-                ? "learner: copying " + copyingPairCount + " logs from the peers"
+                ? "learner: copying " + copyingPairIds.size() + " logs from the peers"
                 : "learner: waiting for " + String.join(" and ", awaitedNames)
                         + "; if a replica cannot return, see `beacon journal declare-lost`";
     }
@@ -139,29 +157,18 @@ final class Recovery {
     }
 
     void onTimer() {
+        if (phase == Phase.AWAITING_STORAGE) {
+            skipHistory();
+        }
         sendRequests();
     }
 
     /** Answers a peer's request, whose vector the caller has merged. */
-    void answerPeer(Connection connection, long requestVector) {
-        long vector = storage.getState().getIncarnationVector();
-        List<PairLog> logs = storage.getState().getLogs();
-        MessageBuffer answer = new MessageBuffer();
-        JournalRecoveryStateEncoder.PairsEncoder pairs = answer.beginMessage(new JournalRecoveryStateEncoder())
-                .requestVector(requestVector)
-                .incarnationVector(vector)
-                .incomplete(storage.isIncomplete() ? BooleanType.TRUE : BooleanType.FALSE)
-                .pairsCount(logs.size());
-        for (PairLog log : logs) {
-            pairs.next()
-                    .pairId(log.getPairId())
-                    .partitionId(log.getPromise().partitionId())
-                    .promisedEpoch(log.getPromise().epoch())
-                    .ownerId(log.getPromise().ownerId())
-                    .lastSequence(log.getLastSequence())
-                    .lastEpoch(log.getLastEpoch());
-        }
-        replies.runWhenDurable(() -> connection.send(answer.getBuffer(), answer.getLength()));
+    void answerPeer(Connection connection, JournalRecoverDecoder request, boolean archiveIntact) {
+        RecoveryPage.encodePage(message, request, storage, archiveIntact, pageLogCount);
+        UnsafeBuffer answer = new UnsafeBuffer(new byte[message.getLength()]);
+        answer.putBytes(0, message.getBuffer(), 0, answer.capacity());
+        replies.runWhenDurable(() -> connection.send(answer, answer.capacity()));
     }
 
     /** Receives a peer's answer, whose vector the caller has merged. */
@@ -169,16 +176,10 @@ final class Recovery {
         Peer peer = peers.get(peerIndex);
         peer.requestOutstanding = false;
         // The answer counts only if the peer had registered the new incarnation when it took its state.
-        if (isCollecting() && IncarnationVectors.getIncarnation(answer.requestVector(), replicaIndex) >= incarnation) {
-            peer.incomplete = answer.incomplete() == BooleanType.TRUE;
-            List<PairSummary> summaries = new ArrayList<>();
-            for (JournalRecoveryStateDecoder.PairsDecoder pair : answer.pairs()) {
-                summaries.add(new PairSummary(
-                        pair.pairId(),
-                        new Promise(pair.promisedEpoch(), pair.ownerId(), pair.partitionId()),
-                        new LogPosition(pair.lastSequence(), pair.lastEpoch())));
-            }
-            peer.answer = summaries;
+        if (isCollecting()
+                && answer.firstPairId() == firstPairId
+                && IncarnationVectors.getIncarnation(answer.requestVector(), replicaIndex) >= incarnation) {
+            peer.answer = RecoveryPage.decodePage(answer);
             advancePhase();
         }
     }
@@ -201,9 +202,20 @@ final class Recovery {
             if (peer.answer == null) {
                 return null;
             }
-            incompletePeer = peer.incomplete ? peer : incompletePeer;
+            incompletePeer = peer.answer.incomplete() ? peer : incompletePeer;
         }
         return incompletePeer;
+    }
+
+    /** A replica votes without old entries only if both peers hold them. */
+    private boolean needsSkippedHistory() {
+        return phase == Phase.REGISTERING
+                && !storage.getArchiveRange().gaps().isEmpty()
+                && listAnswers().stream().anyMatch(answer -> !answer.archiveIntact());
+    }
+
+    private List<RecoveryPage> listAnswers() {
+        return peers.stream().map(peer -> peer.answer).filter(Objects::nonNull).toList();
     }
 
     /** Asks again if a peer has truncated the log that was chosen from its answer, or may have caught up since. */
@@ -213,13 +225,13 @@ final class Recovery {
             Peer peer = peers.get(peerIndex);
             if (!peer.requestOutstanding
                     && links.isConnected(peerIndex)
-                    && (peer.answer == null
-                            || catchUp.hasUnavailableTarget()
-                            || findSecondIncompleteReplica() != null)) {
+                    && (peer.answer == null || catchUp.hasUnavailableTarget() || blocked)) {
                 peer.requestOutstanding = true;
                 long vector = storage.getState().getIncarnationVector();
                 replies.runWhenDurable(() -> {
-                    message.beginMessage(new JournalRecoverEncoder()).incarnationVector(vector);
+                    message.beginMessage(new JournalRecoverEncoder())
+                            .incarnationVector(vector)
+                            .firstPairId(firstPairId);
                     links.sendMessage(peerIndex, message);
                 });
             }
@@ -227,17 +239,47 @@ final class Recovery {
     }
 
     private void advancePhase() {
-        if (peers.stream().anyMatch(Peer::isAwaited)) {
+        if (peers.stream().anyMatch(Peer::isAwaited) || !isCollecting()) {
             return;
         }
-        if (phase == Phase.QUERYING
-                && IncarnationVectors.getIncarnation(storage.getState().getIncarnationVector(), replicaIndex) == 0) {
+        blocked = findSecondIncompleteReplica() != null || needsSkippedHistory();
+        if (blocked) {
+            return;
+        }
+        List<RecoveryPage> answers = listAnswers();
+        lastPairId = answers.stream().mapToInt(RecoveryPage::lastPairId).min().orElseThrow();
+        if (phase == Phase.REGISTERING) {
+            adoptAnswers(answers);
+            return;
+        }
+        skippedHistory.addPages(answers, storage.getState());
+        if (lastPairId < Integer.MAX_VALUE) {
+            requestPage(lastPairId + 1);
+        } else {
+            skipHistory();
+        }
+    }
+
+    private void requestPage(int pairId) {
+        firstPairId = pairId;
+        peers.forEach(peer -> peer.answer = null);
+        sendRequests();
+    }
+
+    private void skipHistory() {
+        phase = Phase.SKIPPING;
+        if (!storage.trySkipHistory(skippedHistory, this::onHistorySkipped)) {
+            phase = Phase.AWAITING_STORAGE;
+        }
+    }
+
+    private void onHistorySkipped() {
+        skippedHistory = new SkippedHistory();
+        if (IncarnationVectors.getIncarnation(storage.getState().getIncarnationVector(), replicaIndex) == 0) {
             phase = Phase.INITIALIZING;
             storage.markComplete(this::registerIncarnation);
-        } else if (phase == Phase.QUERYING) {
+        } else {
             registerIncarnation();
-        } else if (phase == Phase.REGISTERING && findSecondIncompleteReplica() == null) {
-            adoptAnswers();
         }
     }
 
@@ -246,43 +288,41 @@ final class Recovery {
         storage.mergeVector(vector);
         incarnation = IncarnationVectors.getIncarnation(vector, replicaIndex);
         phase = Phase.REGISTERING;
-        peers.forEach(peer -> peer.answer = null);
-        sendRequests();
+        requestPage(Integer.MIN_VALUE);
     }
 
-    private void adoptAnswers() {
+    private void adoptAnswers(List<RecoveryPage> answers) {
         Map<Integer, LogPosition> bestEnds = new LinkedHashMap<>();
-        for (Peer peer : peers) {
-            for (PairSummary summary : peer.answer == null ? List.<PairSummary>of() : peer.answer) {
-                PairLog log = storage.getState().getLog(summary.pairId());
+        for (RecoveryPage answer : answers) {
+            answer.logs().headMap(lastPairId, true).forEach((pairId, summary) -> {
+                PairLog log = storage.getState().getLog(pairId);
                 Promise merged = log.getPromise().mergePromise(summary.promise());
                 if (!merged.equals(log.getPromise())) {
                     storage.storePromise(log, merged);
                 }
-                if (summary.end().isAfter(bestEnds.getOrDefault(summary.pairId(), log.getEnd()))) {
-                    bestEnds.put(summary.pairId(), summary.end());
+                if (summary.end().isAfter(bestEnds.getOrDefault(pairId, log.getEnd()))) {
+                    bestEnds.put(pairId, summary.end());
                 }
-            }
+            });
         }
-        for (PairLog log : storage.getState().getLogs()) {
-            LogPosition bestEnd = bestEnds.get(log.getPairId());
-            if (bestEnd == null) {
-                catchUp.cancelCopy(log.getPairId());
-            } else {
-                catchUp.copyLog(log, bestEnd, this::onLogCopied);
-            }
-        }
-        copyingPairCount = bestEnds.size();
-        finishIfCopied();
-    }
-
-    private void onLogCopied() {
-        copyingPairCount--;
+        copyingPairIds.removeAll(bestEnds.keySet());
+        copyingPairIds.forEach(catchUp::cancelCopy);
+        copyingPairIds.clear();
+        copyingPairIds.addAll(bestEnds.keySet());
+        bestEnds.forEach((pairId, end) -> catchUp.copyLog(storage.getState().getLog(pairId), end, () -> {
+            copyingPairIds.remove(pairId);
+            finishIfCopied();
+        }));
         finishIfCopied();
     }
 
     private void finishIfCopied() {
-        if (copyingPairCount == 0) {
+        if (!copyingPairIds.isEmpty() || blocked) {
+            return;
+        }
+        if (lastPairId < Integer.MAX_VALUE) {
+            requestPage(lastPairId + 1);
+        } else {
             phase = Phase.SYNCING;
             replies.runWhenDurable(() -> storage.markComplete(() -> {
                 phase = Phase.RECOVERED;

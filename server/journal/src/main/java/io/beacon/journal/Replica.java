@@ -65,7 +65,7 @@ final class Replica {
         storage = new JournalStorage(environment, files, settings, loaded, replies::releaseSealedReplies);
         peers = new ReplicaLinks(environment, peerMembers, new PeerListener());
         catchUp = new CatchUp(environment, storage, peers, settings);
-        recovery = new Recovery(self, peerMembers, storage, replies, peers, catchUp);
+        recovery = new Recovery(self, peerMembers, storage, replies, peers, catchUp, settings.readEntryCount());
         acceptor = new Acceptor(storage, replies, catchUp, recovery::isRecovered);
         readServer =
                 new ReadServer(environment, storage, settings, files, recovery::isRecovered, this::onDamagedArchive);
@@ -88,7 +88,7 @@ final class Replica {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .map(reason -> "reduced redundancy: " + reason)
-                .orElse(null);
+                .orElse(acceptor.getLimitReason());
     }
 
     void collectMetrics(MetricSink sink) {
@@ -145,7 +145,7 @@ final class Replica {
 
     private void onRecover(Connection connection, JournalRecoverDecoder request) {
         mergeVector(request.incarnationVector());
-        recovery.answerPeer(connection, request.incarnationVector());
+        recovery.answerPeer(connection, request, !storage.isSkipping() && repair.getDegradedReason() == null);
     }
 
     private void onDeclareLost(Connection connection, JournalDeclareLostDecoder request) {
@@ -163,7 +163,13 @@ final class Replica {
 
         @Override
         public void onClose(Connection connection) {
+            readServer.onConnectionClosed();
             comparison.onConnectionClosed(connection);
+        }
+
+        @Override
+        public void onOpen(Connection connection) {
+            readServer.onConnectionOpened();
         }
 
         @Override

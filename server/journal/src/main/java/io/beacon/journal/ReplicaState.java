@@ -3,19 +3,32 @@ package io.beacon.journal;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
 
 /** Everything that a replica persists: its incarnation vector and each pair's promise and log. */
 final class ReplicaState {
+    private static final int SMALL_CHUNK_SHIFT = 3;
+    private static final int SMALL_POOL_STEP_CHUNK_COUNT = 64;
+
     private final RecordQueue.ChunkPool pool;
+    private final RecordQueue.ChunkPool smallPool = new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, SMALL_CHUNK_SHIFT);
+    private final int chunkEntryCount;
+    private final IndexBuilder indexBuilder = new IndexBuilder();
     private final Int2ObjectHashMap<PairLog> logsByPairId = new Int2ObjectHashMap<>();
     private final List<PairLog> logs = new ArrayList<>();
     private final List<ChangedLogs> trackers = new ArrayList<>();
+    private final IntArrayList sortedPairIds = new IntArrayList();
+    private final ChangedLogs unarchivedChanges = startTracking();
     private long incarnationVector;
 
     ReplicaState(int memoryChunkShift) {
         pool = new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, memoryChunkShift);
+        chunkEntryCount = 1 << memoryChunkShift;
     }
 
     /** Returns the pair's log, which is empty if the pair is new. */
@@ -25,8 +38,35 @@ final class ReplicaState {
             log = new PairLog(pairId, this, logs.size());
             logsByPairId.put(pairId, log);
             logs.add(log);
+            sortedPairIds.addInt(-Collections.binarySearch(sortedPairIds, pairId) - 1, pairId);
         }
         return log;
+    }
+
+    boolean hasLog(int pairId) {
+        return logsByPairId.containsKey(pairId);
+    }
+
+    /** Returns up to maxCount logs from firstPairId on, in ascending order. */
+    List<PairLog> listLogs(int firstPairId, int maxCount) {
+        int position = Collections.binarySearch(sortedPairIds, firstPairId);
+        return IntStream.range(position >= 0 ? position : -position - 1, sortedPairIds.size())
+                .limit(maxCount)
+                .mapToObj(index -> getLog(sortedPairIds.getInt(index)))
+                .toList();
+    }
+
+    /** Creates the logs of an archive file's index, which the next file continues. */
+    void restoreLogs(List<IndexPage> pages) {
+        indexBuilder.setPreviousPages(pages);
+        for (IndexPage page : pages) {
+            for (IndexRow row : page.decodeRows()) {
+                PairLog log = getLog(row.pairId());
+                log.restoreArchivedPrefix(row.lastSequence(), row.epochStarts());
+                log.setPromise(row.promise());
+            }
+        }
+        unarchivedChanges.removeLogs(Integer.MAX_VALUE);
     }
 
     ChangedLogs startTracking() {
@@ -49,8 +89,25 @@ final class ReplicaState {
         return pool;
     }
 
-    List<PairLog> getLogs() {
-        return logs;
+    int getChunkEntryCount() {
+        return chunkEntryCount;
+    }
+
+    /** Returns the pool for logs with few entries in memory. It grows by many chunks at once. */
+    RecordQueue.ChunkPool prepareSmallPool() {
+        if (smallPool.getFreeRecordCount() < chunkEntryCount) {
+            smallPool.addMemory(smallPool.allocateMemory(SMALL_POOL_STEP_CHUNK_COUNT << SMALL_CHUNK_SHIFT));
+        }
+        return smallPool;
+    }
+
+    /** Returns how many logs the next archive file would list as changed. */
+    int countChangedLogs() {
+        return unarchivedChanges.getLogCount();
+    }
+
+    int getLogCount() {
+        return logs.size();
     }
 
     long getIncarnationVector() {
@@ -63,21 +120,20 @@ final class ReplicaState {
 
     /** Returns the archive file for a segment. The state must reflect exactly the records up to that segment's end. */
     ArchiveContent captureArchiveContent(long segmentId) {
-        List<ArchiveContent.PairEntries> pairs = new ArrayList<>();
-        for (PairLog log : logs) {
-            pairs.add(log.assignCommittedEntries());
-        }
-        return new ArchiveContent(segmentId, pairs, StateRecords.encodeState(this));
+        List<PairLog> changedLogs = unarchivedChanges.removeLogs(Integer.MAX_VALUE);
+        changedLogs.sort(Comparator.comparingInt(PairLog::getPairId));
+        return new ArchiveContent(
+                segmentId,
+                changedLogs.stream().map(PairLog::assignCommittedEntries).toList(),
+                StateRecords.encodeState(incarnationVector, changedLogs),
+                indexBuilder);
     }
 
     /** Frees the memory of entries that are durable in an archive file. */
     void releaseArchivedEntries(ArchiveContent content) {
         for (ArchiveContent.PairEntries pair : content.pairs()) {
-            RecordQueue entries = getLog(pair.pairId()).getMemoryEntries();
-            entries.removeBefore(pair.lastSequence() + 1);
-            if (entries.getRecordCount() == 0) {
-                entries.reset(entries.getNextSequence()); // Otherwise each idle log would keep a chunk forever.
-            }
+            getLog(pair.row().pairId())
+                    .releaseEntries(pair.row().lastSequence(), pair.row().epochStarts());
         }
     }
 }

@@ -11,11 +11,14 @@ import org.jspecify.annotations.Nullable;
  * metadata. One thread at a time uses it.
  */
 final class Segment {
+    static final String NEW_FILE_PATH = JournalFiles.WAL_DIRECTORY + "/next.tmp";
+
     private final JournalFiles files;
     private final long segmentId;
     private final long salt;
     private final int sizeBytes;
-    private final String sourcePath;
+    private String sourcePath;
+    private boolean renamed;
     private @Nullable DiskFile file;
 
     /** sourcePath is a new file, or an archived segment, whose blocks need no second write. */
@@ -37,6 +40,33 @@ final class Segment {
 
     /** Appends about stepBytes of zeros, or completes the segment. Returns whether it is ready. */
     boolean prepareStep(ByteBuffer zeros, int stepBytes) throws IOException {
+        if (!renamed) {
+            try {
+                if (!fillSource(zeros, stepBytes)) {
+                    return false;
+                }
+                files.disk().renameFile(sourcePath, JournalFiles.getSegmentPath(segmentId));
+            } catch (IOException e) {
+                // The error may belong to this file. A full disk keeps it, because its blocks are allocated.
+                if (!(e instanceof JournalFiles.SyncException) && files.disk().getFreeBytes() > sizeBytes) {
+                    files.discardFile(NEW_FILE_PATH, e);
+                    sourcePath = NEW_FILE_PATH;
+                }
+                throw e;
+            }
+            renamed = true;
+            files.syncDirectory(JournalFiles.WAL_DIRECTORY);
+        }
+        file = files.disk().openFile(JournalFiles.getSegmentPath(segmentId));
+        return true;
+    }
+
+    /** Closes a prepared segment that gets no last batch. */
+    void closeFile() throws IOException {
+        Objects.requireNonNull(file).close();
+    }
+
+    private boolean fillSource(ByteBuffer zeros, int stepBytes) throws IOException {
         try (DiskFile source = files.disk().openFile(sourcePath)) {
             long size = source.getSize();
             if (size < sizeBytes) {
@@ -49,10 +79,7 @@ final class Segment {
             source.write(SegmentFormat.encodeHeader(files.memberIndex(), segmentId, salt), 0);
             JournalFiles.syncFile(source);
         }
-        String path = JournalFiles.getSegmentPath(segmentId);
-        files.disk().renameFile(sourcePath, path);
-        files.syncDirectory(JournalFiles.WAL_DIRECTORY);
-        file = files.disk().openFile(path);
+
         return true;
     }
 

@@ -29,6 +29,7 @@ final class SegmentFormat {
     /** "BJWL" in file order. */
     private static final int MAGIC = 0x4C574A42;
 
+    private static final int FORMAT_VERSION = 1;
     private static final int HEADER_CHECKSUM_OFFSET = 28;
     private static final int BATCH_LENGTH_OFFSET = 4;
     private static final int BATCH_SALT_OFFSET = 8;
@@ -38,7 +39,7 @@ final class SegmentFormat {
 
     static ByteBuffer encodeHeader(int memberIndex, long segmentId, long salt) {
         ByteBuffer header = JournalFiles.allocateBuffer(HEADER_LENGTH);
-        header.putInt(MAGIC).putInt(JournalFiles.FORMAT_VERSION).putInt(memberIndex);
+        header.putInt(MAGIC).putInt(FORMAT_VERSION).putInt(memberIndex);
         header.putLong(segmentId).putLong(salt);
         return header.putInt(JournalFiles.computeChecksum(header, 0, HEADER_CHECKSUM_OFFSET))
                 .flip();
@@ -66,7 +67,7 @@ final class SegmentFormat {
                         != JournalFiles.computeChecksum(content, 0, HEADER_CHECKSUM_OFFSET)) {
             return new Scan(List.of(), false, path + ": invalid header");
         }
-        files.requireCompatibleFile(path, content.getInt(), content.getInt());
+        files.requireCompatibleFile(path, content.getInt(), FORMAT_VERSION, content.getInt());
         if (content.getLong() != segmentId) {
             return new Scan(List.of(), false, path + ": the header names another segment");
         }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Prepares successive segments in the background, reusing the files of archived ones. */
 final class SegmentPreparer {
-    private static final String NEW_FILE_PATH = JournalFiles.WAL_DIRECTORY + "/next.tmp";
+
     private static final int MAX_REUSABLE_FILE_COUNT = 2;
     /**
      * The page cache holds a file in units as large as the writes that created them, and syncs whole units. Small
@@ -50,9 +50,13 @@ final class SegmentPreparer {
         return jobs.getFailureMessage();
     }
 
+    void setNextSegmentId(long segmentId) {
+        nextSegmentId = segmentId;
+    }
+
     /** Prepares the next segment. One call at a time is outstanding. */
     void prepareSegment(BooleanSupplier isOverdue, Consumer<Segment> onPrepared) {
-        String sourcePath = reusablePaths.isEmpty() ? NEW_FILE_PATH : reusablePaths.remove();
+        String sourcePath = reusablePaths.isEmpty() ? Segment.NEW_FILE_PATH : reusablePaths.remove();
         long salt = environment.getRandom().nextLong() | 1;
         Segment segment = new Segment(files, nextSegmentId++, salt, nextSizeBytes, sourcePath);
         nextSizeBytes = Math.min(settings.segmentBytes(), 2 * nextSizeBytes);

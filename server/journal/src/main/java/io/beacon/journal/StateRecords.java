@@ -5,6 +5,8 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.beacon.protocol.RecordQueue;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -36,15 +38,13 @@ final class StateRecords {
         return new StateRecords(SegmentFormat.BATCH_HEADER_LENGTH, maxBatchBytes + maxBatchBytes / 8, true);
     }
 
-    /** Returns records that restore state, given an archive of its committed entries. */
-    static ByteBuffer encodeState(ReplicaState state) {
+    /** Returns the state that an archive file's index does not hold: the vector, and the logs' uncommitted entries. */
+    static ByteBuffer encodeState(long incarnationVector, List<PairLog> logs) {
         StateRecords records = new StateRecords(0, 1024, false);
-        records.putVector(state.getIncarnationVector());
-        for (PairLog log : state.getLogs()) {
-            records.putArchivedPrefix(log);
-            records.putPromise(log);
-            RecordQueue entries = log.getMemoryEntries();
+        records.putVector(incarnationVector);
+        for (PairLog log : logs) {
             for (long sequence = log.getCommittedSequence() + 1; sequence <= log.getLastSequence(); ) {
+                RecordQueue entries = log.getMemoryEntries();
                 int count = entries.getContiguousCount(sequence, log.getLastSequence());
                 records.putEntries(log, sequence, entries.getBuffer(sequence), entries.getOffset(sequence), count);
                 sequence += count;
@@ -101,16 +101,6 @@ final class StateRecords {
         entries.getBytes(offset, buffer, length);
     }
 
-    private void putArchivedPrefix(PairLog log) {
-        EpochHistory history = log.getEpochHistory();
-        int epochCount = history.countEpochsUpTo(log.getCommittedSequence());
-        beginRecord(ARCHIVED_PREFIX, epochCount * 2 * Long.BYTES).putInt(log.getPairId());
-        buffer.putLong(log.getCommittedSequence()).putInt(epochCount);
-        for (int index = 0; index < epochCount; index++) {
-            buffer.putLong(history.getStartSequenceAt(index)).putLong(history.getEpochAt(index));
-        }
-    }
-
     private static void applyEntries(ByteBuffer records, DirectBuffer view, PairLog log) {
         long firstSequence = records.getLong();
         long committedSequence = records.getLong();
@@ -120,11 +110,12 @@ final class StateRecords {
         records.position(records.position() + entryCount * ENTRY_LENGTH);
     }
 
+    /** Only archive files of version 1 have this record. */
     private static void applyArchivedPrefix(ByteBuffer records, PairLog log) {
-        log.restoreArchivedPrefix(records.getLong());
-        for (int remaining = records.getInt(); remaining > 0; remaining--) {
-            log.getEpochHistory().addEpoch(records.getLong(), records.getLong());
-        }
+        long sequence = records.getLong();
+        LogPosition[] epochStarts = new LogPosition[records.getInt()];
+        Arrays.setAll(epochStarts, index -> new LogPosition(records.getLong(), records.getLong()));
+        log.restoreArchivedPrefix(sequence, List.of(epochStarts));
     }
 
     private ByteBuffer beginRecord(byte type, int variableLength) {

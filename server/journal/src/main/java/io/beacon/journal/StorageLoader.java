@@ -2,7 +2,6 @@ package io.beacon.journal;
 
 import io.beacon.journal.JournalFiles.DamageException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -18,7 +17,7 @@ final class StorageLoader {
      * @param incomplete whether the disk was found empty or damaged, and has not caught up since
      * @param reusableSegmentIds archived segments whose files still exist
      */
-    record Result(ReplicaState state, long newestArchiveId, boolean incomplete, List<Long> reusableSegmentIds) {}
+    record Result(ReplicaState state, ArchiveRange archiveRange, boolean incomplete, List<Long> reusableSegmentIds) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(StorageLoader.class);
 
@@ -73,7 +72,9 @@ final class StorageLoader {
             String path = JournalFiles.getSegmentPath(segmentId);
             files.disk().renameFile(path, path + damagedSuffix);
         }
-        return new Result(state, archiveId + contents.size(), files.isMarkedIncomplete(), files.listSegmentIds());
+        ArchiveRange range = files.readArchiveRange(archiveId + contents.size());
+        files.deleteUnusedGapMarkers(range);
+        return new Result(state, range, files.isMarkedIncomplete(), files.listSegmentIds());
     }
 
     /** Returns the identifier of the newest archive file with readable state, or 0. */
@@ -85,18 +86,20 @@ final class StorageLoader {
             throw new IOException("journal/archive has no files, but the oldest segmentId is " + recentSegmentId
                     + "; mount or restore that directory, or empty the data directory to copy it from the peers");
         }
-        for (; archiveId > 0; archiveId--) {
+        for (; archiveId > 0; archiveId = files.findArchiveIdBefore(archiveId)) {
             String path = JournalFiles.getArchivePath(archiveId);
             try {
-                ByteBuffer records = reader.readStateRecords(archiveId);
-                if (records.hasRemaining()) {
-                    StateRecords.applyRecords(records, state);
+                if (reader.hasState(archiveId)) {
+                    reader.restoreState(archiveId, state);
                     // The previous process may have stopped between the rename of this file and the sync.
                     files.syncDirectory(JournalFiles.getArchiveDirectory(archiveId));
                     break;
                 }
                 reportDamage(path + ": no state records");
             } catch (DamageException e) {
+                if (e.getCause() != null) {
+                    throw e; // The error may pass, whereas discarding the file also discards the later segments.
+                }
                 reportDamage(String.valueOf(e.getMessage()));
             }
             files.disk().renameFile(path, path + damagedSuffix);

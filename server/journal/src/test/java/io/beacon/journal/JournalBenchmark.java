@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -71,14 +72,14 @@ public final class JournalBenchmark {
         System.exit(0);
     }
 
-    private static Catalog createCatalog(int firstPort) {
+    static Catalog createCatalog(int firstPort) {
         List<Member> members = IntStream.range(0, 3)
                 .mapToObj(index -> new Member(Role.JOURNAL, index, FreePorts.LOOPBACK_HOST, firstPort + index, false))
                 .toList();
         return new Catalog(0, members, List.of(), 1, List.of(), List.of());
     }
 
-    private static Process startReplica(Path directory, int firstPort, int index) throws IOException {
+    static Process startReplica(Path directory, int firstPort, int index) throws IOException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
@@ -95,13 +96,27 @@ public final class JournalBenchmark {
         Catalog catalog = createCatalog(firstPort);
         NettyEnvironment environment = NettyEnvironment.start("journal", directory);
         Member member = catalog.members().get(index);
-        environment.execute(
-                () -> new JournalNode(environment, catalog, member, JournalSettings.createDefault()).start());
+        environment.execute(() -> {
+            JournalNode node = new JournalNode(environment, catalog, member, JournalSettings.createDefault());
+            node.start();
+            String[] printedState = {""};
+            environment.scheduleRepeating(100_000_000, () -> {
+                String state = node.getNotReadyReason() != null
+                        ? "learner"
+                        : Objects.requireNonNullElse(node.getDegradedReason(), "ready");
+                if (!state.replaceAll("\\d", "").equals(printedState[0].replaceAll("\\d", ""))) {
+                    printedState[0] = state;
+                    System.out.printf(
+                            "replica=%d uptime_ms=%d %s%n",
+                            index, ManagementFactory.getRuntimeMXBean().getUptime(), state);
+                }
+            });
+        });
         System.in.readAllBytes(); // Returns when the parent process ends.
         System.exit(0);
     }
 
-    private static void runLoad(Catalog catalog, int entriesPerSecond, int pairCount, int threadCount, int seconds)
+    static void runLoad(Catalog catalog, int entriesPerSecond, int pairCount, int threadCount, int seconds)
             throws InterruptedException {
         List<Load> loads = new ArrayList<>();
         for (int thread = 0; thread < threadCount; thread++) {

@@ -136,7 +136,7 @@ class StorageTest {
         StorageLoader.Result result = loadState();
 
         assertThat(result.state().getLog(PAIR_ID).getLastSequence()).isEqualTo(20_001);
-        assertThat(result.state().getLog(PAIR_ID).getMemoryEntries().getRecordCount())
+        assertThat(20_001 - result.state().getLog(PAIR_ID).getArchivedSequence())
                 .isLessThanOrEqualTo(10);
     }
 
@@ -273,11 +273,7 @@ class StorageTest {
         loadState();
         long newestArchiveId = files.findNewestArchiveId(0);
         for (long segmentId = 1; segmentId <= newestArchiveId; segmentId++) {
-            if (!new ArchiveReader(files)
-                    .readIndex(segmentId)
-                    .getPair(PAIR_ID)
-                    .blocks()
-                    .isEmpty()) {
+            if (!new ArchiveReader(files).readRow(segmentId, PAIR_ID).blocks().isEmpty()) {
                 disk.flipBit(JournalFiles.getArchivePath(segmentId), 0);
             }
         }

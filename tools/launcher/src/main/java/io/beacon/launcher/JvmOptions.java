@@ -1,5 +1,6 @@
 package io.beacon.launcher;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.ProcessSettings;
@@ -107,7 +108,9 @@ public final class JvmOptions {
         }
         return switch (role) {
             case ZOOKEEPER -> 128;
-            case COORDINATOR, JOURNAL, PARTITION -> 256;
+            // Group 0 has a log for every FIX session.
+            case JOURNAL -> member.index() < Catalog.JOURNAL_GROUP_SIZE ? 512 : 256;
+            case COORDINATOR, PARTITION -> 256;
             case FEED -> 512;
             case GATEWAY -> 256 + 192L * GatewayShards.chooseShardCount(file, member, machine);
         };

@@ -110,6 +110,9 @@ final class ProcessDisk implements Disk {
             if (closed) {
                 throw new ClosedChannelException();
             }
+            if (disk.isBroken(file)) {
+                throw new IOException("Input/output error");
+            }
             return file;
         }
     }

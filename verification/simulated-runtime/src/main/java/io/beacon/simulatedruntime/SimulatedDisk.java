@@ -42,6 +42,7 @@ public final class SimulatedDisk {
 
     private final SplittableRandom random;
     private final List<DirectoryOperation> unsyncedOperations = new ArrayList<>();
+    private final List<SimulatedFile> brokenFiles = new ArrayList<>();
     private Map<String, SimulatedFile> files = new TreeMap<>();
     private Map<String, SimulatedFile> durableFiles = new TreeMap<>();
     private long capacityBytes = 1L << 40;
@@ -104,6 +105,15 @@ public final class SimulatedDisk {
             file.flipBit(random.nextLong(file.getSize()), random.nextInt(Byte.SIZE));
         }
         return !candidates.isEmpty();
+    }
+
+    /** Makes every read and write of one file throw, also after a rename. A file that replaces it works. */
+    public void breakFile(String path) {
+        brokenFiles.add(openFile(path));
+    }
+
+    boolean isBroken(SimulatedFile file) {
+        return brokenFiles.contains(file);
     }
 
     /** Makes the next file sync throw. Its data stays readable but is lost at a power loss, even after a retry. */
