@@ -103,9 +103,9 @@ final class ArchiveIndex {
         return state;
     }
 
-    /** Returns whether the rows hold the promises and epochs. In version 1 the state records do. */
-    boolean hasStateInRows() {
-        return version > 1;
+    /** Version 1 has entries of fixed length in its blocks, and the promises and epochs in its state records. */
+    boolean isVersion1() {
+        return version == 1;
     }
 
     int getPageCount() {

@@ -3,6 +3,7 @@ package io.beacon.journal;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
 import io.beacon.journal.JournalFiles.DamageException;
+import io.beacon.protocol.EntryCodec;
 import io.beacon.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,8 +12,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
+import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Reads archive files, on one worker. A pair's last archived sequence never decreases from one file to the next, so a
@@ -31,6 +34,7 @@ final class ArchiveReader {
     private final JournalFiles files;
     private final LinkedHashMap<Long, ArchiveIndex> indexCache = new LinkedHashMap<>(16, 0.75f, true);
     private final Long2LongHashMap recentSegmentIdByPairId = new Long2LongHashMap(0);
+    private final EntryCodec codec = new EntryCodec();
     private long cachedIndexBytes;
     private ByteBuffer compressedBlock = ByteBuffer.allocate(0);
     private byte[] rawBlock = new byte[0];
@@ -66,9 +70,10 @@ final class ArchiveReader {
                 if (sequence > firstSequence && count < blockEntryCount && endSequence <= row.lastSequence()) {
                     break; // Ending at a block boundary lets a sequential reader decompress each block once.
                 }
-                readBlock(file, segmentId, row.blocks().get(entryIndex / blockEntryCount), blockEntryCount);
+                DirectBuffer block =
+                        readBlock(file, segmentId, row.blocks().get(entryIndex / blockEntryCount), blockEntryCount);
                 int destinationOffset = (int) (sequence - firstSequence) * ENTRY_LENGTH;
-                destination.putBytes(destinationOffset, rawBlock, skippedCount * ENTRY_LENGTH, count * ENTRY_LENGTH);
+                destination.putBytes(destinationOffset, block, skippedCount * ENTRY_LENGTH, count * ENTRY_LENGTH);
                 sequence += count;
             }
             return (int) (sequence - firstSequence);
@@ -108,7 +113,7 @@ final class ArchiveReader {
         ArchiveIndex index = readIndex(segmentId);
         ByteBuffer records =
                 files.readArchive(segmentId, file -> index.getState().readContent(file, segmentId));
-        if (index.hasStateInRows()) {
+        if (!index.isVersion1()) {
             state.restoreLogs(readPages(segmentId));
         }
         StateRecords.applyRecords(records, state);
@@ -196,12 +201,19 @@ final class ArchiveReader {
         return 0;
     }
 
-    private void readBlock(DiskFile file, long segmentId, Extent block, int blockEntryCount) throws IOException {
+    private DirectBuffer readBlock(DiskFile file, long segmentId, Extent block, int blockEntryCount)
+            throws IOException {
         readCompressedBlock(file, segmentId, block);
-        if (rawBlock.length < blockEntryCount * ENTRY_LENGTH) {
-            rawBlock = new byte[blockEntryCount * ENTRY_LENGTH];
+        if (rawBlock.length < blockEntryCount * EntryCodec.MAX_ENCODED_LENGTH) {
+            rawBlock = new byte[blockEntryCount * EntryCodec.MAX_ENCODED_LENGTH];
         }
-        DECOMPRESSOR.decompress(compressedBlock.array(), 0, block.length(), rawBlock, 0);
+        int length = DECOMPRESSOR.decompress(compressedBlock.array(), 0, block.length(), rawBlock, 0);
+        DirectBuffer content = new UnsafeBuffer(rawBlock);
+        if (readIndex(segmentId).isVersion1()) {
+            return content;
+        }
+        codec.decodeEntries(content, 0, length);
+        return codec.getEntries();
     }
 
     private void readCompressedBlock(DiskFile file, long segmentId, Extent block) throws IOException {

@@ -2,6 +2,7 @@ package io.beacon.journal;
 
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
+import io.beacon.protocol.EntryCodec;
 import io.beacon.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,6 +13,7 @@ import java.util.List;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Writes one archive file in steps, on a worker. The file gets its final name only when it is complete and synced. */
 final class ArchiveWriter implements BackgroundJobs.Job {
@@ -25,6 +27,7 @@ final class ArchiveWriter implements BackgroundJobs.Job {
     /** The bytes before position that are not written yet. Small logs have small blocks. */
     private final ByteBuffer pendingBytes = ByteBuffer.allocate(8 << 10);
 
+    private final EntryCodec codec = new EntryCodec();
     private final byte[] rawBlock;
     private final byte[] compressedBlock;
     private long position;
@@ -38,7 +41,8 @@ final class ArchiveWriter implements BackgroundJobs.Job {
         this.settings = settings;
         this.content = content;
         rawBlock = new byte[settings.blockEntryCount() * ENTRY_LENGTH];
-        compressedBlock = new byte[COMPRESSOR.maxCompressedLength(rawBlock.length)];
+        compressedBlock =
+                new byte[COMPRESSOR.maxCompressedLength(settings.blockEntryCount() * EntryCodec.MAX_ENCODED_LENGTH)];
     }
 
     @Override
@@ -83,7 +87,9 @@ final class ArchiveWriter implements BackgroundJobs.Job {
                 if (position >= stepEnd) {
                     return false;
                 }
-                int length = COMPRESSOR.compress(rawBlock, 0, fillRawBlock(pair), compressedBlock, 0);
+                int encodedLength =
+                        codec.encodeEntries(new UnsafeBuffer(rawBlock), 0, fillRawBlock(pair) / ENTRY_LENGTH);
+                int length = COMPRESSOR.compress(codec.getPayload().byteArray(), 0, encodedLength, compressedBlock, 0);
                 blocks.add(writeExtent(file, ByteBuffer.wrap(compressedBlock, 0, length)));
             }
         }
