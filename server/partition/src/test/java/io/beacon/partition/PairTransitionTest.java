@@ -11,7 +11,10 @@ import org.junit.jupiter.api.Test;
 
 /** Each transition between the roles of a pair, as the partitions report it. Partition 0 starts as the owner. */
 class PairTransitionTest {
-    private final ScriptedCoordinator coordinator = new ScriptedCoordinator();
+    private static final long LIMIT_BYTES = 1 << 20;
+    private static final int EXCESSIVE_SESSION_COUNT = 10_000;
+
+    private final ScriptedCoordinator coordinator = new ScriptedCoordinator(LIMIT_BYTES);
     private long firstEpoch;
 
     @BeforeEach
@@ -116,6 +119,24 @@ class PairTransitionTest {
     void shouldKeepALoadedTargetAsStandbyIfTheSourceEnds() {
         migrateAndKill(MigrationPhase.CATCH_UP, 0);
         assertThat(coordinator.takeRoles(1)).startsWith(ABSENT, "TARGET").endsWith("STANDBY");
+    }
+
+    @Test
+    void shouldDropAStandbyThatOutgrowsItsPartition() {
+        coordinator.followPair(1);
+        coordinator.addSessions(EXCESSIVE_SESSION_COUNT);
+        assertRoles(1, ABSENT, "LOADING", "STANDBY", ABSENT);
+        assertThat(coordinator.getFailureCauses()).isEmpty();
+    }
+
+    @Test
+    void shouldRefuseAnOfferAndReportATakeoverThatDoNotFit() {
+        coordinator.addSessions(EXCESSIVE_SESSION_COUNT);
+        coordinator.migratePair(0, firstEpoch);
+        assertRoles(1, ABSENT);
+        coordinator.takeOverPair(1, firstEpoch);
+        assertRoles(1, ABSENT, "TAKING_OVER", ABSENT);
+        assertThat(coordinator.getFailureCauses()).singleElement().asString().contains("direct_memory_mebibytes");
     }
 
     private void migrateAndKill(MigrationPhase phase, int partitionId) {

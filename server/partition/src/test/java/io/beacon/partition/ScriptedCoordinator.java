@@ -10,11 +10,17 @@ import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.codec.EntryEncoder;
+import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.FollowPairEncoder;
 import io.beacon.protocol.codec.MigratePairEncoder;
 import io.beacon.protocol.codec.MigrationPhase;
+import io.beacon.protocol.codec.PairFailureDecoder;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
 import io.beacon.protocol.codec.ReleasePairEncoder;
+import io.beacon.protocol.codec.SubmitEntryEncoder;
 import io.beacon.protocol.codec.TakeOverPairEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
@@ -28,6 +34,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Runs three journal replicas and two partitions, sends the partitions requests, and records the roles that they report. */
@@ -43,12 +50,15 @@ final class ScriptedCoordinator implements ConnectionHandler {
     private final List<SimulatedProcess> journals = new ArrayList<>();
     private final List<SimulatedProcess> partitions = new ArrayList<>();
     private final List<List<String>> roleHistories = new ArrayList<>();
+    private final List<String> failureCauses = new ArrayList<>();
     private final Connection[] connections = new Connection[PARTITION_COUNT];
     private final long[] epochs = new long[PARTITION_COUNT];
     private Consumer<MigrationPhase> phaseListener = phase -> {};
     private long lastMigrationId;
 
-    ScriptedCoordinator() {
+    /** Partition 1 has directMemoryLimitBytes. */
+    ScriptedCoordinator(long directMemoryLimitBytes) {
+        world.getHost("partition-1").setDirectMemoryLimitBytes(directMemoryLimitBytes);
         List<Member> members = new ArrayList<>();
         addMembers(members, Role.COORDINATOR, 1);
         addMembers(members, Role.JOURNAL, Catalog.JOURNAL_GROUP_SIZE);
@@ -106,6 +116,22 @@ final class ScriptedCoordinator implements ConnectionHandler {
         sendRequest(sourceId);
     }
 
+    /** Makes partition 0 journal a fence for each of sessionCount sessions, which grows the pair's session table. */
+    void addSessions(int sessionCount) {
+        UnsafeBuffer entry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
+        for (int sessionId = 1; sessionId <= sessionCount; sessionId++) {
+            new EntryEncoder()
+                    .wrap(entry, 0)
+                    .entryType(EntryType.SESSION_FENCE)
+                    .sessionId(sessionId)
+                    .accountId(sessionId)
+                    .requestSequence(RequestSequences.createRequestSequence(1, 0));
+            beginMessage(new SubmitEntryEncoder()).pairId(PAIR_ID).requestId(sessionId);
+            connections[0].send(message.getBuffer(), message.getLength(), entry, 0, entry.capacity());
+        }
+        runUntilSettled();
+    }
+
     void runAtPhase(MigrationPhase expectedPhase, Runnable action) {
         phaseListener = phase -> {
             if (phase == expectedPhase) {
@@ -126,6 +152,10 @@ final class ScriptedCoordinator implements ConnectionHandler {
         return partitions.get(partitionId);
     }
 
+    List<String> getFailureCauses() {
+        return failureCauses;
+    }
+
     long getEpoch(int partitionId) {
         return epochs[partitionId];
     }
@@ -139,6 +169,10 @@ final class ScriptedCoordinator implements ConnectionHandler {
 
     @Override
     public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+        if (Messages.getTemplateId(buffer, offset) == PairFailureDecoder.TEMPLATE_ID) {
+            failureCauses.add(Messages.wrapMessage(new PairFailureDecoder(), buffer, offset)
+                    .cause());
+        }
         if (Messages.getTemplateId(buffer, offset) != PartitionLoadDecoder.TEMPLATE_ID) {
             return;
         }
