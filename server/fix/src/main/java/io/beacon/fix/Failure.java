@@ -7,6 +7,7 @@ package io.beacon.fix;
  */
 record Failure(String code, boolean retryable, String detail) {
     static final String DUPLICATE_CL_ORD_ID = "DUPLICATE_CL_ORD_ID";
+    static final String MEMORY_LIMIT = "SESSION_MEMORY_LIMIT";
     static final String ORDER_MISMATCH = "ORDER_MISMATCH";
     static final String UNKNOWN_ORDER = "UNKNOWN_ORDER";
     static final String UNKNOWN_SYMBOL = "UNKNOWN_SYMBOL";

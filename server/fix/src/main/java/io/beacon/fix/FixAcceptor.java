@@ -18,6 +18,7 @@ final class FixAcceptor {
 
     final FixSettings settings;
     final LogonHandler logonHandler;
+    final SessionCache sessionCache;
     final int gatewayIndex;
     final long incarnation;
 
@@ -42,6 +43,7 @@ final class FixAcceptor {
         this.logonHandler = logonHandler;
         this.gatewayIndex = gatewayIndex;
         this.incarnation = incarnation;
+        sessionCache = new SessionCache(settings);
         this.connectedSessionIds = connectedSessionIds;
     }
 
@@ -53,8 +55,7 @@ final class FixAcceptor {
     boolean addConnection(FixConnection connection) {
         if (poller == null) {
             poller = environment.addPoller(this::pollConnections);
-            environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), () -> List.copyOf(connections)
-                    .forEach(each -> each.runGuarded(each::onTick)));
+            environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), this::onTick);
         }
         return connections.size() < settings.maxConnectionCount() && connections.add(connection);
     }
@@ -78,6 +79,11 @@ final class FixAcceptor {
         poller = environment.addPoller(this::pollConnections);
     }
 
+    private void onTick() {
+        List.copyOf(connections).forEach(connection -> connection.runGuarded(connection::onTick));
+        sessionCache.expireSessions(TICK_MILLIS);
+    }
+
     private boolean pollConnections() {
         roundRequested = false;
         for (int remainingCount = scheduledConnections.size(); remainingCount > 0; remainingCount--) {
@@ -88,6 +94,7 @@ final class FixAcceptor {
                 connection.schedulePoll();
             }
         }
+        sessionCache.enforceBudget();
         return roundRequested;
     }
 }

@@ -5,12 +5,6 @@ import quickfix.UnsupportedMessageType;
 
 /** What a {@link FixSession} carries. Its durable state is in the session's log. */
 interface FixApplication {
-    /** Applies a record during recovery, without any other effect. */
-    void applyRecord(RecordType type, RecordBuffer record);
-
-    /** Writes records that restore the whole state. */
-    void writeCheckpoint();
-
     /** The Logon has been answered. */
     void start();
 

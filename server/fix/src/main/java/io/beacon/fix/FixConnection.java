@@ -47,6 +47,7 @@ final class FixConnection implements ConnectionHandler {
     private int waitingMillis;
     private boolean readPaused;
     private boolean closed;
+    private boolean failed;
 
     FixConnection(FixAcceptor acceptor) {
         this.acceptor = acceptor;
@@ -78,7 +79,7 @@ final class FixConnection implements ConnectionHandler {
         acceptor.removeConnection(this);
         acceptor.connectedSessionIds.remove(connectedSessionId);
         if (session != null) {
-            session.close();
+            session.close(failed);
         }
     }
 
@@ -90,7 +91,11 @@ final class FixConnection implements ConnectionHandler {
         schedulePoll();
         try {
             callback.run();
+            if (session != null) {
+                session.updateCharge();
+            }
         } catch (RuntimeException e) {
+            failed = true;
             LOG.warn("closing a FIX connection after an exception: sessionId={}", connectedSessionId, e);
             closeConnection();
         }
@@ -136,12 +141,19 @@ final class FixConnection implements ConnectionHandler {
         return requireNonNull(connection).getQueuedBytes();
     }
 
+    int getHeldMessageBytes() {
+        return heldMessage == null ? 0 : heldMessage.getHeapBytes();
+    }
+
     void writeText(String message) {
         requireNonNull(connection).send(new UnsafeBuffer(message.getBytes(ISO_8859_1)), message.length());
     }
 
     /** Closes with a Logout that cannot be stored. Its MsgSeqNum is 0, so that it uses none of the session's numbers. */
     void abortConnection(String text) {
+        if (closed) {
+            return;
+        }
         if (session != null) {
             LOG.info("disconnecting sessionId={}: {}", session.getSessionId(), text);
         }

@@ -10,6 +10,7 @@ import io.beacon.cluster.PairIndex;
 import io.beacon.gateway.GatewayNode;
 import io.beacon.gateway.GatewaySettings;
 import io.beacon.journal.JournalClient;
+import io.beacon.journal.JournalClientSettings;
 import io.beacon.runtime.Environment;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -63,6 +64,9 @@ public final class FixGateway {
     /** Session logs never move, so their group must not depend on the number of groups. */
     private static final int JOURNAL_GROUP = 0;
 
+    /** What each session's writer keeps for a lagging replica. A pair's default would take 4 MiB per session. */
+    private static final int RETAINED_ENTRY_COUNT = 1024;
+
     private final Environment environment;
     private final Context context;
     private final int threadIndex;
@@ -101,10 +105,15 @@ public final class FixGateway {
                     context.incarnation());
             node.startWithoutBinaryPort();
             backend = new Backend(
-                    node, new JournalClient(environment, catalog, JOURNAL_GROUP), new PairIndex(node::getCatalog));
+                    node, new JournalClient(environment, catalog, JOURNAL_GROUP, createJournalSettings()), new PairIndex(node::getCatalog));
             acceptor.movePollerLast();
         }
         return backend;
+    }
+
+    private static JournalClientSettings createJournalSettings() {
+        JournalClientSettings defaults = JournalClientSettings.createDefault();
+        return new JournalClientSettings(RETAINED_ENTRY_COUNT, defaults.maxQueuedBytes(), defaults.readEntryCount(), defaults.memoryChunkShift());
     }
 
     private final class Logons implements LogonHandler {

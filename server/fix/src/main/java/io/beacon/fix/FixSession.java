@@ -21,6 +21,7 @@ import quickfix.SessionID;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.HeartBtInt;
 import quickfix.field.MsgType;
+import quickfix.field.NewSeqNo;
 import quickfix.field.NextExpectedMsgSeqNum;
 import quickfix.field.SenderCompID;
 
@@ -28,14 +29,11 @@ import quickfix.field.SenderCompID;
  * An authenticated connection's session layer: QuickFIX/J's protocol state machine, with its store in a {@link
  * SessionLog}. The client sees a message only after it is durable, so any gateway can continue the session.
  */
-final class FixSession implements SessionLog.Owner {
+final class FixSession {
     private static final Logger LOG = LoggerFactory.getLogger(FixSession.class);
 
     /** Input waits while the journal or the client is this far behind. */
     private static final long MAX_BACKLOG_BYTES = 4 << 20;
-
-    /** QuickFIX/J queues the messages after a gap without a bound. */
-    private static final int MAX_EARLY_MESSAGE_COUNT = 1000;
 
     /** Another gateway may reach the journal, so a Logon does not wait for it as long as for a slow session load. */
     private static final int JOURNAL_TIMEOUT_MILLIS = 1000;
@@ -43,6 +41,9 @@ final class FixSession implements SessionLog.Owner {
     private final FixConnection connection;
     private final JournalClient journal;
     private final int sessionId;
+    private final InboundMessage logon;
+    private final StoredSession stored;
+    private final EarlyMessages earlyMessages = new EarlyMessages();
     private final SessionLog log;
     private final LogMessageStore store;
     private final MessageOutput output;
@@ -53,16 +54,16 @@ final class FixSession implements SessionLog.Owner {
     private long journalSilenceMillis;
     private boolean recovered;
     private boolean closing;
-    private int earlyMessageCount;
-    private int highestEarlyNumber;
 
     FixSession(FixAcceptor acceptor, FixConnection connection, int sessionId, InboundMessage logon) {
         this.connection = connection;
         this.sessionId = sessionId;
+        this.logon = logon;
         journal = acceptor.logonHandler.getJournal();
         journal.probeWriterLinks();
-        log = new SessionLog(journal, sessionId, acceptor.settings.checkpointEntryCount(), this);
-        store = new LogMessageStore(log);
+        stored = acceptor.sessionCache.openSession(journal, sessionId);
+        log = stored.log;
+        store = stored.store;
         output = new MessageOutput(connection, log);
         application = acceptor.logonHandler.createApplication(this, logon);
         protocol = QuickFixSessions.createSession(
@@ -75,7 +76,7 @@ final class FixSession implements SessionLog.Owner {
                 unusedId -> store);
         heartbeatSeconds = Integer.parseInt(logon.getValue(HeartBtInt.FIELD));
         protocol.setHeartBeatInterval(heartbeatSeconds);
-        log.recoverLog(acceptor.gatewayIndex, acceptor.incarnation, this::applyRecord, () -> answerLogon(logon));
+        stored.attachSession(this, acceptor.gatewayIndex, acceptor.incarnation);
     }
 
     int getSessionId() {
@@ -84,6 +85,27 @@ final class FixSession implements SessionLog.Owner {
 
     SessionLog getLog() {
         return log;
+    }
+
+    FixConnection getConnection() {
+        return connection;
+    }
+
+    TradingState getTradingState() {
+        return stored.state;
+    }
+
+    boolean isMemoryLimited() {
+        return stored.isMemoryLimited();
+    }
+
+    /** Excludes the stored session. */
+    long getHeapBytes() {
+        return logon.getHeapBytes() + connection.getHeldMessageBytes() + earlyMessages.getHeapBytes() + output.getHeapBytes();
+    }
+
+    void updateCharge() {
+        stored.updateCharge();
     }
 
     long getQueuedBytes() {
@@ -97,7 +119,7 @@ final class FixSession implements SessionLog.Owner {
     /** Runs an application's event. After a Logout it is dropped; it is not in the log, so the next logon repeats it. */
     void runUnlessClosing(Runnable callback) {
         if (!closing) {
-            runGuarded(callback);
+            connection.runGuarded(callback);
         }
     }
 
@@ -118,19 +140,26 @@ final class FixSession implements SessionLog.Owner {
         return !recovered || closing || output.isResendActive();
     }
 
+    /** A session at its memory limit proceeds one message at a time, so that a burst is delayed and not rejected. */
     boolean canAcceptMessage(InboundMessage message) {
         return !isWaiting()
+                && !(isMemoryLimited() && (log.getUncommittedBytes() > 0 || stored.state.getUnansweredCount() > 0))
                 && log.getUncommittedBytes() < MAX_BACKLOG_BYTES
                 && output.getQueuedBytes() < MAX_BACKLOG_BYTES
                 && (MessageUtils.isAdminMessage(message.getType()) || application.canAcceptMessage());
     }
 
     void processMessage(InboundMessage message) {
-        if (!admitEarlyMessage(message)) {
+        if (!earlyMessages.admitMessage(message, store.getNextTargetMsgSeqNum(), isMemoryLimited())) {
+            return;
+        }
+        if (earlyMessages.isOverflowing()) {
+            logOut("PROTOCOL_ERROR retryable=false: no resend of MsgSeqNum=" + store.getNextTargetMsgSeqNum());
             return;
         }
         try {
             protocol.next(message);
+            earlyMessages.releaseMessages(store.getNextTargetMsgSeqNum());
         } catch (FieldNotFound
                 | RejectLogon
                 | IncorrectDataFormat
@@ -151,7 +180,7 @@ final class FixSession implements SessionLog.Owner {
         output.throttleResend();
         store.commitChanges();
         if (log.isCheckpointDue()) {
-            application.writeCheckpoint();
+            stored.state.encodeState(log.beginRecord(RecordType.TRADING_CHECKPOINT));
             store.writeCheckpoint();
             log.commitCheckpoint();
         }
@@ -179,29 +208,15 @@ final class FixSession implements SessionLog.Owner {
         }
     }
 
-    void close() {
-        log.close();
+    /** failed means that an exception ended the connection. */
+    void close(boolean failed) {
+        stored.detachSession(failed);
         application.close();
         try {
             protocol.close();
         } catch (IOException e) {
             LOG.warn("cannot close the QuickFIX/J session: sessionId={}", sessionId, e);
         }
-    }
-
-    @Override
-    public void runGuarded(Runnable callback) {
-        connection.runGuarded(callback);
-    }
-
-    @Override
-    public void onTransactionOpen() {
-        connection.schedulePoll();
-    }
-
-    @Override
-    public void onFenced() {
-        connection.abortConnection("SUPERSEDED retryable=false: the session has a later logon");
     }
 
     private void checkJournal() {
@@ -213,14 +228,8 @@ final class FixSession implements SessionLog.Owner {
         }
     }
 
-    private void applyRecord(RecordType type, RecordBuffer record, long transactionSequence) {
-        connection.recordProgress();
-        if (!store.applyRecord(type, record, transactionSequence)) {
-            application.applyRecord(type, record);
-        }
-    }
-
-    private void answerLogon(InboundMessage logon) {
+    /** The stored state is current. */
+    void answerLogon() {
         recovered = true;
         LOG.info(
                 "logon: sessionId={}, msgSeqNum={}, expectedMsgSeqNum={}, nextSenderMsgSeqNum={}",
@@ -235,26 +244,6 @@ final class FixSession implements SessionLog.Owner {
         } else {
             closeAfterOutput();
         }
-    }
-
-    /** An application message beyond the bound is dropped; the open-ended ResendRequest for the gap covers it. */
-    private boolean admitEarlyMessage(InboundMessage message) {
-        int expectedNumber = store.getNextTargetMsgSeqNum();
-        if (expectedNumber > highestEarlyNumber) {
-            earlyMessageCount = 0;
-        }
-        if (message.getSequenceNumber() <= expectedNumber) {
-            return true;
-        }
-        if (earlyMessageCount >= MAX_EARLY_MESSAGE_COUNT && !MessageUtils.isAdminMessage(message.getType())) {
-            return false;
-        }
-        highestEarlyNumber = Math.max(highestEarlyNumber, message.getSequenceNumber());
-        if (++earlyMessageCount > 2 * MAX_EARLY_MESSAGE_COUNT) {
-            logOut("PROTOCOL_ERROR retryable=false: no resend of MsgSeqNum=" + expectedNumber);
-            return false;
-        }
-        return true;
     }
 
     private void runProtocolTimers() {
@@ -273,6 +262,19 @@ final class FixSession implements SessionLog.Owner {
     }
 
     private final class ProtocolCallbacks extends ApplicationAdapter {
+        /** Applies a verified SequenceReset before QuickFIX/J does, which would loop from 1 to NewSeqNo. */
+        @Override
+        public void fromAdmin(Message message, SessionID id) throws FieldNotFound {
+            if (((InboundMessage) message).getType().equals(MsgType.SEQUENCE_RESET)) {
+                int newNumber = message.getInt(NewSeqNo.FIELD);
+                if (newNumber > store.getNextTargetMsgSeqNum()) {
+                    earlyMessages.releaseMessages(store.getNextTargetMsgSeqNum() + 1);
+                    earlyMessages.skipMessages(newNumber);
+                    store.setNextTargetMsgSeqNum(newNumber);
+                }
+            }
+        }
+
         @Override
         public void fromApp(Message message, SessionID id) throws FieldNotFound, UnsupportedMessageType {
             application.onMessage((InboundMessage) message);

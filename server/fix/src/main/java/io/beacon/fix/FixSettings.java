@@ -14,6 +14,7 @@ import static io.beacon.cluster.SettingChecks.requireRange;
  * @param maxOpenOrderCount open and unacknowledged orders per session
  * @param retainedIdCount ClOrdIDs of answered requests and closed orders that a session remembers
  * @param checkpointEntryCount the least number of session log entries between two checkpoints
+ * @param maxMemoryBytes the heap of all sessions of a thread; see {@link SessionCache}
  */
 public record FixSettings(
         int threadCount,
@@ -23,7 +24,7 @@ public record FixSettings(
         int maxConnectionCount,
         int maxOpenOrderCount,
         int retainedIdCount,
-        int checkpointEntryCount) {
+        int checkpointEntryCount, long maxMemoryBytes) {
     private static final int MAX_THREAD_COUNT = 8;
 
     public FixSettings {
@@ -34,12 +35,13 @@ public record FixSettings(
         requireRange("max_open_order_count", maxOpenOrderCount, 1, 1_000_000);
         requireRange("retained_id_count", retainedIdCount, 1, 1_000_000);
         requirePositive("checkpoint_entry_count", checkpointEntryCount);
+        requirePositive("max_memory_bytes", maxMemoryBytes);
         if (!compId.matches("[!-~]{1,64}")) {
             throw new IllegalArgumentException("comp_id=" + compId + " must be 1 to 64 printable ASCII characters");
         }
     }
 
     public static FixSettings createDefault() {
-        return new FixSettings(2, "BEACON", 4096, 10_000, 1024, 100_000, 10_000, 16_384);
+        return new FixSettings(2, "BEACON", 4096, 10_000, 1024, 100_000, 10_000, 16_384, 192 << 20);
     }
 }

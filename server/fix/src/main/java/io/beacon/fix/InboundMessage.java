@@ -21,9 +21,13 @@ final class InboundMessage extends Message {
         Password.FIELD, CustomTags.CANCEL_ON_DISCONNECT, CustomTags.INCLUDE_OUTCOMES
     };
 
+    /** A field's map entry and objects, and those of a repeating group that has only this field. */
+    private static final int FIELD_BYTES = 320;
+
     private final Map<Integer, String> extractedValues = new HashMap<>();
     private String type = "";
     private int sequenceNumber;
+    private int heapBytes;
 
     /** Returns null for a garbled message. */
     static @Nullable InboundMessage parseText(String text) {
@@ -37,6 +41,10 @@ final class InboundMessage extends Message {
             }
         } catch (InvalidMessage | FieldNotFound | RuntimeException e) {
             return null; // The exception quotes the message, which may contain the API key.
+        }
+        message.heapBytes = 2 * text.length();
+        for (int index = text.indexOf('\001'); index >= 0; index = text.indexOf('\001', index + 1)) {
+            message.heapBytes += FIELD_BYTES;
         }
         if (message.type.equals(MsgType.LOGON)) {
             Arrays.stream(LOGON_TAGS).forEach(message::extractField);
@@ -55,6 +63,11 @@ final class InboundMessage extends Message {
 
     int getSequenceNumber() {
         return sequenceNumber;
+    }
+
+    /** Returns an upper estimate. */
+    int getHeapBytes() {
+        return heapBytes;
     }
 
     /** Returns the value of a body field, or "" if it is absent. */

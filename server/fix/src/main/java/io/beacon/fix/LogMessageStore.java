@@ -65,10 +65,19 @@ final class LogMessageStore implements MessageStore {
 
     /** Appends everything since the last call as one transaction. It must not be called inside a message's handling. */
     void commitChanges() {
-        if (numbersChanged || log.hasOpenTransaction()) {
+        if (hasChanges()) {
             writeNumbers();
             log.commitTransaction();
         }
+    }
+
+    /** Returns whether anything awaits {@link #commitChanges}. */
+    boolean hasChanges() {
+        return numbersChanged || log.hasOpenTransaction();
+    }
+
+    long getHeapBytes() {
+        return (long) SessionCache.MAP_ENTRY_BYTES * index.size();
     }
 
     void writeCheckpoint() {

@@ -12,7 +12,9 @@ final class MessageOutput {
     private final ArrayDeque<Runnable> heldActions = new ArrayDeque<>();
     private long unwrittenBytes;
     private boolean resendRequested;
-    private boolean resendRunning;
+
+    /** Null unless a resend is reading the log. */
+    private @Nullable TransactionDecoder resendDecoder;
 
     MessageOutput(FixConnection connection, SessionLog log) {
         this.connection = connection;
@@ -30,7 +32,7 @@ final class MessageOutput {
     /** Runs an action after all earlier messages have been written to the connection. */
     void runInOrder(Runnable action) {
         log.runWhenDurable(() -> {
-            if (resendRunning) {
+            if (resendDecoder != null) {
                 heldActions.addLast(action);
             } else {
                 action.run();
@@ -46,8 +48,8 @@ final class MessageOutput {
                 finishResend(resend);
                 return;
             }
-            resendRunning = true;
             TransactionDecoder decoder = new TransactionDecoder(resend);
+            resendDecoder = decoder;
             SessionLog.EntryHandler handler = (sequence, entries, offset) -> {
                 connection.recordProgress();
                 decoder.onEntry(sequence, entries, offset);
@@ -66,7 +68,7 @@ final class MessageOutput {
 
     /** Reads the log no faster than the client reads the resend. */
     void throttleResend() {
-        if (resendRunning) {
+        if (resendDecoder != null) {
             log.setReadPaused(connection.getQueuedBytes() > MAX_RESEND_QUEUED_BYTES);
         }
     }
@@ -75,10 +77,15 @@ final class MessageOutput {
         return unwrittenBytes + connection.getQueuedBytes();
     }
 
+    /** An unwritten message also has a String and two actions. The transport charges the connection's queue. */
+    long getHeapBytes() {
+        return 2 * unwrittenBytes + (resendDecoder == null ? 0 : resendDecoder.getHeapBytes());
+    }
+
     private void finishResend(Resend resend) {
         resend.finishRange();
         resendRequested = false;
-        resendRunning = false;
+        resendDecoder = null;
         while (!heldActions.isEmpty()) {
             heldActions.removeFirst().run();
         }

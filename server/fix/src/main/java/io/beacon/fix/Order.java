@@ -10,6 +10,8 @@ import quickfix.field.OrdStatus;
 
 /** An order of the session, as its outcomes so far describe it. Prices are in ticks and quantities in lots. */
 final class Order {
+    record Key(int pairId, long orderId) {}
+
     static final String NO_ORDER_ID = "NONE";
 
     /** Unique in the session. Log records refer to the order by it. */

@@ -3,44 +3,42 @@ package io.beacon.fix;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The orders of a session and its ClOrdIDs. A ClOrdID is active while its request has no answer or its order is open.
- * It is then retired, and forgotten after retainedIdCount later retirements.
+ * It then moves to {@link RetiredIds}.
  */
 final class OrderTable {
-    private record OrderKey(int pairId, long orderId) {}
+    // Heap sizes without compressed references, for a ClOrdID of the maximum length.
+    private static final int OPEN_ORDER_BYTES = 288;
+    private static final int ACTIVE_ID_BYTES = 176;
+    private static final int HASH_SLOT_BYTES = 24;
 
-    private final int retainedIdCount;
-    private final Map<OrderKey, Order> openOrders = new HashMap<>();
+    private static final int MIN_SHRINK_ENTRY_COUNT = 256;
+
+    final RetiredIds retiredIds;
+
+    private Map<Order.Key, Order> openOrders = new HashMap<>();
 
     /** The value is null for a request that names no order. */
-    private final Map<String, @Nullable Order> activeIds = new HashMap<>();
+    private Map<String, @Nullable Order> activeIds = new HashMap<>();
 
-    private final Map<String, @Nullable Order> retiredIds = new LinkedHashMap<>();
-    private boolean idsForgotten;
+    /** Determines the capacity of the two maps, which never shrink by themselves. */
+    private int peakEntryCount;
 
     OrderTable(int retainedIdCount) {
-        this.retainedIdCount = retainedIdCount;
+        retiredIds = new RetiredIds(retainedIdCount);
     }
 
     boolean containsId(String clOrdId) {
-        return activeIds.containsKey(clOrdId) || retiredIds.containsKey(clOrdId);
-    }
-
-    /** Returns whether an unknown ClOrdID may nevertheless have been used. */
-    boolean hasForgottenIds() {
-        return idsForgotten;
+        return activeIds.containsKey(clOrdId) || retiredIds.containsId(clOrdId);
     }
 
     @Nullable
     Order findById(String clOrdId) {
-        Order order = activeIds.get(clOrdId);
-        return order == null ? retiredIds.get(clOrdId) : order;
+        return activeIds.containsKey(clOrdId) ? activeIds.get(clOrdId) : retiredIds.findOrder(clOrdId, openOrders);
     }
 
     void activateId(String clOrdId, @Nullable Order order) {
@@ -49,55 +47,86 @@ final class OrderTable {
 
     void retireId(String clOrdId) {
         if (activeIds.containsKey(clOrdId)) {
-            retiredIds.put(clOrdId, activeIds.remove(clOrdId));
+            Order order = activeIds.remove(clOrdId);
+            retiredIds.addId(clOrdId, order, order != null && order.isClosed());
         }
-        while (retiredIds.size() > retainedIdCount) {
-            retiredIds.remove(retiredIds.keySet().iterator().next());
-            idsForgotten = true;
+        shrinkMaps();
+    }
+
+    /** Gives order the ClOrdID of its accepted cancel or replace. {@link #updateOrder} must follow. */
+    void renameOrder(Order order, String clOrdId) {
+        if (activeIds.remove(order.clOrdId, order)) {
+            retiredIds.addId(order.clOrdId, order, false);
         }
+        order.clOrdId = clOrdId;
+        activeIds.put(clOrdId, order);
     }
 
     int getOpenOrderCount() {
         return openOrders.size();
     }
 
+    long getHeapBytes() {
+        return (long) OPEN_ORDER_BYTES * openOrders.size()
+                + (long) ACTIVE_ID_BYTES * activeIds.size()
+                + (long) HASH_SLOT_BYTES * Math.max(peakEntryCount, openOrders.size() + activeIds.size())
+                + retiredIds.getHeapBytes();
+    }
+
     @Nullable
     Order findOpenOrder(int pairId, long orderId) {
-        return openOrders.get(new OrderKey(pairId, orderId));
+        return openOrders.get(new Order.Key(pairId, orderId));
     }
 
     /** Call after each change of an order's status. */
     void updateOrder(Order order) {
         if (order.isClosed()) {
-            openOrders.remove(new OrderKey(order.pairId, order.orderId));
+            openOrders.remove(new Order.Key(order.pairId, order.orderId));
             if (order.equals(activeIds.get(order.clOrdId))) {
                 retireId(order.clOrdId);
             }
+            shrinkMaps();
         } else if (order.orderId != 0) {
-            openOrders.put(new OrderKey(order.pairId, order.orderId), order);
+            openOrders.put(new Order.Key(order.pairId, order.orderId), order);
         }
     }
 
     void encodeTable(CheckpointOrders orders, RecordBuffer record) {
-        record.writeByte(idsForgotten ? 1 : 0).writeInt(openOrders.size());
+        record.writeByte(retiredIds.hasForgottenIds() ? 1 : 0).writeInt(openOrders.size());
         openOrders.values().forEach(order -> orders.encodeReference(order, record));
-        for (Map<String, @Nullable Order> ids : List.of(activeIds, retiredIds)) {
-            record.writeInt(ids.size());
-            ids.forEach((clOrdId, order) -> orders.encodeReference(order, record.writeString(clOrdId)));
-        }
+        record.writeInt(activeIds.size());
+        activeIds.forEach((clOrdId, order) -> orders.encodeReference(order, record.writeString(clOrdId)));
+        retiredIds.encodeIds(record);
     }
 
-    void decodeTable(CheckpointOrders orders, RecordBuffer record) {
-        idsForgotten = record.readByte() != 0;
+    void decodeTable(RecordType type, CheckpointOrders orders, RecordBuffer record) {
+        retiredIds.clearIds(record.readByte() != 0);
         openOrders.clear();
+        activeIds.clear();
         for (int count = record.readInt(); count > 0; count--) {
             updateOrder(requireNonNull(orders.decodeReference(record)));
         }
-        for (Map<String, @Nullable Order> ids : List.of(activeIds, retiredIds)) {
-            ids.clear();
-            for (int count = record.readInt(); count > 0; count--) {
-                ids.put(record.readString(), orders.decodeReference(record));
-            }
+        for (int count = record.readInt(); count > 0; count--) {
+            activeIds.put(record.readString(), orders.decodeReference(record));
+        }
+        if (type == RecordType.TRADING_CHECKPOINT) {
+            retiredIds.decodeIds(record);
+            return;
+        }
+        for (int count = record.readInt(); count > 0; count--) {
+            String clOrdId = record.readString();
+            Order order = orders.decodeReference(record);
+            retiredIds.addId(clOrdId, order, order != null && order.isClosed());
+        }
+    }
+
+    private void shrinkMaps() {
+        int entryCount = openOrders.size() + activeIds.size();
+        peakEntryCount = Math.max(peakEntryCount, entryCount);
+        if (peakEntryCount > Math.max(MIN_SHRINK_ENTRY_COUNT, 8 * entryCount)) {
+            openOrders = new HashMap<>(openOrders);
+            activeIds = new HashMap<>(activeIds);
+            peakEntryCount = entryCount;
         }
     }
 }

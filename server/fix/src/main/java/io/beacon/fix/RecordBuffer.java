@@ -8,8 +8,16 @@ import org.agrona.ExpandableArrayBuffer;
 
 /** The little-endian fields of session log records, written or read at one advancing position. */
 final class RecordBuffer {
-    final ExpandableArrayBuffer bytes = new ExpandableArrayBuffer(1024);
+    final ExpandableArrayBuffer bytes;
     int position;
+
+    RecordBuffer() {
+        this(1024);
+    }
+
+    private RecordBuffer(int capacity) {
+        bytes = new ExpandableArrayBuffer(capacity);
+    }
 
     RecordBuffer writeByte(int value) {
         bytes.putByte(position++, (byte) value);
@@ -65,6 +73,12 @@ final class RecordBuffer {
         bytes.getBytes(position, value);
         position += value.length;
         return value;
+    }
+
+    /** Returns the next length bytes in a buffer of exactly that capacity. */
+    RecordBuffer readCopy(int length) {
+        position += length;
+        return new RecordBuffer(length).writeBytes(bytes, position - length, length);
     }
 
     String readString() {

@@ -13,7 +13,9 @@ enum RecordType {
     REQUEST(6),
     OUTCOME(7),
     REFUSAL(8),
-    TRADING_CHECKPOINT(9);
+    /** Format version 1, which stored each retired ClOrdID like an active one. */
+    TRADING_CHECKPOINT_V1(9),
+    TRADING_CHECKPOINT(10);
 
     private static final List<RecordType> TYPES = List.of(values());
 
@@ -21,6 +23,11 @@ enum RecordType {
 
     RecordType(int code) {
         this.code = code;
+    }
+
+    /** Returns whether this type is the first record of a checkpoint's transaction. */
+    boolean startsCheckpoint() {
+        return this == TRADING_CHECKPOINT || this == TRADING_CHECKPOINT_V1;
     }
 
     static RecordType fromCode(int code) {

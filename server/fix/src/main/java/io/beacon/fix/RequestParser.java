@@ -57,14 +57,14 @@ final class RequestParser {
             Symbol.FIELD,
             TimeInForce.FIELD);
 
-    private final int sessionId;
+    private final FixSession session;
     private final PairIndex pairs;
     private final FixSettings settings;
     private final TradingState state;
     private final IgnoredFields ignoredFields;
 
-    RequestParser(int sessionId, int accountId, PairIndex pairs, FixSettings settings, TradingState state) {
-        this.sessionId = sessionId;
+    RequestParser(FixSession session, int accountId, PairIndex pairs, FixSettings settings, TradingState state) {
+        this.session = session;
         this.pairs = pairs;
         this.settings = settings;
         this.state = state;
@@ -76,8 +76,7 @@ final class RequestParser {
         Request request = createRequest(message);
         try {
             if (request.type == Request.STATUS) {
-                checkOrderId(state.orders.findById(request.clOrdId), message);
-                request.statusRequested = true;
+                parseStatusRequest(request, message);
             } else if (checkClOrdId(request, message)) {
                 checkIgnoredFields(request, message);
                 switch (request.type) {
@@ -90,7 +89,7 @@ final class RequestParser {
                 }
             }
         } catch (InvalidRequestException e) {
-            request.failure = new Failure(e.code, false, String.valueOf(e.getMessage()));
+            request.failure = new Failure(e.code, e.code.equals(Failure.MEMORY_LIMIT), String.valueOf(e.getMessage()));
         }
         return List.of(request);
     }
@@ -132,7 +131,7 @@ final class RequestParser {
                     Failure.UNSUPPORTED_VALUE, "ClOrdID (11) is longer than " + MAX_ID_LENGTH + " characters");
         }
         // A PossDupFlag needs no such check: its sequence number shows that the session never processed it.
-        if (possibleResend && state.orders.hasForgottenIds()) {
+        if (possibleResend && state.orders.retiredIds.hasForgottenIds()) {
             throw new InvalidRequestException(
                     "UNVERIFIABLE_RESEND",
                     "this copy was not executed; ClOrdID (11) is neither open nor among the last "
@@ -140,6 +139,15 @@ final class RequestParser {
         }
         request.reservesClOrdId = true;
         return true;
+    }
+
+    private void parseStatusRequest(Request request, InboundMessage message) throws InvalidRequestException {
+        Order order = state.orders.findById(request.clOrdId);
+        if (order == null && state.orders.retiredIds.isDetailDiscarded(request.clOrdId)) {
+            throw new InvalidRequestException("STATUS_DISCARDED", "ClOrdID (11) was used and answered; the order's status is no longer in memory");
+        }
+        checkOrderId(order, message);
+        request.statusRequested = true;
     }
 
     private void parseNewOrder(Request request, InboundMessage message) throws InvalidRequestException {
@@ -158,9 +166,12 @@ final class RequestParser {
             throw new InvalidRequestException(
                     "SESSION_ORDER_LIMIT", "maxOpenOrderCount=" + settings.maxOpenOrderCount());
         }
+        if (session.isMemoryLimited()) {
+            throw new InvalidRequestException(Failure.MEMORY_LIMIT, "the session has its share of maxMemoryBytes=" + settings.maxMemoryBytes());
+        }
         // The sessions of an account share its client order identifiers, so each FIX session has its own range.
         request.clientOrderId =
-                (1L << 62) | ((long) sessionId << Integer.SIZE) | (state.getNextOrderNumber() & 0xFFFF_FFFFL);
+                (1L << 62) | ((long) session.getSessionId() << Integer.SIZE) | (state.getNextOrderNumber() & 0xFFFF_FFFFL);
     }
 
     private void parseReplace(Request request, InboundMessage message) throws InvalidRequestException {

@@ -49,6 +49,11 @@ final class Resend implements TransactionDecoder.RecordHandler {
         nextNumber = number + 1;
     }
 
+    @Override
+    public boolean readsCheckpoints() {
+        return false;
+    }
+
     /** Call after the last record. */
     void finishRange() {
         sendGapFill(lastNumber + 1);

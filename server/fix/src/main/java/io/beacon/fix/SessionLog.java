@@ -11,7 +11,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ final class SessionLog implements LogWriter.Listener {
 
         /** The open transaction has its first record or action, and needs {@link SessionLog#commitTransaction}. */
         void onTransactionOpen();
+
+        /** Every earlier entry can now be read. Records may be written after {@link SessionLog#findCheckpoint}. */
+        void onTakeover();
 
         void onFenced();
     }
@@ -44,23 +48,21 @@ final class SessionLog implements LogWriter.Listener {
 
     private static final int SEARCH_ENTRY_COUNT = 64;
     private static final int APPEND_ENTRY_COUNT = 1024;
-    private static final int MAX_RETAINED_BUFFER_BYTES = 256 << 10;
+    private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 10;
 
     private final JournalClient journal;
     private final int logId;
     private final int minCheckpointEntryCount;
     private final Owner owner;
-    private final ExpandableArrayBuffer entries = new ExpandableArrayBuffer();
     private final ArrayDeque<DurableActions> waitingActions = new ArrayDeque<>();
     private RecordBuffer transaction = new RecordBuffer();
     private List<Runnable> transactionActions = new ArrayList<>();
     private @Nullable LogWriter writer;
     private @Nullable LogReader reader;
-    private @Nullable Runnable onWriterStart;
     private int recordFieldsStart;
     private long checkpointSequence = 1;
     private long checkpointEntryCount;
-    private boolean closed;
+    private boolean closed = true;
 
     SessionLog(JournalClient journal, int sessionId, int minCheckpointEntryCount, Owner owner) {
         this.journal = journal;
@@ -69,15 +71,9 @@ final class SessionLog implements LogWriter.Listener {
         logId = FIRST_LOG_ID + sessionId;
     }
 
-    /** Takes the log over and replays it from its last checkpoint. Records may be written once onRecovered runs. */
-    void recoverLog(
-            int gatewayIndex, long incarnation, TransactionDecoder.RecordHandler handler, Runnable onRecovered) {
-        onWriterStart = () -> {
-            long lastSequence = getWriter().getNextSequence() - 1;
-            findCheckpoint(
-                    lastSequence,
-                    () -> readEntries(checkpointSequence, lastSequence, new TransactionDecoder(handler), onRecovered));
-        };
+    /** Fences every other writer. {@link Owner#onTakeover} follows. Requires that the previous writer is closed. */
+    void takeOver(int gatewayIndex, long incarnation) {
+        closed = false;
         // A negative partitionId marks a writer that is no partition.
         writer = journal.takeOver(logId, 0, -2 - gatewayIndex, incarnation, this);
     }
@@ -113,10 +109,16 @@ final class SessionLog implements LogWriter.Listener {
         return (getTransactionSequence() - 1 - getCommittedSequence()) * ENTRY_LENGTH + transaction.position;
     }
 
+    /** Includes the uncommitted entries, although the writer holds them in direct memory. Requires a complete takeover. */
+    long getMemoryBytes() {
+        return transaction.bytes.capacity() + (closed ? 0 : getUncommittedBytes() - transaction.position);
+    }
+
     /** Appends the open transaction, which has at least one record. */
     void commitTransaction() {
         finishRecord();
         int entryCount = LogEntries.countEntries(transaction.position);
+        UnsafeBuffer entries = new UnsafeBuffer(new byte[Math.min(entryCount, APPEND_ENTRY_COUNT) * ENTRY_LENGTH]);
         for (int firstIndex = 0; firstIndex < entryCount && !closed; firstIndex += APPEND_ENTRY_COUNT) {
             int count = Math.min(APPEND_ENTRY_COUNT, entryCount - firstIndex);
             for (int index = 0; index < count; index++) {
@@ -135,6 +137,11 @@ final class SessionLog implements LogWriter.Listener {
         }
     }
 
+    /** Takes the size of a replayed checkpoint, which determines when the next one is due. */
+    void setCheckpointEntryCount(long entryCount) {
+        checkpointEntryCount = entryCount;
+    }
+
     boolean isCheckpointDue() {
         return getTransactionSequence() - checkpointSequence
                 > Math.max(minCheckpointEntryCount, (CHECKPOINT_INTERVAL_FACTOR + 1) * checkpointEntryCount);
@@ -148,8 +155,9 @@ final class SessionLog implements LogWriter.Listener {
         checkpointEntryCount = getTransactionSequence() - firstSequence;
     }
 
-    /** Reads a non-empty range of committed entries. One read runs at a time. */
+    /** Reads a non-empty range of committed entries. It ends the previous read. */
     void readEntries(long firstSequence, long lastSequence, EntryHandler handler, Runnable onComplete) {
+        closeReader();
         reader = journal.read(
                 logId,
                 firstSequence,
@@ -170,11 +178,14 @@ final class SessionLog implements LogWriter.Listener {
         }
     }
 
-    /** Discards the open transaction and all waiting actions. */
-    void close() {
-        closed = true;
-        closeReader();
+    void discardWaitingActions() {
         waitingActions.clear();
+    }
+
+    /** Discards all waiting actions. A read continues. */
+    void closeWriter() {
+        closed = true;
+        discardWaitingActions();
         if (writer != null) {
             writer.close();
         }
@@ -182,7 +193,7 @@ final class SessionLog implements LogWriter.Listener {
 
     @Override
     public void onStart(long epoch, long epochStartSequence, DirectBuffer entry, int offset) {
-        owner.runGuarded(requireNonNull(onWriterStart));
+        owner.runGuarded(owner::onTakeover);
     }
 
     @Override
@@ -194,12 +205,12 @@ final class SessionLog implements LogWriter.Listener {
 
     @Override
     public void onFenced(long higherEpoch, int ownerPartitionId) {
-        close();
+        closeWriter();
         owner.runGuarded(owner::onFenced);
     }
 
     /** Searches backward from lastSequence for an entry with a payload; each one names a complete checkpoint. */
-    private void findCheckpoint(long lastSequence, Runnable onFound) {
+    void findCheckpoint(long lastSequence, LongConsumer onFound) {
         long firstSequence = Math.max(1, lastSequence - SEARCH_ENTRY_COUNT);
         checkpointSequence = 0;
         EntryHandler handler = (sequence, batch, offset) -> {
@@ -212,7 +223,7 @@ final class SessionLog implements LogWriter.Listener {
                 findCheckpoint(firstSequence - 1, onFound);
             } else {
                 checkpointSequence = Math.max(1, checkpointSequence);
-                onFound.run();
+                onFound.accept(checkpointSequence);
             }
         });
     }
@@ -230,7 +241,7 @@ final class SessionLog implements LogWriter.Listener {
         }
     }
 
-    private void closeReader() {
+    void closeReader() {
         if (reader != null) {
             reader.close();
             reader = null;

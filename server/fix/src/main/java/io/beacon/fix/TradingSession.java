@@ -29,8 +29,6 @@ import quickfix.field.Password;
 final class TradingSession implements FixApplication, SessionTransport {
     private record NumberedCommand(long requestSequence, Request request) {}
 
-    private static final TradingState.Listener RECOVERY_LISTENER = new TradingState.Listener() {};
-
     private final FixSession session;
     private final GatewayNode node;
     private final String apiKey;
@@ -60,37 +58,13 @@ final class TradingSession implements FixApplication, SessionTransport {
         this.node = node;
         apiKey = logon.getValue(Password.FIELD);
         cancelOnDisconnect = logon.getValue(CustomTags.CANCEL_ON_DISCONNECT).equals("Y");
-        state = new TradingState(settings.retainedIdCount());
-        parser = new RequestParser(session.getSessionId(), accountId, pairs, settings, state);
+        state = session.getTradingState();
+        parser = new RequestParser(session, accountId, pairs, settings, state);
         reports = new ReportEncoder(
                 session,
                 pairs,
                 state,
                 logon.getValue(CustomTags.INCLUDE_OUTCOMES).equals("Y"));
-    }
-
-    @Override
-    public void applyRecord(RecordType type, RecordBuffer record) {
-        switch (type) {
-            case TRADING_CHECKPOINT -> state.decodeState(record);
-            case REQUEST -> state.applyRequest(Request.decodeRequest(record), RECOVERY_LISTENER);
-            case OUTCOME ->
-                state.applyOutcome(record.readInt(), outcome.wrap(record.bytes, record.position), RECOVERY_LISTENER);
-            case REFUSAL -> state.applyRefusal(record.readLong(), new Failure("", false, ""), RECOVERY_LISTENER);
-            case CORE_LOGIN -> {
-                List<PairCursor> cursors = new ArrayList<>();
-                for (int count = record.readInt(); count > 0; count--) {
-                    cursors.add(new PairCursor(record.readInt(), record.readLong()));
-                }
-                state.applyLogin(record.readLong(), cursors);
-            }
-            default -> throw new IllegalStateException("not a trading record: type=" + type);
-        }
-    }
-
-    @Override
-    public void writeCheckpoint() {
-        state.encodeState(session.getLog().beginRecord(RecordType.TRADING_CHECKPOINT));
     }
 
     @Override

@@ -8,7 +8,8 @@ import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
-import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,9 +39,16 @@ final class TradingState {
     private static final Failure UNKNOWN_ORDER =
             new Failure(Failure.UNKNOWN_ORDER, false, "ClOrdID (11) names no order that the session remembers");
 
+    private static final Listener RECOVERY_LISTENER = new Listener() {};
+
+    /** An unanswered request with its strings, its order and its command in the session core. */
+    private static final int REQUEST_BYTES = 1024;
+
     final OrderTable orders;
 
-    private final ArrayDeque<Request> requests = new ArrayDeque<>();
+    @SuppressWarnings("JdkObsolete") // An ArrayDeque would keep the capacity of the largest burst.
+    private final Deque<Request> requests = new LinkedList<>();
+
     private final Map<Integer, Long> cursorsByPairId = new TreeMap<>();
     private int generation;
     private long nextRequestSequence;
@@ -72,6 +80,28 @@ final class TradingState {
 
     int getActiveOrderCount() {
         return orders.getOpenOrderCount() + unacknowledgedOrderCount;
+    }
+
+    long getHeapBytes() {
+        return orders.getHeapBytes() + (long) REQUEST_BYTES * requests.size() + (long) SessionCache.MAP_ENTRY_BYTES * cursorsByPairId.size();
+    }
+
+    /** Applies a logged record, without any other effect. */
+    void applyRecord(RecordType type, RecordBuffer record) {
+        switch (type) {
+            case TRADING_CHECKPOINT, TRADING_CHECKPOINT_V1 -> decodeState(type, record);
+            case REQUEST -> applyRequest(Request.decodeRequest(record), RECOVERY_LISTENER);
+            case OUTCOME -> applyOutcome(record.readInt(), new OutcomeDecoder().wrap(record.bytes, record.position), RECOVERY_LISTENER);
+            case REFUSAL -> applyRefusal(record.readLong(), new Failure("", false, ""), RECOVERY_LISTENER);
+            case CORE_LOGIN -> {
+                List<PairCursor> cursors = new ArrayList<>();
+                for (int count = record.readInt(); count > 0; count--) {
+                    cursors.add(new PairCursor(record.readInt(), record.readLong()));
+                }
+                applyLogin(record.readLong(), cursors);
+            }
+            default -> throw new IllegalStateException("not a trading record: type=" + type);
+        }
     }
 
     LoginRequest createLoginRequest(String apiKey, boolean cancelOnDisconnect) {
@@ -158,7 +188,7 @@ final class TradingState {
         }
     }
 
-    void decodeState(RecordBuffer record) {
+    private void decodeState(RecordType type, RecordBuffer record) {
         generation = record.readInt();
         nextRequestSequence = record.readLong();
         unresolvedCount = record.readInt();
@@ -170,7 +200,7 @@ final class TradingState {
             cursorsByPairId.put(record.readInt(), record.readLong());
         }
         CheckpointOrders references = new CheckpointOrders();
-        orders.decodeTable(references, record);
+        orders.decodeTable(type, references, record);
         requests.clear();
         for (int count = record.readInt(); count > 0; count--) {
             Request request = Request.decodeRequest(record);
@@ -212,10 +242,7 @@ final class TradingState {
         }
         order.applyOutcome(outcome);
         if (request != null && request.type != Request.NEW_ORDER) {
-            if (order.equals(orders.findById(order.clOrdId))) {
-                orders.retireId(order.clOrdId);
-            }
-            order.clOrdId = request.clOrdId;
+            orders.renameOrder(order, request.clOrdId);
         }
         orders.updateOrder(order);
         listener.onOrderEvent(order, request, outcome);

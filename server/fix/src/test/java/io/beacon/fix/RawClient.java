@@ -97,6 +97,10 @@ final class RawClient implements ConnectionHandler {
         return message;
     }
 
+    boolean hasMessage(String field) {
+        return messages.stream().anyMatch(message -> message.contains("|" + field + "|"));
+    }
+
     void expectNoMessage() {
         venue.runForMillis(500);
         assertThat(messages).isEmpty();

@@ -34,12 +34,12 @@ class TransactionDecoderTest {
     void shouldRejectALaterFormatVersion() {
         UnsafeBuffer entry = new UnsafeBuffer(new byte[ENTRY_LENGTH]);
         LogEntries.encodeEntry(createTransaction("a"), 0, 1, entry, 0);
-        entry.putByte(0, (byte) 0x41);
+        entry.putByte(0, (byte) 0x42);
         TransactionDecoder decoder = new TransactionDecoder((type, record, sequence) -> {});
 
         assertThatIllegalStateException()
                 .isThrownBy(() -> decoder.onEntry(1, entry, 0))
-                .withMessageContaining("expectedVersion=1, version=2");
+                .withMessageContaining("maxVersion=2, version=3");
     }
 
     private static RecordBuffer createTransaction(String value) {

@@ -33,7 +33,7 @@ import quickfix.field.SenderCompID;
 class TranscriptTest {
     private static final Path DIRECTORY = Path.of("../../../shared/data/quickfix-fix44-acceptance");
     private static final Pattern LINE = Pattern.compile("([iIeE])(?:(\\d),)?(.*)");
-    private static final FixSettings SETTINGS = new FixSettings(1, "ISLD", 4096, 10_000, 10, 1, 1, 16);
+    private static final FixSettings SETTINGS = new FixSettings(1, "ISLD", 4096, 10_000, 10, 1, 1, 16, 64 << 20);
 
     /** Where QuickFIX/J differs from QuickFIX: pairs of a transcript's text and its replacement. See docs/fix.md. */
     private static final Map<String, List<String>> DIFFERENCES = Map.of(
@@ -163,17 +163,9 @@ class TranscriptTest {
         }
 
         @Override
-        public void applyRecord(RecordType type, RecordBuffer record) {
-            throw new AssertionError("unexpected record: type=" + type);
-        }
-
-        @Override
         public boolean poll() {
             return false;
         }
-
-        @Override
-        public void writeCheckpoint() {}
 
         @Override
         public void start() {}

@@ -1,14 +1,23 @@
 package io.beacon.fix;
 
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 
 /** A simulated cluster per test, with small limits so that checkpoints and evictions occur. */
 abstract class VenueTest {
-    static final FixSettings SETTINGS = new FixSettings(1, "BEACON", 1024, 3000, 16, 2000, 20, 8);
+    static final FixSettings SETTINGS = new FixSettings(1, "BEACON", 1024, 3000, 16, 2000, 20, 8, 64 << 20);
     static final String BUY = "55=BTC-USD|54=1|60=<TIME>";
     static final String SELL = "55=BTC-USD|54=2|60=<TIME>";
 
-    final SimulatedVenue venue = SimulatedVenue.startCluster(1, SETTINGS);
+    final SimulatedVenue venue;
+
+    VenueTest() {
+        this(SETTINGS);
+    }
+
+    VenueTest(FixSettings settings) {
+        venue = SimulatedVenue.startCluster(1, settings);
+    }
 
     @AfterEach
     void closeVenue() {
@@ -31,6 +40,32 @@ abstract class VenueTest {
         client.nextNumber = sequenceNumber;
         client.sendMessage("A", "98=0|108=30|554=" + apiKey + extraFields);
         return client;
+    }
+
+    void restartGateways() {
+        for (int index = 0; index < 2; index++) {
+            venue.getProcess(venue.getGateway(index)).kill();
+            venue.startMember(venue.getGateway(index));
+        }
+        venue.runForMillis(1000);
+    }
+
+    static String formatUuid(int index) {
+        return new UUID(0, index).toString();
+    }
+
+    /** Sends immediate-or-cancel orders that find no counterparty, with the ClOrdIDs of {@link #formatUuid}. */
+    static void sendClosedOrders(RawClient client, int firstIndex, int orderCount) {
+        for (int batchStart = 0; batchStart < orderCount; batchStart += 100) {
+            int batchEnd = Math.min(orderCount, batchStart + 100);
+            for (int index = batchStart; index < batchEnd; index++) {
+                client.sendMessage("D", "11=" + formatUuid(firstIndex + index) + "|40=2|59=3|44=1|38=1|" + BUY);
+            }
+            for (int index = batchStart; index < batchEnd; index++) {
+                client.expectMessage("150=0");
+                client.expectMessage("150=4");
+            }
+        }
     }
 
     static void placeOrder(RawClient client, String clOrdId, String fields) {

@@ -5,6 +5,7 @@ import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.ProcessSettings;
 import io.beacon.cluster.Role;
+import io.beacon.fix.FixSettings;
 import io.beacon.node.GatewayShards;
 import io.beacon.node.Machine;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ public final class JvmOptions {
             List.of("-XX:+UseZGC", "-XX:-ZProactive", "-XX:ConcGCThreads=2", "-XX:ParallelGCThreads=1");
 
     private static final int FIRST_VERSION_WITH_UNSAFE_WARNING = 24;
-    private static final int MAX_PRE_TOUCHED_PERCENT = 25;
+    private static final int MAX_PRE_TOUCHED_PERCENT = 33;
     private static final int MIN_LARGE_MACHINE_CORE_COUNT = 4;
 
     private JvmOptions() {}
@@ -112,7 +113,13 @@ public final class JvmOptions {
             case JOURNAL -> member.index() < Catalog.JOURNAL_GROUP_SIZE ? 512 : 256;
             case COORDINATOR, PARTITION -> 256;
             case FEED -> 512;
-            case GATEWAY -> 256 + 192L * GatewayShards.chooseShardCount(file, member, machine);
+            case GATEWAY -> 256 + 192L * GatewayShards.chooseShardCount(file, member, machine) + computeFixHeapMebibytes(file);
         };
+    }
+
+    /** The sessions' budget, and a third more for a thread's socket buffers and garbage. */
+    private static long computeFixHeapMebibytes(ClusterFile file) {
+        FixSettings settings = file.getSettings(ClusterFile.FIX_SECTION, FixSettings.createDefault());
+        return settings.threadCount() * ((settings.maxMemoryBytes() >> 20) * 4 / 3);
     }
 }

@@ -1,0 +1,37 @@
+# A FIX logon on a slow network
+
+## Problem
+
+In the independent check, one FIX session could not log on for 63 s under 100 to 250 ms of delay, loss and link resets,
+while three others logged on 13 times. Its client abandoned each logon after 5 s.
+
+A logon replays the session's log from its last checkpoint, at 4,096 entries per round trip, and that can be ten times the
+checkpoint's size. Closing the connection discarded the replay. A session whose replay took over 5 s therefore never
+finished one, and wrote no checkpoint that would have shortened it. The check's logs were not available; this explanation rests on
+the reproduction below, which shows the same dependence on the session.
+
+## Options
+
+- More frequent checkpoints, or parallel reads, move the threshold and do not remove it. Not built.
+- Finishing an abandoned replay and writing a checkpoint fails when the client's next attempt, on another gateway, fences it. Not built.
+- Chosen: `StoredSession` outlives the connection for 60 s. A replayed prefix of committed entries stays valid after a fence, so
+  the next logon on that thread takes the log over again and reads only what is new.
+
+## Result
+
+`SlowLogonTest`, in simulated time: 50 to 125 ms each way, 2% of frames delayed by up to 750 ms, one journal link reset per
+second, and a client that alternates between two gateways with one FIX thread each. One seed per row.
+
+| Earlier orders | Before | After |
+|---|---|---|
+| 100 | 2.4 s | 2.4 s |
+| 4,000 | 3.7 s | 3.2 s |
+| 6,000 | none in 60 s | 3.2 s |
+| 8,000 | 4.3 s | 5.0 s |
+| 10,000 | none in 60 s | 13.0 s |
+| 15,000 | none in 60 s | 11.9 s |
+| 20,000 | none in 60 s | 12.0 s |
+| 30,000 | none in 60 s | 11.9 s |
+
+Checkpoints also became smaller, which moved their positions; that alone explains the rows up to 8,000. The others succeed on the
+third attempt, the first that returns to a gateway. With more gateways or threads, more attempts precede such a return.

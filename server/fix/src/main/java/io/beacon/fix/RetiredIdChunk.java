@@ -1,0 +1,121 @@
+package io.beacon.fix;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutively retired ClOrdIDs: their sorted fingerprints and, until they are discarded, one detail record for each.
+ * {@link RetiredIds} defines the records.
+ */
+final class RetiredIdChunk {
+    private static final int OBJECT_BYTES = 128;
+
+    private final long[] fingerprints;
+    private int idCount;
+
+    /** The position in details of each fingerprint's record. */
+    private int[] detailPositions;
+
+    private @Nullable RecordBuffer details = new RecordBuffer();
+    private int detailLength;
+
+    RetiredIdChunk(int capacity) {
+        fingerprints = new long[capacity];
+        detailPositions = new int[capacity];
+    }
+
+    static RetiredIdChunk decodeChunk(RecordBuffer record) {
+        RetiredIdChunk chunk = new RetiredIdChunk(record.readInt());
+        chunk.idCount = record.readInt();
+        chunk.detailLength = record.readInt();
+        for (int index = 0; index < chunk.idCount; index++) {
+            chunk.fingerprints[index] = record.readLong();
+        }
+        if (chunk.detailLength == 0) {
+            chunk.discardDetails();
+            return chunk;
+        }
+        for (int index = 0; index < chunk.idCount; index++) {
+            chunk.detailPositions[index] = record.readInt();
+        }
+        chunk.details = record.readCopy(chunk.detailLength);
+        return chunk;
+    }
+
+    void encodeChunk(RecordBuffer record) {
+        record.writeInt(fingerprints.length).writeInt(idCount).writeInt(detailLength);
+        for (int index = 0; index < idCount; index++) {
+            record.writeLong(fingerprints[index]);
+        }
+        if (details != null) {
+            for (int index = 0; index < idCount; index++) {
+                record.writeInt(detailPositions[index]);
+            }
+            record.writeBytes(details.bytes, 0, detailLength);
+        }
+    }
+
+    /** Requires that the chunk is not full. Copies detail up to its position. */
+    void addId(long fingerprint, RecordBuffer detail) {
+        int index = Arrays.binarySearch(fingerprints, 0, idCount, fingerprint);
+        if (index < 0) {
+            index = -index - 1;
+            System.arraycopy(fingerprints, index, fingerprints, index + 1, idCount - index);
+            System.arraycopy(detailPositions, index, detailPositions, index + 1, idCount - index);
+            fingerprints[index] = fingerprint;
+            idCount++;
+        }
+        RecordBuffer buffer = requireNonNull(details);
+        detailPositions[index] = detailLength;
+        buffer.position = detailLength;
+        detailLength = buffer.writeBytes(detail.bytes, 0, detail.position).position;
+        if (isFull()) {
+            buffer.position = 0;
+            details = buffer.readCopy(detailLength); // Releases the unused capacity.
+        }
+    }
+
+    boolean containsId(long fingerprint) {
+        return Arrays.binarySearch(fingerprints, 0, idCount, fingerprint) >= 0;
+    }
+
+    /** Returns a buffer positioned at the record of a contained fingerprint, or null if the details are discarded. */
+    @Nullable
+    RecordBuffer findDetail(long fingerprint) {
+        return findDetailAt(Arrays.binarySearch(fingerprints, 0, idCount, fingerprint));
+    }
+
+    /** As {@link #findDetail}, for an index below {@link #getIdCount}. */
+    @Nullable
+    RecordBuffer findDetailAt(int index) {
+        if (details != null) {
+            details.position = detailPositions[index];
+        }
+        return details;
+    }
+
+    /** Requires that the chunk is full. */
+    void discardDetails() {
+        details = null;
+        detailPositions = new int[0];
+        detailLength = 0;
+    }
+
+    boolean isFull() {
+        return idCount == fingerprints.length;
+    }
+
+    int getIdCount() {
+        return idCount;
+    }
+
+    long getDetailBytes() {
+        return details == null ? 0 : details.bytes.capacity() + (long) Integer.BYTES * detailPositions.length;
+    }
+
+    long getHeapBytes() {
+        return OBJECT_BYTES + (long) Long.BYTES * fingerprints.length + getDetailBytes();
+    }
+}

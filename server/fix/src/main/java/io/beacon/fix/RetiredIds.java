@@ -1,0 +1,180 @@
+package io.beacon.fix;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * At least the last retainedIdCount retired ClOrdIDs of a session. Detecting a duplicate needs only a fingerprint, the
+ * first 64 bits of the identifier's SHA-256. The order that it names is a detail record, which is 15 times as large and
+ * can be discarded:
+ *
+ * <pre>
+ * int32 pairId, int64 orderId   0 for an identifier that names no order
+ * uint8                         1 if the order's final state follows; otherwise it is open, or in a later record
+ * </pre>
+ */
+final class RetiredIds {
+    private static final int CHUNK_COUNT = 32;
+
+    private final int retainedIdCount;
+    private final MessageDigest digest;
+    private final RecordBuffer newDetail = new RecordBuffer();
+
+    /** Oldest first. All but the last are full. */
+    private final List<RetiredIdChunk> chunks = new ArrayList<>();
+
+    private int idCount;
+    private long fullChunkBytes;
+    private long discardableBytes;
+    private boolean idsForgotten;
+
+    RetiredIds(int retainedIdCount) {
+        this.retainedIdCount = retainedIdCount;
+        try {
+            digest = MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("the JDK lacks SHA-256", e);
+        }
+    }
+
+    /** finalStateIncluded must be true for at least one identifier of a closed order, and for each one after that. */
+    void addId(String clOrdId, @Nullable Order order, boolean finalStateIncluded) {
+        newDetail.position = 0;
+        newDetail.writeInt(order == null ? 0 : order.pairId).writeLong(order == null ? 0 : order.orderId);
+        if (order != null && finalStateIncluded) {
+            order.encodeOrder(newDetail.writeByte(1));
+        } else {
+            newDetail.writeByte(0);
+        }
+        RetiredIdChunk chunk = findOpenChunk();
+        if (chunk == null) {
+            chunk = new RetiredIdChunk(Math.max(1, retainedIdCount / CHUNK_COUNT));
+            chunks.add(chunk);
+        }
+        idCount -= chunk.getIdCount();
+        chunk.addId(computeFingerprint(clOrdId), newDetail);
+        idCount += chunk.getIdCount();
+        if (chunk.isFull()) {
+            while (idCount - chunks.get(0).getIdCount() >= retainedIdCount) {
+                idCount -= chunks.remove(0).getIdCount();
+                idsForgotten = true;
+            }
+            updateTotals();
+        }
+    }
+
+    boolean containsId(String clOrdId) {
+        return findChunkIndex(computeFingerprint(clOrdId)) >= 0;
+    }
+
+    /** Returns whether an unknown ClOrdID may nevertheless have been used. */
+    boolean hasForgottenIds() {
+        return idsForgotten;
+    }
+
+    /** Returns whether clOrdId is retained without its detail record. */
+    boolean isDetailDiscarded(String clOrdId) {
+        int chunkIndex = findChunkIndex(computeFingerprint(clOrdId));
+        return chunkIndex >= 0 && chunks.get(chunkIndex).getDetailBytes() == 0;
+    }
+
+    /** Returns an element of openOrders, a copy of a closed order, or null. */
+    @Nullable
+    Order findOrder(String clOrdId, Map<Order.Key, Order> openOrders) {
+        long fingerprint = computeFingerprint(clOrdId);
+        int chunkIndex = findChunkIndex(fingerprint);
+        RecordBuffer detail = chunkIndex < 0 ? null : chunks.get(chunkIndex).findDetail(fingerprint);
+        if (detail == null) {
+            return null;
+        }
+        Order.Key key = new Order.Key(detail.readInt(), detail.readLong());
+        if (detail.readByte() != 0) {
+            return Order.decodeOrder(detail);
+        }
+        Order openOrder = openOrders.get(key);
+        return openOrder != null || key.orderId() == 0 ? openOrder : findFinalState(key, chunkIndex);
+    }
+
+    /** Requires that {@link #getDiscardableBytes} is positive. */
+    void discardOldestDetails() {
+        chunks.stream().filter(chunk -> chunk.getDetailBytes() > 0).findFirst().orElseThrow().discardDetails();
+        updateTotals();
+    }
+
+    long getDiscardableBytes() {
+        return discardableBytes;
+    }
+
+    long getHeapBytes() {
+        RetiredIdChunk openChunk = findOpenChunk();
+        return fullChunkBytes + (openChunk == null ? 0 : openChunk.getHeapBytes());
+    }
+
+    void encodeIds(RecordBuffer record) {
+        record.writeInt(chunks.size());
+        chunks.forEach(chunk -> chunk.encodeChunk(record));
+    }
+
+    void clearIds(boolean earlierIdsForgotten) {
+        idsForgotten = earlierIdsForgotten;
+        chunks.clear();
+        updateTotals();
+    }
+
+    /** Requires {@link #clearIds}. */
+    void decodeIds(RecordBuffer record) {
+        for (int count = record.readInt(); count > 0; count--) {
+            chunks.add(RetiredIdChunk.decodeChunk(record));
+        }
+        updateTotals();
+    }
+
+    private @Nullable Order findFinalState(Order.Key key, int firstChunkIndex) {
+        for (RetiredIdChunk chunk : chunks.subList(firstChunkIndex, chunks.size())) {
+            for (int index = 0; index < chunk.getIdCount(); index++) {
+                RecordBuffer detail = chunk.findDetailAt(index);
+                if (detail != null && detail.readInt() == key.pairId() && detail.readLong() == key.orderId() && detail.readByte() != 0) {
+                    return Order.decodeOrder(detail);
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Returns -1 if no chunk has the fingerprint. */
+    private int findChunkIndex(long fingerprint) {
+        int index = chunks.size() - 1;
+        while (index >= 0 && !chunks.get(index).containsId(fingerprint)) {
+            index--;
+        }
+        return index;
+    }
+
+    private @Nullable RetiredIdChunk findOpenChunk() {
+        return chunks.isEmpty() || chunks.get(chunks.size() - 1).isFull() ? null : chunks.get(chunks.size() - 1);
+    }
+
+    private void updateTotals() {
+        idCount = 0;
+        fullChunkBytes = 0;
+        discardableBytes = 0;
+        for (RetiredIdChunk chunk : chunks) {
+            idCount += chunk.getIdCount();
+            if (chunk.isFull()) {
+                fullChunkBytes += chunk.getHeapBytes();
+                discardableBytes += chunk.getDetailBytes();
+            }
+        }
+    }
+
+    private long computeFingerprint(String clOrdId) {
+        return ByteBuffer.wrap(digest.digest(clOrdId.getBytes(ISO_8859_1))).getLong();
+    }
+}

@@ -1,0 +1,237 @@
+package io.beacon.fix;
+
+import io.beacon.journal.JournalClient;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A session's log, and the state that results from replaying it. It outlives a connection: a client that abandons its
+ * Logon after a fixed time could otherwise never load a log that takes longer. Committed entries never change, so the
+ * state stays valid when another gateway continues the log, and the next Logon here replays only the new entries.
+ */
+final class StoredSession implements SessionLog.Owner {
+    private enum Phase {
+        /** The state includes the entries before nextSequence, and no read is running. */
+        IDLE,
+        /** Waits for the cache's permission to read up to lastSequence. */
+        QUEUED,
+        LOADING,
+        /** The state includes every entry that the log's writer has appended. */
+        WRITING,
+        DISCARDED
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(StoredSession.class);
+
+    /** The objects of an idle session, including those of QuickFIX/J and the session core. */
+    private static final int FIXED_BYTES = 16 << 10;
+
+    /** A load of fewer entries takes one small read, and does not wait for longer ones. */
+    private static final int SHORT_LOAD_ENTRY_COUNT = 512;
+
+    final int sessionId;
+    final SessionLog log;
+    final LogMessageStore store;
+    final TradingState state;
+
+    private final SessionCache cache;
+    private @Nullable FixSession session;
+    private Phase phase = Phase.IDLE;
+    private TransactionDecoder decoder = new TransactionDecoder(this::applyRecord);
+    private long nextSequence = 1;
+    private long lastSequence;
+
+    /** Whether lastSequence is the end of the log as the attached session's takeover found it. */
+    private boolean takeoverComplete;
+
+    private int idleMillis;
+    private long chargedBytes;
+    private long chargedDiscardableBytes;
+
+    StoredSession(SessionCache cache, JournalClient journal, int sessionId, FixSettings settings) {
+        this.cache = cache;
+        this.sessionId = sessionId;
+        log = new SessionLog(journal, sessionId, settings.checkpointEntryCount(), this);
+        store = new LogMessageStore(log);
+        state = new TradingState(settings.retainedIdCount());
+    }
+
+    /** Returns false if the state includes entries that a takeover might not adopt. */
+    boolean isReusable() {
+        return phase != Phase.WRITING || log.getUncommittedBytes() == 0;
+    }
+
+    /** Takes the log over, and calls {@link FixSession#answerLogon} once the state is current. Requires {@link #isReusable}. */
+    void attachSession(FixSession newSession, int gatewayIndex, long incarnation) {
+        if (phase == Phase.WRITING) {
+            nextSequence = log.getTransactionSequence();
+            phase = Phase.IDLE;
+        }
+        session = newSession;
+        idleMillis = 0;
+        log.closeWriter();
+        log.takeOver(gatewayIndex, incarnation);
+        updateCharge();
+    }
+
+    /** failed means that an exception may have left the state inconsistent. */
+    void detachSession(boolean failed) {
+        session = null;
+        takeoverComplete = false;
+        if (failed || store.hasChanges()) {
+            discardState("");
+        } else if (phase == Phase.WRITING) {
+            log.closeReader();
+            log.discardWaitingActions();
+        } else {
+            log.closeWriter(); // An unfinished takeover would fence the client's next Logon.
+        }
+        updateCharge();
+    }
+
+    /** Leaves the cache. An attached session is disconnected with logoutText. */
+    void discardState(String logoutText) {
+        if (phase != Phase.DISCARDED) {
+            phase = Phase.DISCARDED;
+            log.closeWriter();
+            log.closeReader();
+            updateCharge();
+            cache.removeSession(this);
+            if (session != null) {
+                session.getConnection().abortConnection(logoutText);
+            }
+        }
+    }
+
+    boolean isAttached() {
+        return session != null;
+    }
+
+    /** Returns whether the last connection ended after its Logon was answered. */
+    boolean isLoggedOff() {
+        return session == null && phase == Phase.WRITING;
+    }
+
+    /** Returns for how long the state has been neither used nor loading. */
+    int advanceIdleTime(int elapsedMillis) {
+        if (isLoggedOff() && isReusable()) {
+            log.closeWriter();
+        }
+        idleMillis = session != null || phase == Phase.LOADING ? 0 : idleMillis + elapsedMillis;
+        return idleMillis;
+    }
+
+    long getMemoryBytes() {
+        return FIXED_BYTES + state.getHeapBytes() + store.getHeapBytes() + (phase == Phase.WRITING ? log.getMemoryBytes() : decoder.getHeapBytes())
+                + (session == null ? 0 : session.getHeapBytes());
+    }
+
+    /** Returns the memory that cannot be released without disconnecting a client. */
+    long getRequiredBytes() {
+        return session == null ? 0 : getMemoryBytes() - state.orders.retiredIds.getDiscardableBytes();
+    }
+
+    void updateCharge() {
+        long memoryBytes = phase == Phase.DISCARDED ? 0 : getMemoryBytes();
+        long discardableBytes = phase == Phase.DISCARDED ? 0 : memoryBytes - getRequiredBytes();
+        cache.addCharge(memoryBytes - chargedBytes, discardableBytes - chargedDiscardableBytes);
+        chargedBytes = memoryBytes;
+        chargedDiscardableBytes = discardableBytes;
+    }
+
+    /** Returns whether the session must not grow. */
+    boolean isMemoryLimited() {
+        updateCharge();
+        return cache.isAboveShare(chargedBytes - chargedDiscardableBytes);
+    }
+
+    void startLoad() {
+        phase = Phase.LOADING;
+        SessionLog.EntryHandler handler = (sequence, entries, offset) -> {
+            decoder.onEntry(sequence, entries, offset);
+            nextSequence = sequence + 1;
+            if (session != null) {
+                session.getConnection().recordProgress();
+            }
+        };
+        log.readEntries(nextSequence, lastSequence, handler, this::finishLoad);
+    }
+
+    /** A closed connection drops its callbacks, which would leave a gap in a load. */
+    @Override
+    public void runGuarded(Runnable callback) {
+        if (session != null && phase == Phase.WRITING) {
+            session.getConnection().runGuarded(callback);
+        } else if (phase != Phase.DISCARDED) {
+            try {
+                callback.run();
+                updateCharge();
+            } catch (RuntimeException e) {
+                LOG.warn("cannot load a FIX session: sessionId={}", sessionId, e);
+                discardState("UNAVAILABLE retryable=true: the gateway cannot load the session's log");
+            }
+        }
+    }
+
+    @Override
+    public void onTakeover() {
+        phase = Phase.IDLE;
+        cache.endLoad(this);
+        takeoverComplete = true;
+        lastSequence = log.getTransactionSequence() - 1;
+        if (lastSequence < nextSequence) {
+            throw new IllegalStateException("session log has lost entries: lastSequence=" + lastSequence + ", nextSequence=" + nextSequence);
+        }
+        log.findCheckpoint(lastSequence, checkpointSequence -> {
+            if (checkpointSequence > nextSequence) {
+                nextSequence = checkpointSequence;
+                decoder = new TransactionDecoder(this::applyRecord);
+            }
+            if (lastSequence - nextSequence < SHORT_LOAD_ENTRY_COUNT) {
+                startLoad();
+            } else {
+                phase = Phase.QUEUED;
+                cache.requestLoad(this);
+            }
+        });
+    }
+
+    @Override
+    public void onTransactionOpen() {
+        if (session != null) {
+            session.getConnection().schedulePoll();
+        }
+    }
+
+    @Override
+    public void onFenced() {
+        takeoverComplete = false;
+        String logoutText = "SUPERSEDED retryable=false: the session has a later logon";
+        if (session != null && phase == Phase.WRITING) {
+            discardState(logoutText); // The fence may have interrupted the append of a transaction.
+        } else if (session != null) {
+            session.getConnection().abortConnection(logoutText);
+        }
+    }
+
+    private void finishLoad() {
+        // The last entry is an EPOCH_START, so the decoder has no unfinished transaction, and its buffer can go.
+        decoder = new TransactionDecoder(this::applyRecord);
+        phase = Phase.IDLE;
+        cache.endLoad(this);
+        if (session != null && takeoverComplete) {
+            phase = Phase.WRITING;
+            runGuarded(session::answerLogon);
+        }
+    }
+
+    private void applyRecord(RecordType type, RecordBuffer record, long transactionSequence) {
+        if (type.startsCheckpoint()) {
+            log.setCheckpointEntryCount(nextSequence - transactionSequence + 1);
+        }
+        if (!store.applyRecord(type, record, transactionSequence)) {
+            state.applyRecord(type, record);
+        }
+    }
+}

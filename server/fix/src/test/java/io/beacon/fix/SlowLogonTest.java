@@ -1,0 +1,51 @@
+package io.beacon.fix;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client alternates between two gateways and abandons each Logon after 5 s, while the network is slow and resets links. */
+class SlowLogonTest extends VenueTest {
+    private static final int CLIENT_TIMEOUT_MILLIS = 5000;
+
+    SlowLogonTest() {
+        super(FixSettings.createDefault());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6000, 10_000, 20_000})
+    void shouldLogOnAlthoughLoadingTakesLongerThanTheClientsTimeout(int orderCount) {
+        RawClient client = logOn(1);
+        sendClosedOrders(client, 0, orderCount);
+        restartGateways();
+        venue.world.getNetwork().setLatencyNanos(MILLISECONDS.toNanos(50), MILLISECONDS.toNanos(125));
+        // TCP turns a lost packet into a delay.
+        venue.world.getNetwork().setLatencySpikes(0.02, MILLISECONDS.toNanos(750));
+        SplittableRandom random = new SplittableRandom(orderCount);
+
+        int elapsedMillis = 0;
+        for (; elapsedMillis < 60_000 && !client.hasMessage("35=A"); elapsedMillis += 100) {
+            if (elapsedMillis % CLIENT_TIMEOUT_MILLIS == 0) {
+                client.disconnect();
+                client = sendLogon(elapsedMillis / CLIENT_TIMEOUT_MILLIS % 2 == 0 ? 1 : 0, venue.createKey(1, 1), client.nextNumber, "");
+            }
+            if (elapsedMillis % 1000 == 0) {
+                venue.world.getNetwork().resetConnections("gateway-" + random.nextInt(2), "journal-" + random.nextInt(3), 1);
+            }
+            venue.runForMillis(100);
+        }
+
+        assertThat(elapsedMillis).isLessThan(30_000);
+        venue.world.getNetwork().setLatencyNanos(100_000, 200_000);
+        venue.world.getNetwork().setLatencySpikes(0, 1);
+        client.disconnect();
+        venue.runForMillis(2000);
+        client = sendLogon(0, venue.createKey(1, 1), 1, "|141=Y");
+        client.expectMessage("35=A");
+        client.sendMessage("H", "55=BTC-USD|54=1|11=" + formatUuid(orderCount - 1));
+        client.expectMessage("150=I|39=4");
+    }
+}

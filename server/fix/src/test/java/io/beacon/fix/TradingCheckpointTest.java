@@ -1,0 +1,66 @@
+package io.beacon.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Base64;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quickfix.field.OrdStatus;
+
+class TradingCheckpointTest {
+    /** Written by 0.1.0. Order a was replaced by b, order x was cancelled by y, and m was a mass cancel. */
+    private static final String VERSION_1_CHECKPOINT = """
+            AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAABAAAAAQAAAAAAAAABAAAAAAAAAAEAAAABAAAAYjAA
+            AAAAAAAAAAMAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAABAAAAAAAAAAAAAAAAAQAAAAEAAABiAQAAAAAAAAAE
+            AAAAAQAAAGEBAAAAAAAAAAEAAAB4AgAAAAAAAAACAAAAAAAAAAEAAAABAAAAeTQAAAAAAAAAAAQAAAAAAAAAAAAAAAAAAAAA
+            AAAAAAAAAAAAAAAAAAAAAAABAAAAAAAAAAAAAAAAAQAAAHkCAAAAAAAAAAEAAABtAAAAAAAAAAAAAAAA
+            """;
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 10_000})
+    void shouldConvertAVersion1Checkpoint(int retainedIdCount) {
+        RecordBuffer record = new RecordBuffer();
+        record.bytes.putBytes(0, Base64.getMimeDecoder().decode(VERSION_1_CHECKPOINT));
+        TradingState state = new TradingState(retainedIdCount);
+        state.applyRecord(RecordType.TRADING_CHECKPOINT_V1, record);
+
+        OrderTable orders = copyState(state, retainedIdCount).orders;
+
+        assertThat(orders.findById("a")).isNotNull().isSameAs(orders.findById("b")).isSameAs(orders.findOpenOrder(1, 3));
+        assertThat(orders.findById("x").clOrdId).isEqualTo("y");
+        assertThat(orders.findById("y").status).isEqualTo(OrdStatus.CANCELED);
+        assertThat(orders.containsId("m")).isTrue();
+        assertThat(orders.containsId("z")).isFalse();
+    }
+
+    @Test
+    void shouldRetainTheLastIdentifiersAcrossCheckpointsWithoutTheirDetails() {
+        TradingState state = new TradingState(10_000);
+        for (int index = 0; index < 100_000; index++) {
+            state.orders.activateId("id-" + index, null);
+            state.orders.retireId("id-" + index);
+            if (state.orders.retiredIds.getDiscardableBytes() > 0) {
+                state.orders.retiredIds.discardOldestDetails();
+            }
+            state = index % 777 == 0 ? copyState(state, 10_000) : state;
+        }
+
+        for (int index = 90_000; index < 100_000; index++) {
+            assertThat(state.orders.containsId("id-" + index)).isTrue();
+        }
+        assertThat(state.orders.containsId("id-89000")).isFalse();
+        assertThat(state.orders.retiredIds.hasForgottenIds()).isTrue();
+        FixSettings defaults = FixSettings.createDefault();
+        assertThat(state.getHeapBytes()).isLessThan(defaults.maxMemoryBytes() / defaults.maxConnectionCount() / 2);
+    }
+
+    private static TradingState copyState(TradingState state, int retainedIdCount) {
+        RecordBuffer record = new RecordBuffer();
+        state.encodeState(record);
+        record.position = 0;
+        TradingState copy = new TradingState(retainedIdCount);
+        copy.applyRecord(RecordType.TRADING_CHECKPOINT, record);
+        return copy;
+    }
+}
