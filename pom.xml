@@ -10,10 +10,12 @@
   <modules>
     <module>libraries/catalog</module>
     <module>libraries/client</module>
+    <module>libraries/fix-protocol</module>
     <module>libraries/matching</module>
     <module>libraries/protocol</module>
     <module>libraries/runtime</module>
     <module>libraries/snapshot</module>
+    <module>libraries/websocket-protocol</module>
     <module>server/coordinator</module>
     <module>server/feed</module>
     <module>server/fix</module>
@@ -188,6 +190,11 @@
       </dependency>
       <dependency>
         <groupId>io.beacon</groupId>
+        <artifactId>beacon-fix-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.beacon</groupId>
         <artifactId>beacon-feed</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -204,6 +211,11 @@
       <dependency>
         <groupId>io.beacon</groupId>
         <artifactId>beacon-websocket</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.beacon</groupId>
+        <artifactId>beacon-websocket-protocol</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -12,22 +12,15 @@
   <dependencies>
     <dependency>
       <groupId>io.beacon</groupId>
+      <artifactId>beacon-fix-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
       <artifactId>beacon-gateway</artifactId>
     </dependency>
     <dependency>
       <groupId>io.beacon</groupId>
       <artifactId>beacon-journal</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.quickfixj</groupId>
-      <artifactId>quickfixj-core</artifactId>
-      <version>2.3.1</version>
-    </dependency>
-    <!-- Replaces the 2.1.4 that QuickFIX/J declares, which has known vulnerabilities. -->
-    <dependency>
-      <groupId>org.apache.mina</groupId>
-      <artifactId>mina-core</artifactId>
-      <version>2.1.13</version>
     </dependency>
     <dependency>
       <groupId>io.beacon</groupId>

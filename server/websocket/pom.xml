@@ -12,15 +12,15 @@
   <dependencies>
     <dependency>
       <groupId>io.beacon</groupId>
+      <artifactId>beacon-websocket-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
       <artifactId>beacon-gateway</artifactId>
     </dependency>
     <dependency>
       <groupId>io.beacon</groupId>
       <artifactId>beacon-feed</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-codec-http</artifactId>
     </dependency>
     <dependency>
       <groupId>io.beacon</groupId>

@@ -20,7 +20,7 @@
     </dependency>
     <dependency>
       <groupId>io.beacon</groupId>
-      <artifactId>beacon-websocket</artifactId>
+      <artifactId>beacon-websocket-protocol</artifactId>
     </dependency>
     <dependency>
       <groupId>io.beacon</groupId>

@@ -1,5 +1,6 @@
 package io.beacon.fix;
 
+import io.beacon.fixprotocol.InboundMessage;
 import java.util.Map;
 import java.util.TreeMap;
 import quickfix.MessageUtils;

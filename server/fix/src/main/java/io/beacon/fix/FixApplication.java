@@ -1,5 +1,6 @@
 package io.beacon.fix;
 
+import io.beacon.fixprotocol.InboundMessage;
 import quickfix.FieldNotFound;
 import quickfix.UnsupportedMessageType;
 

@@ -1,5 +1,8 @@
 package io.beacon.fix;
 
+import io.beacon.fixprotocol.CustomTags;
+import io.beacon.fixprotocol.QuickFixSessions;
+import io.beacon.fixprotocol.InboundMessage;
 import static java.util.Objects.requireNonNull;
 
 import io.beacon.cluster.AccessLists;

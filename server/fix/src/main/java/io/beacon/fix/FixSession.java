@@ -1,5 +1,7 @@
 package io.beacon.fix;
 
+import io.beacon.fixprotocol.QuickFixSessions;
+import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.journal.JournalClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;

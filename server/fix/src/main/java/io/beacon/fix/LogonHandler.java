@@ -1,5 +1,6 @@
 package io.beacon.fix;
 
+import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.journal.JournalClient;
 
 /** Decides whose session a Logon opens. */

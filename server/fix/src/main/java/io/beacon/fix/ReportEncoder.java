@@ -1,5 +1,7 @@
 package io.beacon.fix;
 
+import io.beacon.fixprotocol.CustomTags;
+import io.beacon.fixprotocol.QuickFixSessions;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
 import io.beacon.cluster.DecimalPair;

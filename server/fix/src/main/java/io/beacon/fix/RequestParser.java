@@ -1,5 +1,8 @@
 package io.beacon.fix;
 
+import io.beacon.fixprotocol.CustomTags;
+import io.beacon.fixprotocol.QuickFixSessions;
+import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.DecimalUnit;
 import io.beacon.cluster.PairIndex;

@@ -1,5 +1,6 @@
 package io.beacon.fix;
 
+import io.beacon.fixprotocol.QuickFixSessions;
 import java.time.LocalDateTime;
 import java.util.function.Consumer;
 import quickfix.FieldNotFound;

@@ -1,5 +1,7 @@
 package io.beacon.fix;
 
+import io.beacon.fixprotocol.CustomTags;
+import io.beacon.fixprotocol.InboundMessage;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.util.Objects.requireNonNull;
 

@@ -1,5 +1,6 @@
 package io.beacon.fix;
 
+import io.beacon.fixprotocol.FixInitiator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;

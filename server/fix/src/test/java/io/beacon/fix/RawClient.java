@@ -1,5 +1,7 @@
 package io.beacon.fix;
 
+import io.beacon.fixprotocol.QuickFixSessions;
+import io.beacon.fixprotocol.FixFramer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,5 +1,10 @@
 package io.beacon.websocket;
 
+import io.beacon.websocketprotocol.MessageException;
+import io.beacon.websocketprotocol.ErrorCode;
+import io.beacon.websocketprotocol.Field;
+import io.beacon.websocketprotocol.JsonOutput;
+import io.beacon.websocketprotocol.JsonInput;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.Member;

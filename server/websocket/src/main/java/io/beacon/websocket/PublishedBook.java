@@ -1,5 +1,8 @@
 package io.beacon.websocket;
 
+import io.beacon.websocketprotocol.Labels;
+import io.beacon.websocketprotocol.Field;
+import io.beacon.websocketprotocol.JsonOutput;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.feed.BookFollower;
 import io.beacon.protocol.codec.Side;

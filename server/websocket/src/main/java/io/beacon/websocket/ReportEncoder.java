@@ -1,5 +1,8 @@
 package io.beacon.websocket;
 
+import io.beacon.websocketprotocol.Labels;
+import io.beacon.websocketprotocol.Field;
+import io.beacon.websocketprotocol.JsonOutput;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.RequestSequences;
@@ -14,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes acks, order reports and refusals. A report has all of its outcome except the recipient's own session and
- * account, so {@link ReportDecoder} can restore the outcome's bytes, and the history checker verifies this protocol too.
+ * account, so the load generator can restore the outcome's bytes, and the history checker verifies this protocol too.
  */
 final class ReportEncoder {
     private final JsonOutput output;
@@ -22,15 +25,6 @@ final class ReportEncoder {
 
     ReportEncoder(JsonOutput output) {
         this.output = output;
-    }
-
-    /** Returns the name that the outcome's relatedId has in a message of this type. */
-    static Field getRelatedIdField(OutcomeType type) {
-        return switch (type) {
-            case FILL -> Field.COUNTER_ORDER_ID;
-            case REPLACED -> Field.PREVIOUS_CLIENT_ORDER_ID;
-            default -> Field.NEW_CLIENT_ORDER_ID;
-        };
     }
 
     JsonOutput writeReport(DecimalPair pair, int partitionId, long epoch, DirectBuffer buffer, int offset) {
@@ -49,7 +43,7 @@ final class ReportEncoder {
         }
         output.writeOptionalIdentifier(Field.ORDER_ID, outcome.orderId());
         output.writeOptionalIdentifier(Field.CLIENT_ORDER_ID, outcome.clientOrderId());
-        output.writeOptionalIdentifier(getRelatedIdField(type), outcome.relatedId());
+        output.writeOptionalIdentifier(Field.getRelatedIdField(type), outcome.relatedId());
         writeOrderFields(pair, type, ack);
         if (outcome.cancelOnDisconnectRaw() != 0) {
             output.writeBoolean(Field.CANCEL_ON_DISCONNECT, true);

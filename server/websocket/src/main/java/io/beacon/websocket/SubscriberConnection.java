@@ -1,5 +1,13 @@
 package io.beacon.websocket;
 
+import io.beacon.websocketprotocol.PairMessages;
+import io.beacon.websocketprotocol.MessageException;
+import io.beacon.websocketprotocol.ErrorCode;
+import io.beacon.websocketprotocol.Field;
+import io.beacon.websocketprotocol.JsonOutput;
+import io.beacon.websocketprotocol.JsonInput;
+import io.beacon.websocketprotocol.Handshake;
+import io.beacon.websocketprotocol.WebSocketStream;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.gateway.RateLimiter;
 import java.util.ArrayList;

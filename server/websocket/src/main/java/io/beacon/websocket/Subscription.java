@@ -1,5 +1,11 @@
 package io.beacon.websocket;
 
+import io.beacon.websocketprotocol.MessageException;
+import io.beacon.websocketprotocol.ErrorCode;
+import io.beacon.websocketprotocol.Field;
+import io.beacon.websocketprotocol.JsonOutput;
+import io.beacon.websocketprotocol.WebSocketStream;
+
 /**
  * One connection's position in one channel of a pair. A snapshot is read from the live book, one message at a time and
  * only when the subscriber has all updates so far. It is therefore never copied, and exact once its last message is sent.

@@ -1,5 +1,14 @@
 package io.beacon.websocket;
 
+import io.beacon.websocketprotocol.PairMessages;
+import io.beacon.websocketprotocol.MessageException;
+import io.beacon.websocketprotocol.ErrorCode;
+import io.beacon.websocketprotocol.Labels;
+import io.beacon.websocketprotocol.Field;
+import io.beacon.websocketprotocol.JsonOutput;
+import io.beacon.websocketprotocol.JsonInput;
+import io.beacon.websocketprotocol.Handshake;
+import io.beacon.websocketprotocol.WebSocketStream;
 import io.beacon.gateway.CommandFields;
 import io.beacon.gateway.PairCursor;
 import io.beacon.gateway.RateLimiter;

@@ -1,5 +1,7 @@
 package io.beacon.websocket;
 
+import io.beacon.websocketprotocol.JsonOutput;
+import io.beacon.websocketprotocol.JsonInput;
 import io.beacon.cluster.PairIndex;
 import io.beacon.gateway.GatewayNode;
 import io.beacon.runtime.Address;

@@ -1,5 +1,8 @@
 package io.beacon.websocket;
 
+import io.beacon.websocketprotocol.ErrorCode;
+import io.beacon.websocketprotocol.Handshake;
+import io.beacon.websocketprotocol.WebSocketStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 

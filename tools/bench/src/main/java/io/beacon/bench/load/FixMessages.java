@@ -2,8 +2,8 @@ package io.beacon.bench.load;
 
 import io.beacon.cluster.DecimalUnit;
 import io.beacon.cluster.PairDefinition;
-import io.beacon.fix.CustomTags;
-import io.beacon.fix.FixInitiator;
+import io.beacon.fixprotocol.CustomTags;
+import io.beacon.fixprotocol.FixInitiator;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;

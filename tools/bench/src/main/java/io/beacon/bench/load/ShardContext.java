@@ -7,7 +7,7 @@ import io.beacon.client.ClientSettings;
 import io.beacon.cluster.Catalog;
 import io.beacon.history.HistoryWriter;
 import io.beacon.runtime.Environment;
-import io.beacon.websocket.JsonConnector;
+import io.beacon.bench.websocket.JsonConnector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,8 +1,9 @@
-package io.beacon.fix;
+package io.beacon.fixprotocol;
 
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
 import quickfix.InvalidMessage;
@@ -16,10 +17,12 @@ import quickfix.field.Password;
  * holds the API key and validates the rest against the standard dictionary.
  */
 @SuppressWarnings("serial") // Never serialized.
-final class InboundMessage extends Message {
+public final class InboundMessage extends Message {
     private static final int[] LOGON_TAGS = {
         Password.FIELD, CustomTags.CANCEL_ON_DISCONNECT, CustomTags.INCLUDE_OUTCOMES
     };
+
+    private static final Set<String> REPORT_TYPES = Set.of(MsgType.EXECUTION_REPORT, MsgType.ORDER_CANCEL_REJECT, MsgType.ORDER_MASS_CANCEL_REPORT);
 
     /** A field's map entry and objects, and those of a repeating group that has only this field. */
     private static final int FIELD_BYTES = 320;
@@ -30,7 +33,7 @@ final class InboundMessage extends Message {
     private int heapBytes;
 
     /** Returns null for a garbled message. */
-    static @Nullable InboundMessage parseText(String text) {
+    public static @Nullable InboundMessage parseText(String text) {
         InboundMessage message = new InboundMessage();
         try {
             message.fromString(text, QuickFixSessions.getDictionary(), true);
@@ -50,38 +53,38 @@ final class InboundMessage extends Message {
             Arrays.stream(LOGON_TAGS).forEach(message::extractField);
         } else if (message.type.equals(MsgType.ORDER_SINGLE)) {
             message.extractField(CustomTags.SELF_TRADE_PREVENTION);
-        } else {
+        } else if (REPORT_TYPES.contains(message.type)) {
             message.extractField(CustomTags.OUTCOME);
             message.extractField(CustomTags.REFUSAL);
         }
         return message;
     }
 
-    String getType() {
+    public String getType() {
         return type;
     }
 
-    int getSequenceNumber() {
+    public int getSequenceNumber() {
         return sequenceNumber;
     }
 
     /** Returns an upper estimate. */
-    int getHeapBytes() {
+    public int getHeapBytes() {
         return heapBytes;
     }
 
     /** Returns the value of a body field, or "" if it is absent. */
-    String getValue(int tag) {
+    public String getValue(int tag) {
         return getOptionalString(tag).orElseGet(() -> extractedValues.getOrDefault(tag, ""));
     }
 
     /** Returns the value of a header field, or "" if it is absent. */
-    String getHeaderValue(int tag) {
+    public String getHeaderValue(int tag) {
         return getHeader().getOptionalString(tag).orElse("");
     }
 
     /** Puts the extracted fields back, after validation. */
-    void restoreFields() {
+    public void restoreFields() {
         extractedValues.forEach(this::setString);
     }
 

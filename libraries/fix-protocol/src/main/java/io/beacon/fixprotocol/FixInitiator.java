@@ -1,4 +1,4 @@
-package io.beacon.fix;
+package io.beacon.fixprotocol;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;

@@ -1,4 +1,4 @@
-package io.beacon.websocket;
+package io.beacon.websocketprotocol;
 
 import com.fasterxml.jackson.core.io.SerializedString;
 import io.beacon.protocol.codec.DisconnectReason;
@@ -17,19 +17,19 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON names of an enum of the binary protocol: its constants in lower case. Immutable. */
-final class Labels<E extends Enum<E>> {
+public final class Labels<E extends Enum<E>> {
     /** A resume also delivers the acks of binary commands, which can hold any byte. */
     private static final SerializedString INVALID_LABEL = new SerializedString("invalid");
 
-    static final Labels<Side> SIDES = new Labels<>(Side.values(), Side::value);
-    static final Labels<OrderType> ORDER_TYPES = new Labels<>(OrderType.values(), OrderType::value);
-    static final Labels<SelfTradePrevention> SELF_TRADE_PREVENTIONS =
+    public static final Labels<Side> SIDES = new Labels<>(Side.values(), Side::value);
+    public static final Labels<OrderType> ORDER_TYPES = new Labels<>(OrderType.values(), OrderType::value);
+    public static final Labels<SelfTradePrevention> SELF_TRADE_PREVENTIONS =
             new Labels<>(SelfTradePrevention.values(), SelfTradePrevention::value);
-    static final Labels<EntryType> ENTRY_TYPES = new Labels<>(EntryType.values(), EntryType::value);
-    static final Labels<OutcomeType> OUTCOME_TYPES = new Labels<>(OutcomeType.values(), OutcomeType::value);
-    static final Labels<OutcomeReason> OUTCOME_REASONS = new Labels<>(OutcomeReason.values(), OutcomeReason::value);
-    static final Labels<RefusalReason> REFUSAL_REASONS = new Labels<>(RefusalReason.values(), RefusalReason::value);
-    static final Labels<DisconnectReason> DISCONNECT_REASONS =
+    public static final Labels<EntryType> ENTRY_TYPES = new Labels<>(EntryType.values(), EntryType::value);
+    public static final Labels<OutcomeType> OUTCOME_TYPES = new Labels<>(OutcomeType.values(), OutcomeType::value);
+    public static final Labels<OutcomeReason> OUTCOME_REASONS = new Labels<>(OutcomeReason.values(), OutcomeReason::value);
+    public static final Labels<RefusalReason> REFUSAL_REASONS = new Labels<>(RefusalReason.values(), RefusalReason::value);
+    public static final Labels<DisconnectReason> DISCONNECT_REASONS =
             new Labels<>(DisconnectReason.values(), DisconnectReason::value);
 
     private final SerializedString[] labelsByValue = new SerializedString[1 << Byte.SIZE];
@@ -46,21 +46,20 @@ final class Labels<E extends Enum<E>> {
         constantsByLabel.remove("none");
     }
 
-    static String formatLabel(Enum<?> constant) {
+    public static String formatLabel(Enum<?> constant) {
         return constant.name().toLowerCase(Locale.ROOT);
     }
 
-    SerializedString getLabel(int rawValue) {
+    public SerializedString getLabel(int rawValue) {
         return labelsByValue[rawValue];
     }
 
     /** Returns null for an unknown label, and for "none", which messages express by omitting the field. */
-    @Nullable
-    E findConstant(String label) {
+    public @Nullable E findConstant(String label) {
         return constantsByLabel.get(label);
     }
 
-    String formatChoices() {
+    public String formatChoices() {
         return String.join(", ", constantsByLabel.keySet());
     }
 }

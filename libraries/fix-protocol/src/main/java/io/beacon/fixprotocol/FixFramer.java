@@ -1,4 +1,4 @@
-package io.beacon.fix;
+package io.beacon.fixprotocol;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  * Splits a byte stream into FIX messages by their BodyLength. It skips garbled input up to the next BeginString, as the
  * session protocol requires; the checksum and the fields are left to the parser.
  */
-final class FixFramer {
+public final class FixFramer {
     /** The stream cannot be continued. */
-    static final class FramingException extends Exception {
+    public static final class FramingException extends Exception {
         private static final long serialVersionUID = 1;
 
         FramingException(String message) {
@@ -39,11 +39,11 @@ final class FixFramer {
     /** Bytes skipped since the last message. */
     private int skippedLength;
 
-    FixFramer(int maxBodyLength) {
+    public FixFramer(int maxBodyLength) {
         this.maxBodyLength = maxBodyLength;
     }
 
-    void appendBytes(DirectBuffer source, int offset, int length) {
+    public void appendBytes(DirectBuffer source, int offset, int length) {
         if (bytes.length - end < length) {
             int unreadLength = end - start;
             byte[] target = unreadLength + length <= bytes.length ? bytes : new byte[2 * (unreadLength + length)];
@@ -57,7 +57,7 @@ final class FixFramer {
     }
 
     /** Shrinks a large buffer that is mostly empty, and returns the size of the remaining one. */
-    int trimBuffer() {
+    public int trimBuffer() {
         if (bytes.length > Math.max(MAX_IDLE_CAPACITY, 4 * (end - start))) {
             bytes = Arrays.copyOfRange(bytes, start, end + INITIAL_CAPACITY);
             end -= start;
@@ -67,13 +67,12 @@ final class FixFramer {
     }
 
     /** Returns whether garbled input follows the last message that was returned. */
-    boolean hasSkippedInput() {
+    public boolean hasSkippedInput() {
         return skippedLength > 0;
     }
 
     /** Returns the next message, or null until it is complete. */
-    @Nullable
-    String readMessage() throws FramingException {
+    public @Nullable String readMessage() throws FramingException {
         while (end - start >= MESSAGE_START.length()) {
             if (!hasTextAt(start, MESSAGE_START)) {
                 skipBytes(1);

@@ -1,4 +1,4 @@
-package io.beacon.fix;
+package io.beacon.fixprotocol;
 
 /** The user-defined fields of docs/fix.md. A client receives one only after it has sent {@link #INCLUDE_OUTCOMES}. */
 public final class CustomTags {

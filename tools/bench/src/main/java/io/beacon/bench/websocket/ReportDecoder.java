@@ -1,5 +1,10 @@
-package io.beacon.websocket;
+package io.beacon.bench.websocket;
 
+import io.beacon.websocketprotocol.PairMessages;
+import io.beacon.websocketprotocol.MessageException;
+import io.beacon.websocketprotocol.Labels;
+import io.beacon.websocketprotocol.Field;
+import io.beacon.websocketprotocol.JsonInput;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.PairIndex;
 import io.beacon.protocol.Epochs;
@@ -15,7 +20,7 @@ import io.beacon.protocol.codec.Placement;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 
-/** The inverse of {@link ReportEncoder}: converts a parsed report to the ExecutionReport of the binary protocol. */
+/** Converts a parsed report to the ExecutionReport of the binary protocol. */
 final class ReportDecoder {
     private final JsonInput input;
     private final PairIndex pairs;
@@ -63,7 +68,7 @@ final class ReportDecoder {
                 .clientOrderId(input.getOptionalIdentifier(Field.CLIENT_ORDER_ID))
                 .price(input.getOptionalDecimal(Field.PRICE, pair.tick()))
                 .quantity(input.getOptionalDecimal(Field.QUANTITY, pair.lot()))
-                .relatedId(input.getOptionalIdentifier(ReportEncoder.getRelatedIdField(type)))
+                .relatedId(input.getOptionalIdentifier(Field.getRelatedIdField(type)))
                 .timestampNanos(input.getIdentifier(Field.TIMESTAMP_NANOS))
                 .sequence(input.getInteger(Field.SEQUENCE, JsonInput.MAX_SAFE_INTEGER))
                 .entrySequence(input.getInteger(Field.ENTRY_SEQUENCE, JsonInput.MAX_SAFE_INTEGER))

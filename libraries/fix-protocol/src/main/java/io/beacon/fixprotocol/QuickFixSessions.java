@@ -1,4 +1,4 @@
-package io.beacon.fix;
+package io.beacon.fixprotocol;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,9 +23,9 @@ import quickfix.SessionSettings;
 import quickfix.field.MsgType;
 
 /** Creates QuickFIX/J sessions that have no socket, thread or log of their own. */
-final class QuickFixSessions {
+public final class QuickFixSessions {
     /** SendingTime must differ from the local clock by less than this. */
-    static final int MAX_CLOCK_OFFSET_SECONDS = 120;
+    public static final int MAX_CLOCK_OFFSET_SECONDS = 120;
 
     private static final AtomicLong SESSION_COUNT = new AtomicLong();
 
@@ -63,18 +63,18 @@ final class QuickFixSessions {
 
     private QuickFixSessions() {}
 
-    static DataDictionary getDictionary() {
+    public static DataDictionary getDictionary() {
         return DICTIONARY;
     }
 
-    static Message createMessage(String messageType) {
+    public static Message createMessage(String messageType) {
         Message message = new Message();
         message.getHeader().setString(MsgType.FIELD, messageType);
         return message;
     }
 
     /** The caller closes the session, which removes it from QuickFIX/J's static registry. */
-    static Session createSession(
+    public static Session createSession(
             String senderCompId,
             String targetCompId,
             Map<String, String> values,

@@ -1,10 +1,11 @@
-package io.beacon.websocket;
+package io.beacon.websocketprotocol;
 
 import com.fasterxml.jackson.core.io.SerializedString;
+import io.beacon.protocol.codec.OutcomeType;
 import java.util.Locale;
 
 /** The field names of all messages. There are at most 64, so that a set of them is one long. */
-enum Field {
+public enum Field {
     TYPE,
     API_KEY,
     CANCEL_ON_DISCONNECT,
@@ -60,17 +61,26 @@ enum Field {
     TRADES,
     TAKER_SIDE;
 
-    final String label = name().toLowerCase(Locale.ROOT);
+    public final String label = name().toLowerCase(Locale.ROOT);
 
     @SuppressWarnings("ImmutableEnumChecker") // It only caches its encoded bytes.
-    final SerializedString encodedLabel = new SerializedString(label);
+    public final SerializedString encodedLabel = new SerializedString(label);
 
     @SuppressWarnings("EnumOrdinal") // The index never leaves the process.
-    final int index = ordinal();
+    public final int index = ordinal();
 
-    final long bit = 1L << index;
+    public final long bit = 1L << index;
 
-    static long createSet(Field... fields) {
+    /** Returns the name that the outcome's relatedId has in a message of this type. */
+    public static Field getRelatedIdField(OutcomeType type) {
+        return switch (type) {
+            case FILL -> COUNTER_ORDER_ID;
+            case REPLACED -> PREVIOUS_CLIENT_ORDER_ID;
+            default -> NEW_CLIENT_ORDER_ID;
+        };
+    }
+
+    public static long createSet(Field... fields) {
         long set = 0;
         for (Field field : fields) {
             set |= field.bit;

@@ -1,4 +1,4 @@
-package io.beacon.websocket;
+package io.beacon.websocketprotocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The HTTP upgrade of one {@link WebSocketStream}, as a server or as a client. It writes to the stream's channel. */
 @SuppressWarnings("FutureReturnValueIgnored") // A write to a channel without a socket completes at once.
-final class Handshake {
+public final class Handshake {
 
     private static final String VERSION = WebSocketVersion.V13.toHttpHeaderValue();
     private static final int MAX_BODY_BYTES = 1024;
@@ -41,11 +41,11 @@ final class Handshake {
         this.client = client;
     }
 
-    static Handshake createForServer(int maxMessageBytes) {
+    public static Handshake createForServer(int maxMessageBytes) {
         return new Handshake(maxMessageBytes, null);
     }
 
-    static Handshake createForClient(Address server, int maxMessageBytes) {
+    public static Handshake createForClient(Address server, int maxMessageBytes) {
         String host = server.host().contains(":") ? "[" + server.host() + "]" : server.host();
         URI uri = URI.create("ws://" + host + ":" + server.port() + "/");
         return new Handshake(
@@ -54,15 +54,15 @@ final class Handshake {
                         uri, WebSocketVersion.V13, null, false, EmptyHttpHeaders.INSTANCE, maxMessageBytes));
     }
 
-    boolean isClient() {
+    public boolean isClient() {
         return client != null;
     }
 
-    int getMaxMessageBytes() {
+    public int getMaxMessageBytes() {
         return maxMessageBytes;
     }
 
-    void startHandshake(Channel channel) {
+    public void startHandshake(Channel channel) {
         channel.pipeline()
                 .addLast(client == null ? new HttpServerCodec() : new HttpClientCodec())
                 .addLast(new HttpObjectAggregator(MAX_BODY_BYTES));
@@ -72,7 +72,7 @@ final class Handshake {
     }
 
     /** Returns whether the peer's message is a valid upgrade; the channel then decodes WebSocket frames. */
-    boolean finishHandshake(Channel channel, FullHttpMessage message) {
+    public boolean finishHandshake(Channel channel, FullHttpMessage message) {
         try {
             if (client != null) {
                 client.finishHandshake(channel, (FullHttpResponse) message);

@@ -1,7 +1,7 @@
-package io.beacon.websocket;
+package io.beacon.websocketprotocol;
 
 /** The error codes that the WebSocket layer produces itself. The others are the reasons of the binary protocol. */
-enum ErrorCode {
+public enum ErrorCode {
     PROTOCOL_ERROR(false),
     MESSAGE_TOO_LARGE(false),
     MISSING_FIELD(false),
@@ -20,7 +20,7 @@ enum ErrorCode {
         this.retryable = retryable;
     }
 
-    boolean isRetryable() {
+    public boolean isRetryable() {
         return retryable;
     }
 }

@@ -1,4 +1,4 @@
-package io.beacon.websocket;
+package io.beacon.websocketprotocol;
 
 import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.PairDefinition;
@@ -6,11 +6,11 @@ import io.beacon.cluster.PairIndex;
 import java.util.function.Predicate;
 
 /** The symbol field and the pair list, which the trading and market data endpoints share. */
-final class PairMessages {
+public final class PairMessages {
     private PairMessages() {}
 
     /** Returns the pair that the message's symbol names. */
-    static DecimalPair decodePair(JsonInput message, PairIndex pairs) throws MessageException {
+    public static DecimalPair decodePair(JsonInput message, PairIndex pairs) throws MessageException {
         DecimalPair pair = pairs.findPair(message.getString(Field.SYMBOL));
         if (pair == null) {
             throw MessageException.createForField(ErrorCode.UNKNOWN_PAIR, Field.SYMBOL, "is not a known pair");
@@ -18,7 +18,7 @@ final class PairMessages {
         return pair;
     }
 
-    static void sendPairList(
+    public static void sendPairList(
             JsonOutput output, WebSocketStream stream, PairIndex pairs, Predicate<PairDefinition> filter) {
         output.beginMessage("pairs").beginArray(Field.PAIRS);
         for (DecimalPair pair : pairs.listPairs()) {

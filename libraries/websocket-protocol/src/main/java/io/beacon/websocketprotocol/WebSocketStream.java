@@ -1,4 +1,4 @@
-package io.beacon.websocket;
+package io.beacon.websocketprotocol;
 
 import static java.nio.ByteOrder.BIG_ENDIAN;
 
@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * so the connection keeps the environment's batching, flow control and encryption, and runs in the simulator. Output is
  * only a header and a payload, and bypasses that channel. Used on the environment's thread.
  */
-final class WebSocketStream extends ChannelInboundHandlerAdapter implements ConnectionHandler {
-    interface Listener {
+public final class WebSocketStream extends ChannelInboundHandlerAdapter implements ConnectionHandler {
+    public interface Listener {
         /** The TCP connection is open. No message can be sent yet. */
         default void onConnected() {}
 
@@ -100,27 +100,27 @@ final class WebSocketStream extends ChannelInboundHandlerAdapter implements Conn
     private boolean inputFailed;
     private @Nullable Throwable listenerFailure;
 
-    WebSocketStream(Environment environment, Handshake handshake, Listener listener) {
+    public WebSocketStream(Environment environment, Handshake handshake, Listener listener) {
         this.environment = environment;
         this.handshake = handshake;
         this.listener = listener;
     }
 
     /** Has no effect unless the handshake has completed and the stream is open. A client's bytes are overwritten. */
-    void sendText(byte[] bytes, int length) {
+    public void sendText(byte[] bytes, int length) {
         sendFrame(TEXT_OPCODE, bytes, length);
     }
 
-    boolean tryAdmit(long outputBudgetBytes) {
+    public boolean tryAdmit(long outputBudgetBytes) {
         return connection != null && connection.tryAdmit(outputBudgetBytes);
     }
 
-    long getQueuedBytes() {
+    public long getQueuedBytes() {
         return connection == null ? 0 : connection.getQueuedBytes();
     }
 
     /** Sends a close frame, and closes the connection when the peer answers or at a timeout. */
-    void close() {
+    public void close() {
         if (state == State.CLOSING || connection == null) {
             return;
         }
@@ -135,8 +135,7 @@ final class WebSocketStream extends ChannelInboundHandlerAdapter implements Conn
         }
     }
 
-    @Nullable
-    Connection getConnection() {
+    public @Nullable Connection getConnection() {
         return connection;
     }
 

@@ -1,4 +1,4 @@
-package io.beacon.websocket;
+package io.beacon.websocketprotocol;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -10,7 +10,7 @@ import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one message at a time, with one generator and one buffer for all connections of a thread. */
-final class JsonOutput {
+public final class JsonOutput {
     private static final class Buffer extends ByteArrayOutputStream {
         byte[] getArray() {
             return buf;
@@ -28,7 +28,7 @@ final class JsonOutput {
     private final byte[] digits = new byte[MAX_LONG_LENGTH];
     private final JsonGenerator generator;
 
-    JsonOutput() {
+    public JsonOutput() {
         try {
             generator = new JsonFactory().createGenerator(buffer).setRootValueSeparator(null);
         } catch (IOException e) {
@@ -36,76 +36,76 @@ final class JsonOutput {
         }
     }
 
-    JsonOutput beginMessage(String type) {
+    public JsonOutput beginMessage(String type) {
         buffer.reset();
         return beginObject().writeString(Field.TYPE, type);
     }
 
     /** Ends the message and sends it. */
-    void sendMessage(WebSocketStream stream) {
+    public void sendMessage(WebSocketStream stream) {
         endMessage();
         stream.sendText(buffer.getArray(), buffer.size());
     }
 
     /** Ends the message and returns a copy of it. */
-    byte[] copyMessage() {
+    public byte[] copyMessage() {
         endMessage();
         return buffer.toByteArray();
     }
 
-    JsonOutput beginObject() {
+    public JsonOutput beginObject() {
         return runStep(generator::writeStartObject);
     }
 
-    JsonOutput beginObject(Field field) {
+    public JsonOutput beginObject(Field field) {
         return writeName(field).beginObject();
     }
 
-    JsonOutput endObject() {
+    public JsonOutput endObject() {
         return runStep(generator::writeEndObject);
     }
 
-    JsonOutput beginArray(Field field) {
+    public JsonOutput beginArray(Field field) {
         return writeName(field).runStep(generator::writeStartArray);
     }
 
-    JsonOutput endArray() {
+    public JsonOutput endArray() {
         return runStep(generator::writeEndArray);
     }
 
-    JsonOutput writeString(Field field, String value) {
+    public JsonOutput writeString(Field field, String value) {
         return writeName(field).runStep(() -> generator.writeString(value));
     }
 
-    JsonOutput writeLabel(Field field, SerializableString label) {
+    public JsonOutput writeLabel(Field field, SerializableString label) {
         return writeName(field).runStep(() -> generator.writeString(label));
     }
 
-    JsonOutput writeBoolean(Field field, boolean value) {
+    public JsonOutput writeBoolean(Field field, boolean value) {
         return writeName(field).runStep(() -> generator.writeBoolean(value));
     }
 
     /** For counters, which stay far below 2^53. */
-    JsonOutput writeInteger(Field field, long value) {
+    public JsonOutput writeInteger(Field field, long value) {
         return writeName(field).runStep(() -> generator.writeNumber(value));
     }
 
     /** Writes a value that may need all 64 bits as a string, because a JavaScript number has 53. */
-    JsonOutput writeIdentifier(Field field, long value) {
+    public JsonOutput writeIdentifier(Field field, long value) {
         int length = NumberOutput.outputLong(value, digits, 0);
         return writeName(field).runStep(() -> generator.writeRawUTF8String(digits, 0, length));
     }
 
     /** Writes nothing if value is 0. */
-    JsonOutput writeOptionalIdentifier(Field field, long value) {
+    public JsonOutput writeOptionalIdentifier(Field field, long value) {
         return value == 0 ? this : writeIdentifier(field, value);
     }
 
-    JsonOutput writeCursor(String symbol, long sequence) {
+    public JsonOutput writeCursor(String symbol, long sequence) {
         return runStep(() -> generator.writeNumberField(symbol, sequence));
     }
 
-    JsonOutput writeLevel(String price, String quantity) {
+    public JsonOutput writeLevel(String price, String quantity) {
         return runStep(() -> {
             generator.writeStartArray();
             generator.writeString(price);
@@ -114,7 +114,7 @@ final class JsonOutput {
         });
     }
 
-    JsonOutput writeError(String code, boolean retryable, @Nullable String fieldName, String message) {
+    public JsonOutput writeError(String code, boolean retryable, @Nullable String fieldName, String message) {
         writeString(Field.CODE, code).writeBoolean(Field.RETRYABLE, retryable);
         if (fieldName != null) {
             writeString(Field.FIELD, fieldName);
@@ -122,7 +122,7 @@ final class JsonOutput {
         return writeString(Field.MESSAGE, message);
     }
 
-    JsonOutput writeError(MessageException error) {
+    public JsonOutput writeError(MessageException error) {
         return writeError(
                 Labels.formatLabel(error.code), error.code.isRetryable(), error.fieldName, error.getDescription());
     }

@@ -1,4 +1,4 @@
-package io.beacon.websocket;
+package io.beacon.websocketprotocol;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * The fields of the last parsed message, which is an untrusted, flat JSON object. One instance serves all connections of
  * a thread. No error message repeats a value, because a value may be an API key and errors are logged.
  */
-final class JsonInput {
+public final class JsonInput {
     /** The largest integer that a JavaScript number holds without ambiguity. */
-    static final long MAX_SAFE_INTEGER = (1L << 53) - 1;
+    public static final long MAX_SAFE_INTEGER = (1L << 53) - 1;
 
     private static final int MAX_NAME_LENGTH = 64;
     private static final Field[] FIELDS = Field.values();
@@ -42,14 +42,14 @@ final class JsonInput {
     private long presentFields;
     private @Nullable String unknownName;
 
-    JsonInput() {
+    public JsonInput() {
         for (Field field : FIELDS) {
             fieldsByLabel.put(field.label, field);
         }
     }
 
     /** Throws unless the text is one JSON object without a repeated field. The getters check the values. */
-    void parseMessage(byte[] bytes, int offset, int length) throws MessageException {
+    public void parseMessage(byte[] bytes, int offset, int length) throws MessageException {
         presentFields = 0;
         unknownName = null;
         cursors.clear();
@@ -69,12 +69,12 @@ final class JsonInput {
         }
     }
 
-    boolean hasField(Field field) {
+    public boolean hasField(Field field) {
         return (presentFields & field.bit) != 0;
     }
 
     /** A misspelled optional field would otherwise change the meaning of a command silently. */
-    void requireOnlyFields(long allowedFields) throws MessageException {
+    public void requireOnlyFields(long allowedFields) throws MessageException {
         long otherFields = presentFields & ~allowedFields;
         String name = otherFields == 0 ? unknownName : FIELDS[Long.numberOfTrailingZeros(otherFields)].label;
         if (name != null) {
@@ -84,7 +84,7 @@ final class JsonInput {
         }
     }
 
-    String getString(Field field) throws MessageException {
+    public String getString(Field field) throws MessageException {
         if (getToken(field) != JsonToken.VALUE_STRING) {
             throw createInvalidValueError(field, "must be a string");
         }
@@ -92,12 +92,11 @@ final class JsonInput {
     }
 
     /** Returns null if the field is absent or not a string. */
-    @Nullable
-    String findString(Field field) {
+    public @Nullable String findString(Field field) {
         return hasField(field) && tokens[field.index] == JsonToken.VALUE_STRING ? texts[field.index] : null;
     }
 
-    long getInteger(Field field, long maxValue) throws MessageException {
+    public long getInteger(Field field, long maxValue) throws MessageException {
         long value = getToken(field) == JsonToken.VALUE_NUMBER_INT ? integers[field.index] : -1;
         if (value < 0 || value > maxValue) {
             throw createInvalidValueError(field, "must be an integer from 0 to " + maxValue);
@@ -106,12 +105,12 @@ final class JsonInput {
     }
 
     /** Returns 0 if the field is absent. */
-    long getOptionalInteger(Field field, long maxValue) throws MessageException {
+    public long getOptionalInteger(Field field, long maxValue) throws MessageException {
         return hasField(field) ? getInteger(field, maxValue) : 0;
     }
 
     /** Returns false if the field is absent. */
-    boolean getOptionalBoolean(Field field) throws MessageException {
+    public boolean getOptionalBoolean(Field field) throws MessageException {
         if (hasField(field) && !getToken(field).isBoolean()) {
             throw createInvalidValueError(field, "must be true or false");
         }
@@ -119,7 +118,7 @@ final class JsonInput {
     }
 
     /** Accepts a number only if the sender cannot have rounded it. */
-    long getIdentifier(Field field) throws MessageException {
+    public long getIdentifier(Field field) throws MessageException {
         long value =
                 switch (getToken(field)) {
                     case VALUE_STRING -> parseDigits(texts[field.index]);
@@ -136,7 +135,7 @@ final class JsonInput {
     }
 
     /** Returns 0 if the field is absent. An explicit 0 is invalid, because the matcher would read it as absent. */
-    long getOptionalIdentifier(Field field) throws MessageException {
+    public long getOptionalIdentifier(Field field) throws MessageException {
         if (!hasField(field)) {
             return 0;
         }
@@ -148,7 +147,7 @@ final class JsonInput {
     }
 
     /** Returns a decimal string as a number of units. A JSON number may have been rounded by its sender. */
-    long getDecimal(Field field, DecimalUnit unit) throws MessageException {
+    public long getDecimal(Field field, DecimalUnit unit) throws MessageException {
         if (getToken(field) != JsonToken.VALUE_STRING) {
             throw createInvalidValueError(field, "must be a decimal in a string, such as \"12.5\"");
         }
@@ -160,11 +159,11 @@ final class JsonInput {
     }
 
     /** Returns 0 if the field is absent. */
-    long getOptionalDecimal(Field field, DecimalUnit unit) throws MessageException {
+    public long getOptionalDecimal(Field field, DecimalUnit unit) throws MessageException {
         return hasField(field) ? getDecimal(field, unit) : 0;
     }
 
-    <E extends Enum<E>> E getConstant(Field field, Labels<E> labels) throws MessageException {
+    public <E extends Enum<E>> E getConstant(Field field, Labels<E> labels) throws MessageException {
         E constant = labels.findConstant(getString(field));
         if (constant == null) {
             throw createInvalidValueError(field, "must be one of " + labels.formatChoices());
@@ -172,12 +171,12 @@ final class JsonInput {
         return constant;
     }
 
-    <E extends Enum<E>> E getConstant(Field field, Labels<E> labels, E defaultValue) throws MessageException {
+    public <E extends Enum<E>> E getConstant(Field field, Labels<E> labels, E defaultValue) throws MessageException {
         return hasField(field) ? getConstant(field, labels) : defaultValue;
     }
 
     /** Returns the sequence for each symbol, or an empty map if the field is absent. */
-    Map<String, Long> getCursors() throws MessageException {
+    public Map<String, Long> getCursors() throws MessageException {
         if (hasField(Field.CURSORS)
                 && (getToken(Field.CURSORS) != JsonToken.START_OBJECT || cursors.containsValue(-1L))) {
             throw createInvalidValueError(Field.CURSORS, "must be an object with one sequence for each symbol");
