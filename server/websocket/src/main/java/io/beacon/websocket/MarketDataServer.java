@@ -35,6 +35,7 @@ public final class MarketDataServer {
     final JsonInput input = new JsonInput();
     final JsonOutput output = new JsonOutput();
     final PairIndex pairs;
+    int subscriptionCount;
     final MessageLog.Retention retention;
     final ReplayResources followerResources;
 

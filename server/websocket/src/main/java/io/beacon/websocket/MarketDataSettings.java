@@ -10,6 +10,7 @@ import static io.beacon.cluster.SettingChecks.requirePositive;
  * @param retainedBytes recent messages of all pairs, for subscribers that lag or resume
  * @param maxLevelCount price levels of all books; beyond it, the largest book is dropped
  * @param maxSubscriberCount open connections
+ * @param maxSubscriptionCount subscriptions of all connections; beyond it, a connection gets only its first
  * @param timeoutSeconds how long a connection may have no subscription, or read nothing
  * @param bookExpirySeconds how long a book without subscribers is maintained
  * @param maxStalenessMillis how far a book may trail the journal before its subscriptions end
@@ -19,6 +20,7 @@ public record MarketDataSettings(
         long retainedBytes,
         int maxLevelCount,
         int maxSubscriberCount,
+        int maxSubscriptionCount,
         int timeoutSeconds,
         int bookExpirySeconds,
         int maxStalenessMillis) {
@@ -27,12 +29,13 @@ public record MarketDataSettings(
         requirePositive("retained_bytes", retainedBytes);
         requirePositive("max_level_count", maxLevelCount);
         requirePositive("max_subscriber_count", maxSubscriberCount);
+        requirePositive("max_subscription_count", maxSubscriptionCount);
         requirePositive("timeout_seconds", timeoutSeconds);
         requirePositive("book_expiry_seconds", bookExpirySeconds);
         requireAtLeast("max_staleness_millis", maxStalenessMillis, 200);
     }
 
     public static MarketDataSettings createDefault() {
-        return new MarketDataSettings(5000, 64L << 20, 2_500_000, 4096, 10, 60, 2000);
+        return new MarketDataSettings(5000, 64L << 20, 2_500_000, 4096, 262_144, 10, 60, 2000);
     }
 }

@@ -146,7 +146,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
     void endSubscriptions(PublishedBook book, MessageException cause) {
         for (Subscription subscription : List.copyOf(subscriptions)) {
             if (subscription.book == book) {
-                book.subscriberCount--;
+                releaseSubscription(subscription);
                 subscriptions.remove(subscription);
                 beginAnswer("refused", subscription.book.pair, subscription.getChannel())
                         .writeError(cause)
@@ -195,7 +195,9 @@ final class SubscriberConnection implements WebSocketStream.Listener {
                     : Subscription.NO_SEQUENCE;
             removeSubscription(pair, channel);
             if (subscribe) {
+                requireSubscriptionCapacity();
                 PublishedBook book = server.openBook(pair);
+                server.subscriptionCount++;
                 book.subscriberCount++;
                 subscriptions.add(new Subscription(book, channel.equals("book"), afterSequence, output, stream));
             } else {
@@ -207,6 +209,19 @@ final class SubscriberConnection implements WebSocketStream.Listener {
             echoField(Field.CHANNEL);
             output.writeError(e).sendMessage(stream);
         }
+    }
+
+    /** A connection's first subscription is exempt, so that a few connections cannot exclude all others. */
+    private void requireSubscriptionCapacity() throws MessageException {
+        int maxCount = server.settings.maxSubscriptionCount();
+        if (server.subscriptionCount >= maxCount && !subscriptions.isEmpty()) {
+            throw new MessageException(ErrorCode.UNAVAILABLE, null, "the feed has max_subscription_count=" + maxCount + " subscriptions");
+        }
+    }
+
+    private void releaseSubscription(Subscription subscription) {
+        subscription.book.subscriberCount--;
+        server.subscriptionCount--;
     }
 
     private void echoField(Field field) {
@@ -227,14 +242,14 @@ final class SubscriberConnection implements WebSocketStream.Listener {
             Subscription subscription = subscriptions.get(index);
             if (subscription.book.pair.getPairId() == pair.getPairId()
                     && subscription.getChannel().equals(channel)) {
-                subscriptions.remove(index).book.subscriberCount--;
+                releaseSubscription(subscriptions.remove(index));
                 return;
             }
         }
     }
 
     private void removeSubscriptions() {
-        subscriptions.forEach(subscription -> subscription.book.subscriberCount--);
+        subscriptions.forEach(this::releaseSubscription);
         subscriptions.clear();
     }
 

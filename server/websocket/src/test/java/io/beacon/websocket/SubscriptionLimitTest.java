@@ -1,0 +1,29 @@
+package io.beacon.websocket;
+
+import io.beacon.cluster.Role;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SubscriptionLimitTest {
+    private static final String SUBSCRIBE = "{'type':'subscribe','symbol':'BTC-USD','channel':'%s'}";
+
+    @Test
+    void shouldGrantOnlyFirstSubscriptionsUntilOthersEnd() {
+        SimulatedVenue venue = new SimulatedVenue(1, "{}", "{max_subscription_count: 2}");
+        List<JsonClient> clients = new ArrayList<>();
+        for (int index = 0; index < 20; index++) {
+            JsonClient client = venue.connectClient(Role.FEED, 1);
+            client.sendText(SUBSCRIBE.formatted("trades"));
+            client.expectMessage("{'type':'subscribed'}");
+            clients.add(client);
+        }
+        JsonClient firstClient = clients.remove(0);
+
+        firstClient.sendText(SUBSCRIBE.formatted("book"));
+        firstClient.expectMessage("{'type':'refused','code':'unavailable','retryable':true}");
+        clients.forEach(JsonClient::close);
+        firstClient.sendText(SUBSCRIBE.formatted("book"));
+        firstClient.expectMessage("{'type':'subscribed','channel':'book'}");
+    }
+}
