@@ -25,6 +25,7 @@ import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import io.beacon.snapshot.CheckpointServer;
 import io.beacon.snapshot.CheckpointSettings;
+import java.lang.reflect.Field;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -35,6 +36,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import quickfix.Session;
 import quickfix.SystemTime;
 import quickfix.SystemTimeSource;
 
@@ -143,6 +145,14 @@ final class SimulatedVenue implements AutoCloseable {
     @Override
     public void close() {
         SystemTime.setTimeSource(null);
+        // The sessions of killed and running gateways would keep the whole world reachable from this static registry.
+        try {
+            Field registry = Session.class.getDeclaredField("sessions");
+            registry.setAccessible(true);
+            ((Map<?, ?>) registry.get(null)).clear();
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("cannot clear QuickFIX/J's session registry", e);
+        }
     }
 
     private void startNode(Environment environment, Member member) {
