@@ -22,7 +22,8 @@ public final class InboundMessage extends Message {
         Password.FIELD, CustomTags.CANCEL_ON_DISCONNECT, CustomTags.INCLUDE_OUTCOMES
     };
 
-    private static final Set<String> REPORT_TYPES = Set.of(MsgType.EXECUTION_REPORT, MsgType.ORDER_CANCEL_REJECT, MsgType.ORDER_MASS_CANCEL_REPORT);
+    private static final Set<String> REPORT_TYPES =
+            Set.of(MsgType.EXECUTION_REPORT, MsgType.ORDER_CANCEL_REJECT, MsgType.ORDER_MASS_CANCEL_REPORT);
 
     /** A field's map entry and objects, and those of a repeating group that has only this field. */
     private static final int FIELD_BYTES = 320;

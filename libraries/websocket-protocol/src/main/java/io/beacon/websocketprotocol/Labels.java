@@ -27,8 +27,10 @@ public final class Labels<E extends Enum<E>> {
             new Labels<>(SelfTradePrevention.values(), SelfTradePrevention::value);
     public static final Labels<EntryType> ENTRY_TYPES = new Labels<>(EntryType.values(), EntryType::value);
     public static final Labels<OutcomeType> OUTCOME_TYPES = new Labels<>(OutcomeType.values(), OutcomeType::value);
-    public static final Labels<OutcomeReason> OUTCOME_REASONS = new Labels<>(OutcomeReason.values(), OutcomeReason::value);
-    public static final Labels<RefusalReason> REFUSAL_REASONS = new Labels<>(RefusalReason.values(), RefusalReason::value);
+    public static final Labels<OutcomeReason> OUTCOME_REASONS =
+            new Labels<>(OutcomeReason.values(), OutcomeReason::value);
+    public static final Labels<RefusalReason> REFUSAL_REASONS =
+            new Labels<>(RefusalReason.values(), RefusalReason::value);
     public static final Labels<DisconnectReason> DISCONNECT_REASONS =
             new Labels<>(DisconnectReason.values(), DisconnectReason::value);
 

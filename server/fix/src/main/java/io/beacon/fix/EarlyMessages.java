@@ -25,10 +25,13 @@ final class EarlyMessages {
         if (message.getSequenceNumber() <= expectedNumber) {
             return true;
         }
-        if (!bytesByNumber.isEmpty() && (memoryLimited || heapBytes >= MAX_APPLICATION_BYTES) && !MessageUtils.isAdminMessage(message.getType())) {
+        if (!bytesByNumber.isEmpty()
+                && (memoryLimited || heapBytes >= MAX_APPLICATION_BYTES)
+                && !MessageUtils.isAdminMessage(message.getType())) {
             return false;
         }
-        int messageBytes = message.getHeapBytes() + (message.getType().equals(MsgType.ORDER_MASS_CANCEL_REQUEST) ? MASS_CANCEL_BYTES : 0);
+        int messageBytes = message.getHeapBytes()
+                + (message.getType().equals(MsgType.ORDER_MASS_CANCEL_REQUEST) ? MASS_CANCEL_BYTES : 0);
         Integer replacedBytes = bytesByNumber.put(message.getSequenceNumber(), messageBytes);
         heapBytes += messageBytes - (replacedBytes == null ? 0 : replacedBytes);
         return true;

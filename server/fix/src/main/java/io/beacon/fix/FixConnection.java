@@ -1,11 +1,11 @@
 package io.beacon.fix;
 
-import io.beacon.fixprotocol.QuickFixSessions;
-import io.beacon.fixprotocol.InboundMessage;
-import io.beacon.fixprotocol.FixFramer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import io.beacon.fixprotocol.FixFramer;
+import io.beacon.fixprotocol.InboundMessage;
+import io.beacon.fixprotocol.QuickFixSessions;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import java.time.Duration;

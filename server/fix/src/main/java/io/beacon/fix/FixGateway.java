@@ -1,8 +1,5 @@
 package io.beacon.fix;
 
-import io.beacon.fixprotocol.CustomTags;
-import io.beacon.fixprotocol.QuickFixSessions;
-import io.beacon.fixprotocol.InboundMessage;
 import static java.util.Objects.requireNonNull;
 
 import io.beacon.cluster.AccessLists;
@@ -10,6 +7,9 @@ import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairIndex;
+import io.beacon.fixprotocol.CustomTags;
+import io.beacon.fixprotocol.InboundMessage;
+import io.beacon.fixprotocol.QuickFixSessions;
 import io.beacon.gateway.GatewayNode;
 import io.beacon.gateway.GatewaySettings;
 import io.beacon.journal.JournalClient;
@@ -108,7 +108,9 @@ public final class FixGateway {
                     context.incarnation());
             node.startWithoutBinaryPort();
             backend = new Backend(
-                    node, new JournalClient(environment, catalog, JOURNAL_GROUP, createJournalSettings()), new PairIndex(node::getCatalog));
+                    node,
+                    new JournalClient(environment, catalog, JOURNAL_GROUP, createJournalSettings()),
+                    new PairIndex(node::getCatalog));
             acceptor.movePollerLast();
         }
         return backend;
@@ -116,7 +118,11 @@ public final class FixGateway {
 
     private static JournalClientSettings createJournalSettings() {
         JournalClientSettings defaults = JournalClientSettings.createDefault();
-        return new JournalClientSettings(RETAINED_ENTRY_COUNT, defaults.maxQueuedBytes(), defaults.readEntryCount(), defaults.memoryChunkShift());
+        return new JournalClientSettings(
+                RETAINED_ENTRY_COUNT,
+                defaults.maxQueuedBytes(),
+                defaults.readEntryCount(),
+                defaults.memoryChunkShift());
     }
 
     private final class Logons implements LogonHandler {

@@ -1,7 +1,7 @@
 package io.beacon.fix;
 
-import io.beacon.fixprotocol.QuickFixSessions;
 import io.beacon.fixprotocol.InboundMessage;
+import io.beacon.fixprotocol.QuickFixSessions;
 import io.beacon.journal.JournalClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -103,7 +103,10 @@ final class FixSession {
 
     /** Excludes the stored session. */
     long getHeapBytes() {
-        return logon.getHeapBytes() + connection.getHeldMessageBytes() + earlyMessages.getHeapBytes() + output.getHeapBytes();
+        return logon.getHeapBytes()
+                + connection.getHeldMessageBytes()
+                + earlyMessages.getHeapBytes()
+                + output.getHeapBytes();
     }
 
     void updateCharge() {

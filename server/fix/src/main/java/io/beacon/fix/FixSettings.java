@@ -24,7 +24,8 @@ public record FixSettings(
         int maxConnectionCount,
         int maxOpenOrderCount,
         int retainedIdCount,
-        int checkpointEntryCount, long maxMemoryBytes) {
+        int checkpointEntryCount,
+        long maxMemoryBytes) {
     private static final int MAX_THREAD_COUNT = 8;
 
     public FixSettings {

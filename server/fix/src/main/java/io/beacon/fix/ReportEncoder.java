@@ -1,11 +1,11 @@
 package io.beacon.fix;
 
-import io.beacon.fixprotocol.CustomTags;
-import io.beacon.fixprotocol.QuickFixSessions;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
 import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.PairIndex;
+import io.beacon.fixprotocol.CustomTags;
+import io.beacon.fixprotocol.QuickFixSessions;
 import io.beacon.protocol.codec.ExecutionReportEncoder;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;

@@ -1,11 +1,11 @@
 package io.beacon.fix;
 
-import io.beacon.fixprotocol.CustomTags;
-import io.beacon.fixprotocol.QuickFixSessions;
-import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.DecimalUnit;
 import io.beacon.cluster.PairIndex;
+import io.beacon.fixprotocol.CustomTags;
+import io.beacon.fixprotocol.InboundMessage;
+import io.beacon.fixprotocol.QuickFixSessions;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
@@ -147,7 +147,9 @@ final class RequestParser {
     private void parseStatusRequest(Request request, InboundMessage message) throws InvalidRequestException {
         Order order = state.orders.findById(request.clOrdId);
         if (order == null && state.orders.retiredIds.isDetailDiscarded(request.clOrdId)) {
-            throw new InvalidRequestException("STATUS_DISCARDED", "ClOrdID (11) was used and answered; the order's status is no longer in memory");
+            throw new InvalidRequestException(
+                    "STATUS_DISCARDED",
+                    "ClOrdID (11) was used and answered; the order's status is no longer in memory");
         }
         checkOrderId(order, message);
         request.statusRequested = true;
@@ -170,11 +172,13 @@ final class RequestParser {
                     "SESSION_ORDER_LIMIT", "maxOpenOrderCount=" + settings.maxOpenOrderCount());
         }
         if (session.isMemoryLimited()) {
-            throw new InvalidRequestException(Failure.MEMORY_LIMIT, "the session has its share of maxMemoryBytes=" + settings.maxMemoryBytes());
+            throw new InvalidRequestException(
+                    Failure.MEMORY_LIMIT, "the session has its share of maxMemoryBytes=" + settings.maxMemoryBytes());
         }
         // The sessions of an account share its client order identifiers, so each FIX session has its own range.
-        request.clientOrderId =
-                (1L << 62) | ((long) session.getSessionId() << Integer.SIZE) | (state.getNextOrderNumber() & 0xFFFF_FFFFL);
+        request.clientOrderId = (1L << 62)
+                | ((long) session.getSessionId() << Integer.SIZE)
+                | (state.getNextOrderNumber() & 0xFFFF_FFFFL);
     }
 
     private void parseReplace(Request request, InboundMessage message) throws InvalidRequestException {

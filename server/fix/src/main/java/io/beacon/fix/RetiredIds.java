@@ -104,7 +104,11 @@ final class RetiredIds {
 
     /** Requires that {@link #getDiscardableBytes} is positive. */
     void discardOldestDetails() {
-        chunks.stream().filter(chunk -> chunk.getDetailBytes() > 0).findFirst().orElseThrow().discardDetails();
+        chunks.stream()
+                .filter(chunk -> chunk.getDetailBytes() > 0)
+                .findFirst()
+                .orElseThrow()
+                .discardDetails();
         updateTotals();
     }
 
@@ -140,7 +144,10 @@ final class RetiredIds {
         for (RetiredIdChunk chunk : chunks.subList(firstChunkIndex, chunks.size())) {
             for (int index = 0; index < chunk.getIdCount(); index++) {
                 RecordBuffer detail = chunk.findDetailAt(index);
-                if (detail != null && detail.readInt() == key.pairId() && detail.readLong() == key.orderId() && detail.readByte() != 0) {
+                if (detail != null
+                        && detail.readInt() == key.pairId()
+                        && detail.readLong() == key.orderId()
+                        && detail.readByte() != 0) {
                     return Order.decodeOrder(detail);
                 }
             }

@@ -90,15 +90,23 @@ final class SessionCache {
      * nearly used, the share is that of one of maxConnectionCount sessions.
      */
     boolean isAboveShare(long requiredBytes) {
-        return requiredBytes > settings.maxMemoryBytes() / (isNearlyFull() ? Math.max(2, settings.maxConnectionCount()) : 2);
+        return requiredBytes
+                > settings.maxMemoryBytes() / (isNearlyFull() ? Math.max(2, settings.maxConnectionCount()) : 2);
     }
 
     /** Releases memory in the order of increasing cost to clients. Must not be called during a session's callback. */
     void enforceBudget() {
         while (usedBytes > settings.maxMemoryBytes()) {
-            if (!discardOldest(StoredSession::isLoggedOff) && !discardDetails() && !discardOldest(session -> !session.isAttached())) {
-                findLargest(StoredSession::getRequiredBytes).discardState(new Failure(Failure.MEMORY_LIMIT, true,
-                        "the session is the largest of a thread above maxMemoryBytes=" + settings.maxMemoryBytes()).formatText());
+            if (!discardOldest(StoredSession::isLoggedOff)
+                    && !discardDetails()
+                    && !discardOldest(session -> !session.isAttached())) {
+                findLargest(StoredSession::getRequiredBytes)
+                        .discardState(new Failure(
+                                        Failure.MEMORY_LIMIT,
+                                        true,
+                                        "the session is the largest of a thread above maxMemoryBytes="
+                                                + settings.maxMemoryBytes())
+                                .formatText());
             }
         }
     }
@@ -108,7 +116,8 @@ final class SessionCache {
     }
 
     private boolean discardOldest(Predicate<StoredSession> filter) {
-        Optional<StoredSession> oldest = sessionsById.values().stream().filter(filter).findFirst();
+        Optional<StoredSession> oldest =
+                sessionsById.values().stream().filter(filter).findFirst();
         oldest.ifPresent(session -> session.discardState(""));
         return oldest.isPresent();
     }

@@ -123,7 +123,10 @@ final class StoredSession implements SessionLog.Owner {
     }
 
     long getMemoryBytes() {
-        return FIXED_BYTES + state.getHeapBytes() + store.getHeapBytes() + (phase == Phase.WRITING ? log.getMemoryBytes() : decoder.getHeapBytes())
+        return FIXED_BYTES
+                + state.getHeapBytes()
+                + store.getHeapBytes()
+                + (phase == Phase.WRITING ? log.getMemoryBytes() : decoder.getHeapBytes())
                 + (session == null ? 0 : session.getHeapBytes());
     }
 
@@ -181,7 +184,8 @@ final class StoredSession implements SessionLog.Owner {
         takeoverComplete = true;
         lastSequence = log.getTransactionSequence() - 1;
         if (lastSequence < nextSequence) {
-            throw new IllegalStateException("session log has lost entries: lastSequence=" + lastSequence + ", nextSequence=" + nextSequence);
+            throw new IllegalStateException(
+                    "session log has lost entries: lastSequence=" + lastSequence + ", nextSequence=" + nextSequence);
         }
         log.findCheckpoint(lastSequence, checkpointSequence -> {
             if (checkpointSequence > nextSequence) {

@@ -1,11 +1,11 @@
 package io.beacon.fix;
 
-import io.beacon.fixprotocol.CustomTags;
-import io.beacon.fixprotocol.InboundMessage;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.util.Objects.requireNonNull;
 
 import io.beacon.cluster.PairIndex;
+import io.beacon.fixprotocol.CustomTags;
+import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.gateway.CommandFields;
 import io.beacon.gateway.GatewayNode;
 import io.beacon.gateway.PairCursor;
@@ -16,7 +16,6 @@ import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalReason;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;

@@ -8,9 +8,9 @@ import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedList;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -83,7 +83,9 @@ final class TradingState {
     }
 
     long getHeapBytes() {
-        return orders.getHeapBytes() + (long) REQUEST_BYTES * requests.size() + (long) SessionCache.MAP_ENTRY_BYTES * cursorsByPairId.size();
+        return orders.getHeapBytes()
+                + (long) REQUEST_BYTES * requests.size()
+                + (long) SessionCache.MAP_ENTRY_BYTES * cursorsByPairId.size();
     }
 
     /** Applies a logged record, without any other effect. */
@@ -91,7 +93,9 @@ final class TradingState {
         switch (type) {
             case TRADING_CHECKPOINT, TRADING_CHECKPOINT_V1 -> decodeState(type, record);
             case REQUEST -> applyRequest(Request.decodeRequest(record), RECOVERY_LISTENER);
-            case OUTCOME -> applyOutcome(record.readInt(), new OutcomeDecoder().wrap(record.bytes, record.position), RECOVERY_LISTENER);
+            case OUTCOME ->
+                applyOutcome(
+                        record.readInt(), new OutcomeDecoder().wrap(record.bytes, record.position), RECOVERY_LISTENER);
             case REFUSAL -> applyRefusal(record.readLong(), new Failure("", false, ""), RECOVERY_LISTENER);
             case CORE_LOGIN -> {
                 List<PairCursor> cursors = new ArrayList<>();

@@ -32,7 +32,9 @@ final class TransactionDecoder implements SessionLog.EntryHandler {
         }
         if (transaction.position == 0 && !skipping) {
             transactionSequence = sequence;
-            skipping = !handler.readsCheckpoints() && RecordType.fromCode(entries.getByte(offset + LogEntries.PAYLOAD_OFFSET)).startsCheckpoint();
+            skipping = !handler.readsCheckpoints()
+                    && RecordType.fromCode(entries.getByte(offset + LogEntries.PAYLOAD_OFFSET))
+                            .startsCheckpoint();
         }
         if (skipping) {
             skipping = !LogEntries.endsTransaction(entries, offset);

@@ -1,10 +1,10 @@
 package io.beacon.fix;
 
-import io.beacon.fixprotocol.InboundMessage;
-import io.beacon.fixprotocol.FixFramer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.fixprotocol.FixFramer;
+import io.beacon.fixprotocol.InboundMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

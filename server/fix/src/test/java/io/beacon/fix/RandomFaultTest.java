@@ -1,11 +1,11 @@
 package io.beacon.fix;
 
-import io.beacon.fixprotocol.FixInitiator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminException;
+import io.beacon.fixprotocol.FixInitiator;
 import io.beacon.runtime.Address;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

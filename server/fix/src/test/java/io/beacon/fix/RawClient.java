@@ -1,10 +1,10 @@
 package io.beacon.fix;
 
-import io.beacon.fixprotocol.QuickFixSessions;
-import io.beacon.fixprotocol.FixFramer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.fixprotocol.FixFramer;
+import io.beacon.fixprotocol.QuickFixSessions;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;

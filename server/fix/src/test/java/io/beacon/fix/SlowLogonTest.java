@@ -30,10 +30,16 @@ class SlowLogonTest extends VenueTest {
         for (; elapsedMillis < 60_000 && !client.hasMessage("35=A"); elapsedMillis += 100) {
             if (elapsedMillis % CLIENT_TIMEOUT_MILLIS == 0) {
                 client.disconnect();
-                client = sendLogon(elapsedMillis / CLIENT_TIMEOUT_MILLIS % 2 == 0 ? 1 : 0, venue.createKey(1, 1), client.nextNumber, "");
+                client = sendLogon(
+                        elapsedMillis / CLIENT_TIMEOUT_MILLIS % 2 == 0 ? 1 : 0,
+                        venue.createKey(1, 1),
+                        client.nextNumber,
+                        "");
             }
             if (elapsedMillis % 1000 == 0) {
-                venue.world.getNetwork().resetConnections("gateway-" + random.nextInt(2), "journal-" + random.nextInt(3), 1);
+                venue.world
+                        .getNetwork()
+                        .resetConnections("gateway-" + random.nextInt(2), "journal-" + random.nextInt(3), 1);
             }
             venue.runForMillis(100);
         }

@@ -27,7 +27,10 @@ class TradingCheckpointTest {
 
         OrderTable orders = copyState(state, retainedIdCount).orders;
 
-        assertThat(orders.findById("a")).isNotNull().isSameAs(orders.findById("b")).isSameAs(orders.findOpenOrder(1, 3));
+        assertThat(orders.findById("a"))
+                .isNotNull()
+                .isSameAs(orders.findById("b"))
+                .isSameAs(orders.findOpenOrder(1, 3));
         assertThat(orders.findById("x").clOrdId).isEqualTo("y");
         assertThat(orders.findById("y").status).isEqualTo(OrdStatus.CANCELED);
         assertThat(orders.containsId("m")).isTrue();

@@ -1,11 +1,11 @@
 package io.beacon.fix;
 
-import io.beacon.fixprotocol.InboundMessage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.beacon.cluster.Role;
+import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.journal.JournalClient;
 import io.beacon.runtime.Address;
 import java.io.IOException;

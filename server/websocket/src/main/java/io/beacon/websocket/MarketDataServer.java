@@ -1,10 +1,5 @@
 package io.beacon.websocket;
 
-import io.beacon.websocketprotocol.MessageException;
-import io.beacon.websocketprotocol.ErrorCode;
-import io.beacon.websocketprotocol.Field;
-import io.beacon.websocketprotocol.JsonOutput;
-import io.beacon.websocketprotocol.JsonInput;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.Member;
@@ -13,6 +8,11 @@ import io.beacon.cluster.PairIndex;
 import io.beacon.feed.ReplayResources;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
+import io.beacon.websocketprotocol.ErrorCode;
+import io.beacon.websocketprotocol.Field;
+import io.beacon.websocketprotocol.JsonInput;
+import io.beacon.websocketprotocol.JsonOutput;
+import io.beacon.websocketprotocol.MessageException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,11 +1,11 @@
 package io.beacon.websocket;
 
-import io.beacon.websocketprotocol.Labels;
-import io.beacon.websocketprotocol.Field;
-import io.beacon.websocketprotocol.JsonOutput;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.feed.BookFollower;
 import io.beacon.protocol.codec.Side;
+import io.beacon.websocketprotocol.Field;
+import io.beacon.websocketprotocol.JsonOutput;
+import io.beacon.websocketprotocol.Labels;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;

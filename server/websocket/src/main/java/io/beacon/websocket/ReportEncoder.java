@@ -1,8 +1,5 @@
 package io.beacon.websocket;
 
-import io.beacon.websocketprotocol.Labels;
-import io.beacon.websocketprotocol.Field;
-import io.beacon.websocketprotocol.JsonOutput;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.RequestSequences;
@@ -12,6 +9,9 @@ import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Placement;
 import io.beacon.protocol.codec.RefusalReason;
+import io.beacon.websocketprotocol.Field;
+import io.beacon.websocketprotocol.JsonOutput;
+import io.beacon.websocketprotocol.Labels;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,5 @@
 package io.beacon.websocket;
 
-import io.beacon.websocketprotocol.PairMessages;
-import io.beacon.websocketprotocol.MessageException;
-import io.beacon.websocketprotocol.ErrorCode;
-import io.beacon.websocketprotocol.Labels;
-import io.beacon.websocketprotocol.Field;
-import io.beacon.websocketprotocol.JsonInput;
 import static io.beacon.websocketprotocol.Field.API_KEY;
 import static io.beacon.websocketprotocol.Field.CANCEL_ON_DISCONNECT;
 import static io.beacon.websocketprotocol.Field.CLIENT_ORDER_ID;
@@ -33,6 +27,12 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
+import io.beacon.websocketprotocol.ErrorCode;
+import io.beacon.websocketprotocol.Field;
+import io.beacon.websocketprotocol.JsonInput;
+import io.beacon.websocketprotocol.Labels;
+import io.beacon.websocketprotocol.MessageException;
+import io.beacon.websocketprotocol.PairMessages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

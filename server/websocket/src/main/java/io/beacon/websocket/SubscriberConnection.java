@@ -1,15 +1,15 @@
 package io.beacon.websocket;
 
-import io.beacon.websocketprotocol.PairMessages;
-import io.beacon.websocketprotocol.MessageException;
-import io.beacon.websocketprotocol.ErrorCode;
-import io.beacon.websocketprotocol.Field;
-import io.beacon.websocketprotocol.JsonOutput;
-import io.beacon.websocketprotocol.JsonInput;
-import io.beacon.websocketprotocol.Handshake;
-import io.beacon.websocketprotocol.WebSocketStream;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.gateway.RateLimiter;
+import io.beacon.websocketprotocol.ErrorCode;
+import io.beacon.websocketprotocol.Field;
+import io.beacon.websocketprotocol.Handshake;
+import io.beacon.websocketprotocol.JsonInput;
+import io.beacon.websocketprotocol.JsonOutput;
+import io.beacon.websocketprotocol.MessageException;
+import io.beacon.websocketprotocol.PairMessages;
+import io.beacon.websocketprotocol.WebSocketStream;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -215,7 +215,8 @@ final class SubscriberConnection implements WebSocketStream.Listener {
     private void requireSubscriptionCapacity() throws MessageException {
         int maxCount = server.settings.maxSubscriptionCount();
         if (server.subscriptionCount >= maxCount && !subscriptions.isEmpty()) {
-            throw new MessageException(ErrorCode.UNAVAILABLE, null, "the feed has max_subscription_count=" + maxCount + " subscriptions");
+            throw new MessageException(
+                    ErrorCode.UNAVAILABLE, null, "the feed has max_subscription_count=" + maxCount + " subscriptions");
         }
     }
 

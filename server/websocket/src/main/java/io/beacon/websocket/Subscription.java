@@ -1,9 +1,9 @@
 package io.beacon.websocket;
 
-import io.beacon.websocketprotocol.MessageException;
 import io.beacon.websocketprotocol.ErrorCode;
 import io.beacon.websocketprotocol.Field;
 import io.beacon.websocketprotocol.JsonOutput;
+import io.beacon.websocketprotocol.MessageException;
 import io.beacon.websocketprotocol.WebSocketStream;
 
 /**

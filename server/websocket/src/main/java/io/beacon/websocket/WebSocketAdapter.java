@@ -1,12 +1,12 @@
 package io.beacon.websocket;
 
-import io.beacon.websocketprotocol.JsonOutput;
-import io.beacon.websocketprotocol.JsonInput;
 import io.beacon.cluster.PairIndex;
 import io.beacon.gateway.GatewayNode;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
+import io.beacon.websocketprotocol.JsonInput;
+import io.beacon.websocketprotocol.JsonOutput;
 
 /**
  * Connects WebSocket clients (docs/websocket.md) to the sessions of one gateway shard, on that shard's thread. It adds

@@ -1,8 +1,5 @@
 package io.beacon.websocket;
 
-import io.beacon.websocketprotocol.ErrorCode;
-import io.beacon.websocketprotocol.Handshake;
-import io.beacon.websocketprotocol.WebSocketStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +9,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
+import io.beacon.websocketprotocol.ErrorCode;
+import io.beacon.websocketprotocol.Handshake;
+import io.beacon.websocketprotocol.WebSocketStream;
 import java.util.ArrayDeque;
 import org.agrona.concurrent.UnsafeBuffer;
 

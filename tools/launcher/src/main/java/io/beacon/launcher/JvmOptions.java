@@ -113,7 +113,8 @@ public final class JvmOptions {
             case JOURNAL -> member.index() < Catalog.JOURNAL_GROUP_SIZE ? 512 : 256;
             case COORDINATOR, PARTITION -> 256;
             case FEED -> 512;
-            case GATEWAY -> 256 + 192L * GatewayShards.chooseShardCount(file, member, machine) + computeFixHeapMebibytes(file);
+            case GATEWAY ->
+                256 + 192L * GatewayShards.chooseShardCount(file, member, machine) + computeFixHeapMebibytes(file);
         };
     }
 

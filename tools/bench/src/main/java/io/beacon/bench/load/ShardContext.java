@@ -2,12 +2,12 @@ package io.beacon.bench.load;
 
 import io.beacon.bench.report.Sample;
 import io.beacon.bench.scenario.LoadPlan;
+import io.beacon.bench.websocket.JsonConnector;
 import io.beacon.client.ClientContext;
 import io.beacon.client.ClientSettings;
 import io.beacon.cluster.Catalog;
 import io.beacon.history.HistoryWriter;
 import io.beacon.runtime.Environment;
-import io.beacon.bench.websocket.JsonConnector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,13 +1,5 @@
 package io.beacon.bench.websocket;
 
-import io.beacon.websocketprotocol.MessageException;
-import io.beacon.websocketprotocol.ErrorCode;
-import io.beacon.websocketprotocol.Labels;
-import io.beacon.websocketprotocol.Field;
-import io.beacon.websocketprotocol.JsonOutput;
-import io.beacon.websocketprotocol.JsonInput;
-import io.beacon.websocketprotocol.Handshake;
-import io.beacon.websocketprotocol.WebSocketStream;
 import io.beacon.client.ClientContext;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.DecimalPair;
@@ -28,6 +20,14 @@ import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
+import io.beacon.websocketprotocol.ErrorCode;
+import io.beacon.websocketprotocol.Field;
+import io.beacon.websocketprotocol.Handshake;
+import io.beacon.websocketprotocol.JsonInput;
+import io.beacon.websocketprotocol.JsonOutput;
+import io.beacon.websocketprotocol.Labels;
+import io.beacon.websocketprotocol.MessageException;
+import io.beacon.websocketprotocol.WebSocketStream;
 import java.util.Map;
 import java.util.Objects;
 import org.agrona.DirectBuffer;

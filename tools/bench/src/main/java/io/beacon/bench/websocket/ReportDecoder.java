@@ -1,10 +1,5 @@
 package io.beacon.bench.websocket;
 
-import io.beacon.websocketprotocol.PairMessages;
-import io.beacon.websocketprotocol.MessageException;
-import io.beacon.websocketprotocol.Labels;
-import io.beacon.websocketprotocol.Field;
-import io.beacon.websocketprotocol.JsonInput;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.PairIndex;
 import io.beacon.protocol.Epochs;
@@ -19,6 +14,11 @@ import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Placement;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
+import io.beacon.websocketprotocol.Field;
+import io.beacon.websocketprotocol.JsonInput;
+import io.beacon.websocketprotocol.Labels;
+import io.beacon.websocketprotocol.MessageException;
+import io.beacon.websocketprotocol.PairMessages;
 
 /** Converts a parsed report to the ExecutionReport of the binary protocol. */
 final class ReportDecoder {

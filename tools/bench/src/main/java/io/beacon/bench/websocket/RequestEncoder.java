@@ -1,8 +1,5 @@
 package io.beacon.bench.websocket;
 
-import io.beacon.websocketprotocol.Labels;
-import io.beacon.websocketprotocol.Field;
-import io.beacon.websocketprotocol.JsonOutput;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.PairIndex;
 import io.beacon.protocol.Messages;
@@ -15,6 +12,9 @@ import io.beacon.protocol.codec.MassCancelDecoder;
 import io.beacon.protocol.codec.NewOrderDecoder;
 import io.beacon.protocol.codec.ReplaceOrderDecoder;
 import io.beacon.protocol.codec.Side;
+import io.beacon.websocketprotocol.Field;
+import io.beacon.websocketprotocol.JsonOutput;
+import io.beacon.websocketprotocol.Labels;
 import org.agrona.DirectBuffer;
 
 /** The inverse of {@link RequestDecoder}: writes a client's frame of the binary protocol as JSON. */
