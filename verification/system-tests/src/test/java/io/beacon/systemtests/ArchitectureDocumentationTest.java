@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 /** The tables of docs/architecture.md that lead through one order and one migration must follow the code. */
 class ArchitectureDocumentationTest {
     private static final Path ROOT = Path.of("../..");
-    private static final Pattern STEP_ROW = Pattern.compile("\\|[^|`]+\\|( `[a-z]+/[^|]+)\\|([^|]+)\\|");
+    private static final Pattern STEP_ROW = Pattern.compile("\\|[^|`\\n]+\\|( `[a-z]+/[^|]+)\\|([^|]+)\\|");
     private static final Pattern CODE_SPAN = Pattern.compile("`([^`]+)`");
 
     @Test
