@@ -39,6 +39,7 @@
       <validValue name="TRADING_STATUS">13</validValue>
       <validValue name="CANCEL_ACCOUNT">14</validValue>
       <validValue name="REVOKE_SESSION">15</validValue>
+      <validValue name="CONTINUE_SCANS">16</validValue>
     </enum>
     <enum name="Side" encodingType="uint8">
       <validValue name="NONE">0</validValue>

@@ -4,7 +4,7 @@ import io.beacon.protocol.codec.OutcomeReason;
 
 /**
  * Applies one kind of command of docs/matching-rules.md to admitted entries. Work that depends on the size of the book is
- * only started here, in the IncomingOrder or the AccountScan.
+ * only started here, in the IncomingOrder or the AccountScans.
  *
  * <p>The virtual call makes the JIT compile each handler separately. Inlined into one method, they exceed its inlining
  * limit, and even single memory accesses become calls.

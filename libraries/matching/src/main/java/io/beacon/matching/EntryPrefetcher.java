@@ -173,8 +173,7 @@ final class EntryPrefetcher {
         book.prefetchLine(getInt(order + OrderRecord.PREVIOUS_IN_ACCOUNT), loader);
         book.prefetchLine(getInt(order + OrderRecord.NEXT_IN_ACCOUNT), loader);
         int side = OrderRecord.getSide(order);
-        // Only the removal of a level's first or last order reads the level.
-        addLevel(side, OrderRecord.getPrice(order), 1 - (countPositive(previous) & countPositive(next)));
+        addLevel(side, OrderRecord.getPrice(order), 1);
         addLevel(side, EntryRecord.getPrice(entry), countPositive(EntryRecord.getPrice(entry)));
     }
 

@@ -16,32 +16,41 @@ final class EntryProcessor {
     private final OrderBook book;
     private final OutcomeWriter outcomes;
     private final IncomingOrder incomingOrder;
-    private final AccountScan accountScan;
+    private final AccountScans scans;
+    private final PrecedingReports precedingReports;
     private final SessionProcessor sessionProcessor;
     /** By entry type. Type 0 is not a command. */
     private final CommandHandler[] handlers = new CommandHandler[MAX_COMMAND_TYPE + 1];
 
-    EntryProcessor(int pairId, PairControls controls, SessionTable sessions, OrderBook book, OutcomeWriter outcomes) {
+    EntryProcessor(
+            int pairId,
+            PairControls controls,
+            SessionTable sessions,
+            OrderBook book,
+            AccountScans scans,
+            OutcomeWriter outcomes) {
         this.pairId = pairId;
         this.controls = controls;
         this.sessions = sessions;
         this.book = book;
         this.outcomes = outcomes;
-        incomingOrder = new IncomingOrder(book, outcomes);
-        accountScan = new AccountScan(book, sessions, outcomes);
-        sessionProcessor = new SessionProcessor(controls, sessions, accountScan, outcomes);
+        incomingOrder = new IncomingOrder(sessions, book, scans, outcomes);
+        this.scans = scans;
+        precedingReports = new PrecedingReports(controls, sessions, book, scans);
+        sessionProcessor = new SessionProcessor(controls, sessions, scans, outcomes);
         handlers[EntryType.NEW_ORDER.value()] = new NewOrderHandler(controls, sessions, book, outcomes, incomingOrder);
         handlers[EntryType.CANCEL.value()] = new CancelHandler(controls, sessions, book, outcomes);
         handlers[EntryType.REPLACE.value()] = new ReplaceHandler(controls, sessions, book, outcomes, incomingOrder);
-        handlers[EntryType.MASS_CANCEL.value()] =
-                new MassCancelHandler(controls, sessions, book, outcomes, accountScan);
-        handlers[EntryType.LIST_ORDERS.value()] =
-                new ListOrdersHandler(controls, sessions, book, outcomes, accountScan);
+        handlers[EntryType.MASS_CANCEL.value()] = new MassCancelHandler(controls, sessions, book, outcomes, scans);
+        handlers[EntryType.LIST_ORDERS.value()] = new ListOrdersHandler(controls, sessions, book, outcomes, scans);
     }
 
     /** Returns whether the last started entry is incomplete. */
     boolean isActive() {
-        return incomingOrder.isActive() || accountScan.isActive() || sessionProcessor.isActive();
+        return precedingReports.isActive()
+                || incomingOrder.isActive()
+                || scans.isActive()
+                || sessionProcessor.isActive();
     }
 
     /** Applies up to entryCount entries from the address firstEntry, and returns the unused budget. */
@@ -59,9 +68,10 @@ final class EntryProcessor {
 
     /** Continues the incomplete entry for at most workBudget steps, and returns the unused budget. */
     int resumeEntry(int workBudget) {
-        int remainingBudget = incomingOrder.resume(workBudget);
+        int remainingBudget =
+                incomingOrder.resume(precedingReports.isActive() ? resumeHeldCommand(workBudget) : workBudget);
         while (remainingBudget > 0 && isActive()) {
-            remainingBudget = sessionProcessor.resume(accountScan.resume(remainingBudget));
+            remainingBudget = sessionProcessor.resume(scans.resume(remainingBudget));
         }
         return remainingBudget;
     }
@@ -83,11 +93,30 @@ final class EntryProcessor {
         if (SessionTable.isRevoked(session)) {
             return handlers[type].rejectEntry(entry, session, OutcomeReason.KEY_REVOKED);
         }
+        if (!book.scanQueue.isEmpty()) {
+            precedingReports.holdCommand(entry, sessionIndex);
+            return true;
+        }
         // Hashing the entry's accountId does not wait for the session record, and the two are normally equal.
         if (SessionTable.getAccountId(session) != EntryRecord.getAccountId(entry)) {
             locator = book.locateKey(SessionTable.getAccountId(session), EntryRecord.getClientOrderId(entry));
         }
         return handlers[type].applyCommand(entry, sessionIndex, session, locator);
+    }
+
+    private int resumeHeldCommand(int workBudget) {
+        int remainingBudget = workBudget;
+        for (; remainingBudget > 0 && precedingReports.isActive(); remainingBudget--) {
+            if (!precedingReports.tryStep()) {
+                long entry = precedingReports.releaseCommand();
+                int sessionIndex = sessionProcessor.findOrAddSession(entry);
+                long session = sessions.getAddress(sessionIndex);
+                long locator = book.locateKey(SessionTable.getAccountId(session), EntryRecord.getClientOrderId(entry));
+                outcomes.reserveOutcome();
+                handlers[EntryRecord.getRawEntryType(entry)].applyCommand(entry, sessionIndex, session, locator);
+            }
+        }
+        return remainingBudget;
     }
 
     private void startControlEntry(EntryType type, long entry) {
@@ -106,14 +135,16 @@ final class EntryProcessor {
 
     /** Returns the reason of the entry's head outcome. */
     private OutcomeReason startPairEntry(EntryType type, long entry) {
+        if (type.value() > EntryType.CANCEL_ACCOUNT.value() && controls.getRulesVersion() < 2) {
+            return OutcomeReason.INVALID_ENTRY_TYPE;
+        }
         switch (type) {
             case PAIR_CONFIGURATION -> controls.applyConfiguration(entry);
             case TRADING_STATUS -> controls.applyTradingStatus(entry);
             case EPOCH_START -> controls.applyEpochStart(entry);
             case CANCEL_ACCOUNT -> startAccountCancel(EntryRecord.getAccountId(entry));
-            case REVOKE_SESSION -> {
-                return sessionProcessor.startRevocation(entry);
-            }
+            case REVOKE_SESSION -> sessionProcessor.startRevocation(entry);
+            case CONTINUE_SCANS -> scans.continueQueuedScans();
             case SEAL -> {}
             default -> {
                 return OutcomeReason.INVALID_ENTRY_TYPE;
@@ -125,8 +156,7 @@ final class EntryProcessor {
     private void startAccountCancel(int accountId) {
         int accountIndex = sessions.findAccount(accountId);
         if (accountIndex != NO_RECORD) {
-            accountScan.startAccountCancel(
-                    sessions.getAddress(accountIndex), EntryRecord.NO_SIDE, OutcomeReason.OPERATOR);
+            scans.cancelAccountOrders(accountIndex, EntryRecord.NO_SIDE, OutcomeReason.OPERATOR);
         }
     }
 

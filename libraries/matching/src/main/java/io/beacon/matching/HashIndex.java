@@ -12,6 +12,7 @@ import static io.beacon.matching.RecordPool.NO_RECORD;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a record of a pool by a key that the record contains: an int, and optionally a long. It is an extendible hash
@@ -44,6 +45,9 @@ final class HashIndex extends PageTable {
     private final RecordPool records;
     private final int intKeyOffset;
     private final int longKeyOffset;
+    /** If present, the field at intKeyOffset is the index of a session, and the int key is its accountId. */
+    private final @Nullable SessionTable keySessions;
+
     private long intKeySeed;
     private long longKeySeed;
     private int directoryDepth;
@@ -54,7 +58,18 @@ final class HashIndex extends PageTable {
     private final LineLoader splitLoader = new LineLoader(SPLIT_BATCH_SIZE);
 
     HashIndex(PageStore store, RecordPool records, int intKeyOffset, int longKeyOffset, long seed) {
+        this(store, records, intKeyOffset, longKeyOffset, seed, null);
+    }
+
+    HashIndex(
+            PageStore store,
+            RecordPool records,
+            int intKeyOffset,
+            int longKeyOffset,
+            long seed,
+            @Nullable SessionTable keySessions) {
         super(store);
+        this.keySessions = keySessions;
         this.records = records;
         this.intKeyOffset = intKeyOffset;
         this.longKeyOffset = longKeyOffset;
@@ -181,7 +196,12 @@ final class HashIndex extends PageTable {
 
     private boolean hasKey(int index, int intKey, long longKey) {
         long record = records.getAddress(index);
-        return getInt(record + intKeyOffset) == intKey && getLongKey(record) == longKey;
+        return getIntKey(record) == intKey && getLongKey(record) == longKey;
+    }
+
+    private int getIntKey(long record) {
+        int value = getInt(record + intKeyOffset);
+        return keySessions == null ? value : SessionTable.getAccountId(keySessions.getAddress(value));
     }
 
     private long getLongKey(long record) {
@@ -315,7 +335,7 @@ final class HashIndex extends PageTable {
         splitLoader.loadLines();
         for (int keyIndex = startIndex; keyIndex < endIndex; keyIndex++) {
             long record = records.getAddress(splitRecords[keyIndex]);
-            splitHashes[keyIndex] = hashKey(getInt(record + intKeyOffset), getLongKey(record));
+            splitHashes[keyIndex] = hashKey(getIntKey(record), getLongKey(record));
         }
     }
 

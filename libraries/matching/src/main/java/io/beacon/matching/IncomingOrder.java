@@ -1,6 +1,5 @@
 package io.beacon.matching;
 
-import static io.beacon.matching.OrderRecord.getAccountId;
 import static io.beacon.matching.OrderRecord.getOrderId;
 import static io.beacon.matching.OrderRecord.getOrderType;
 import static io.beacon.matching.OrderRecord.getPrice;
@@ -15,19 +14,28 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Matches one incoming order against the book, one resting order per step. */
 final class IncomingOrder {
+    /** Most FILL_OR_KILL orders are decided by this many orders, which costs less than the sums. */
+    private static final int MAX_UNCHECKED_STEP_COUNT = 16;
+
     private final OrderBook book;
+    private final AccountScans scans;
+    private final LiquidityCheck liquidityCheck;
     private final OutcomeWriter outcomes;
     private final UnsafeBuffer record = new UnsafeBuffer(ByteBuffer.allocateDirect(OrderRecord.LENGTH));
     private final long taker = record.addressOffset();
     private boolean active;
+    private int takerAccountId;
     private int makerSide;
     private long limitKey;
     /** The quantity that the check of a FILL_OR_KILL order has not found yet; 0 once the order is matching. */
     private long unconfirmedQuantity;
 
     private int nextCheckedIndex;
+    private int checkedOrderCount;
 
-    IncomingOrder(OrderBook book, OutcomeWriter outcomes) {
+    IncomingOrder(SessionTable sessions, OrderBook book, AccountScans scans, OutcomeWriter outcomes) {
+        this.scans = scans;
+        liquidityCheck = new LiquidityCheck(sessions, book, scans);
         this.book = book;
         this.outcomes = outcomes;
     }
@@ -44,9 +52,11 @@ final class IncomingOrder {
     void start() {
         int orderType = getOrderType(taker);
         active = true;
+        takerAccountId = book.getAccountId(taker);
         makerSide = OrderBook.getOppositeSide(OrderRecord.getSide(taker));
         limitKey = orderType == EntryRecord.MARKET ? 0 : OrderBook.getKey(makerSide, getPrice(taker));
         if (orderType == EntryRecord.FILL_OR_KILL) {
+            checkedOrderCount = 0;
             unconfirmedQuantity = getRemainingQuantity(taker);
             nextCheckedIndex = book.hasOrderWithin(makerSide, limitKey) ? book.getBestOrder(makerSide) : NO_RECORD;
         }
@@ -72,26 +82,32 @@ final class IncomingOrder {
     }
 
     private void checkNextOrder() {
-        if (nextCheckedIndex == NO_RECORD) {
+        if (nextCheckedIndex == NO_RECORD
+                || (checkedOrderCount++ == MAX_UNCHECKED_STEP_COUNT
+                        && liquidityCheck.isUnfillable(taker, makerSide, limitKey))) {
             cancelTaker(OutcomeReason.UNFILLED);
             return;
         }
         long maker = book.getAddress(nextCheckedIndex);
-        boolean isOwnOrder = getAccountId(maker) == getAccountId(taker);
+        boolean isOpen = !scans.isCancelled(maker);
+        boolean isOwnOrder = isOpen && book.getAccountId(maker) == takerAccountId;
         if (OrderBook.getKey(makerSide, getPrice(maker)) < limitKey
                 || (isOwnOrder && getSelfTradePrevention(taker) != EntryRecord.CANCEL_MAKER)) {
             cancelTaker(OutcomeReason.UNFILLED);
             return;
         }
-        if (!isOwnOrder) {
+        if (isOpen && !isOwnOrder) {
             unconfirmedQuantity -= Math.min(unconfirmedQuantity, getRemainingQuantity(maker));
         }
         nextCheckedIndex = book.findNextOrder(maker);
     }
 
     private void takeOrder(int makerIndex) {
+        if (!book.scanQueue.isEmpty() && scans.appendPendingReports(makerIndex)) {
+            return;
+        }
         long maker = book.getAddress(makerIndex);
-        if (getAccountId(maker) == getAccountId(taker)) {
+        if (book.getAccountId(maker) == takerAccountId) {
             preventSelfTrade(makerIndex, maker);
             return;
         }

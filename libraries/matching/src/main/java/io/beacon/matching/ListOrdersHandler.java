@@ -9,16 +9,12 @@ import io.beacon.protocol.codec.OutcomeType;
 
 /** Applies LIST_ORDERS. */
 final class ListOrdersHandler extends CommandHandler {
-    private final AccountScan accountScan;
+    private final AccountScans scans;
 
     ListOrdersHandler(
-            PairControls controls,
-            SessionTable sessions,
-            OrderBook book,
-            OutcomeWriter outcomes,
-            AccountScan accountScan) {
+            PairControls controls, SessionTable sessions, OrderBook book, OutcomeWriter outcomes, AccountScans scans) {
         super(controls, sessions, book, outcomes);
-        this.accountScan = accountScan;
+        this.scans = scans;
     }
 
     @Override
@@ -36,7 +32,7 @@ final class ListOrdersHandler extends CommandHandler {
         if (listsAll) {
             OutcomeWriter.setRemainingQuantity(
                     ack, getInt(sessions.getAccount(session) + SessionTable.ACCOUNT_ORDER_COUNT));
-            accountScan.startListing(sessionIndex);
+            scans.listAccountOrders(sessionIndex);
         } else {
             OutcomeWriter.setRemainingQuantity(ack, 1);
             outcomes.appendReportFor(session, OutcomeType.OPEN_ORDER, NONE, book.getAddress(index), true);

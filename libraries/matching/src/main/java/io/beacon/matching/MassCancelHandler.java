@@ -7,16 +7,12 @@ import io.beacon.protocol.codec.OutcomeReason;
 
 /** Applies MASS_CANCEL. */
 final class MassCancelHandler extends CommandHandler {
-    private final AccountScan accountScan;
+    private final AccountScans scans;
 
     MassCancelHandler(
-            PairControls controls,
-            SessionTable sessions,
-            OrderBook book,
-            OutcomeWriter outcomes,
-            AccountScan accountScan) {
+            PairControls controls, SessionTable sessions, OrderBook book, OutcomeWriter outcomes, AccountScans scans) {
         super(controls, sessions, book, outcomes);
-        this.accountScan = accountScan;
+        this.scans = scans;
     }
 
     @Override
@@ -28,7 +24,7 @@ final class MassCancelHandler extends CommandHandler {
         }
         outcomes.appendAck(entry, session, reason);
         if (reason == NONE) {
-            accountScan.startAccountCancel(sessions.getAccount(session), side, OutcomeReason.MASS_CANCEL);
+            scans.cancelAccountOrders(SessionTable.getAccountIndex(session), side, OutcomeReason.MASS_CANCEL);
         }
         return true;
     }

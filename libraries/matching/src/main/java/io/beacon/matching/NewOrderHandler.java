@@ -50,8 +50,7 @@ final class NewOrderHandler extends CommandHandler {
         }
         int index = resting ? book.allocateOrder() : NO_RECORD;
         long order = resting ? book.getAddress(index) : incomingOrder.getAddress();
-        OrderRecord.initializeOrder(
-                order, entry, outcomes.getEntrySequence(), sessionIndex, SessionTable.getAccountId(session));
+        OrderRecord.initializeOrder(order, entry, outcomes.getEntrySequence(), sessionIndex);
         outcomes.appendOrderAck(entry, session, order, resting);
         if (resting) {
             book.addOrder(index, order, account, locator);

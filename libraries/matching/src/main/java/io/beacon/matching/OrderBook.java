@@ -7,7 +7,6 @@ import static io.beacon.matching.OrderRecord.NEXT_IN_ACCOUNT;
 import static io.beacon.matching.OrderRecord.NEXT_IN_LEVEL;
 import static io.beacon.matching.OrderRecord.PREVIOUS_IN_ACCOUNT;
 import static io.beacon.matching.OrderRecord.PREVIOUS_IN_LEVEL;
-import static io.beacon.matching.OrderRecord.getAccountId;
 import static io.beacon.matching.OrderRecord.getClientOrderId;
 import static io.beacon.matching.OrderRecord.getPrice;
 import static io.beacon.matching.OrderRecord.getSide;
@@ -26,8 +25,11 @@ import java.nio.ByteBuffer;
  * (accountId, clientOrderId). Parameters named index are record indexes; order and account are addresses.
  */
 final class OrderBook extends RecordPool {
+    final SessionTable sessions;
+    final LevelSegments segments;
+    final AccountLevels accountLevels;
+    final ScanQueue scanQueue;
     private final PageStore store;
-    private final SessionTable sessions;
     private final RecordPool treeNodes;
     private final HashIndex ordersByClientId;
     /** Bids, then asks. An array lookup avoids an unpredictable branch on the side. */
@@ -43,7 +45,11 @@ final class OrderBook extends RecordPool {
         this.store = store;
         this.sessions = sessions;
         treeNodes = new RecordPool(store, PriceTree.NODE_LENGTH);
-        ordersByClientId = new HashIndex(store, this, OrderRecord.ACCOUNT_ID, OrderRecord.CLIENT_ORDER_ID, hashSeed);
+        ordersByClientId =
+                new HashIndex(store, this, OrderRecord.SESSION_INDEX, OrderRecord.CLIENT_ORDER_ID, hashSeed, sessions);
+        segments = new LevelSegments(store, this);
+        accountLevels = new AccountLevels(store, this, sessions.extensions);
+        scanQueue = new ScanQueue(sessions.extensions);
         bookSides = new BookSide[] {new BookSide(new PriceTree(treeNodes)), new BookSide(new PriceTree(treeNodes))};
     }
 
@@ -81,6 +87,14 @@ final class OrderBook extends RecordPool {
     static long getKey(int side, long price) {
         long askMask = (long) EntryRecord.BUY - side;
         return ((price + ~askMask) ^ askMask) & Long.MAX_VALUE;
+    }
+
+    static long getOrderKey(long order) {
+        return getKey(getSide(order), getPrice(order));
+    }
+
+    int getAccountId(long order) {
+        return SessionTable.getAccountId(sessions.getAddress(OrderRecord.getSessionIndex(order)));
     }
 
     /** Returns whether side has an order whose key is at least minimumKey. */
@@ -139,7 +153,7 @@ final class OrderBook extends RecordPool {
         orderHashSum -= hashOrder(order);
         orderCount--;
         ordersByClientId.removeRecord(locator, index);
-        unlinkOrder(order, account);
+        unlinkOrder(index, order, account);
         freeRecord(index, order);
     }
 
@@ -160,6 +174,7 @@ final class OrderBook extends RecordPool {
         long order = getWritableAddress(index);
         orderHashSum -= hashOrder(order);
         OrderRecord.addFilledQuantity(order, quantity);
+        reduceQuantity(index, getAccount(order), quantity);
         orderHashSum += hashOrder(order);
     }
 
@@ -169,7 +184,9 @@ final class OrderBook extends RecordPool {
         boolean losesPriority = price != getPrice(order) || quantity > OrderRecord.getQuantity(order);
         if (losesPriority) {
             hashPriorityLoss(order);
-            unlinkOrder(order, account);
+            unlinkOrder(index, order, account);
+        } else {
+            reduceQuantity(index, account, OrderRecord.getQuantity(order) - quantity);
         }
         orderHashSum -= hashOrder(order);
         if (clientOrderId != getClientOrderId(order)) {
@@ -188,6 +205,9 @@ final class OrderBook extends RecordPool {
         fields.putLong(orderCount).putLong(orderHashSum).putLong(priorityHash);
         super.writeFields(fields);
         treeNodes.writeFields(fields);
+        segments.writeFields(fields);
+        accountLevels.writeFields(fields);
+        scanQueue.writeFields(fields);
         ordersByClientId.writeFields(fields);
         for (BookSide bookSide : bookSides) {
             bookSide.writeFields(fields);
@@ -201,6 +221,9 @@ final class OrderBook extends RecordPool {
         priorityHash = fields.getLong();
         super.readFields(fields);
         treeNodes.readFields(fields);
+        segments.readFields(fields);
+        accountLevels.readFields(fields);
+        scanQueue.readFields(fields);
         ordersByClientId.readFields(fields);
         for (BookSide bookSide : bookSides) {
             bookSide.readFields(fields);
@@ -234,9 +257,17 @@ final class OrderBook extends RecordPool {
         int lastInLevel = getInt(level + LEVEL_LAST_ORDER);
         int lastInAccount = getInt(account + ACCOUNT_LAST_ORDER);
         if (store.hasOpenSnapshot()) {
-            treeNodes.prepareWrite(level);
             prepareListWrites(account, lastInLevel, NO_RECORD, lastInAccount, NO_RECORD);
         }
+        long quantity = OrderRecord.getRemainingQuantity(order);
+        // The address of NO_RECORD is a page header, which has zeros here.
+        int segmentIndex = OrderRecord.getSegmentIndex(getAddress(lastInLevel));
+        if (segmentIndex != NO_RECORD
+                || QuantitySum.getOrderCount(level + PriceTree.LEVEL_SUM) >= LevelSegments.MAX_ORDER_COUNT) {
+            segmentIndex = segments.addOrder(segmentIndex, quantity);
+        }
+        putInt(order + OrderRecord.SEGMENT_AND_PARITY, segmentIndex | SessionTable.getListingParity(account));
+        bookSide.getTree().addToLevel(level, key, quantity, 1);
         putInt(order + PREVIOUS_IN_LEVEL, lastInLevel);
         putInt(order + NEXT_IN_LEVEL, NO_RECORD);
         putInt(getLinkAddress(lastInLevel, NEXT_IN_LEVEL, level + LEVEL_FIRST_ORDER), index);
@@ -247,10 +278,34 @@ final class OrderBook extends RecordPool {
         putInt(getLinkAddress(lastInAccount, NEXT_IN_ACCOUNT, account + ACCOUNT_FIRST_ORDER), index);
         putInt(account + ACCOUNT_LAST_ORDER, index);
         putInt(account + ACCOUNT_ORDER_COUNT, getInt(account + ACCOUNT_ORDER_COUNT) + 1);
+        if (SessionTable.isIndexed(account)) {
+            accountLevels.addToLevel(account, index, quantity, 1);
+        } else if (getInt(account + ACCOUNT_ORDER_COUNT) >= AccountLevels.MIN_INDEXED_ORDER_COUNT) {
+            accountLevels.indexAccount(account);
+        }
+    }
+
+    private void reduceQuantity(int index, long account, long quantity) {
+        subtractFromSums(index, getAddress(index), account, quantity, 0);
+    }
+
+    /** Updates every sum that includes order, and returns the writable address of its level. */
+    private long subtractFromSums(int index, long order, long account, long quantity, int orderCount) {
+        if (OrderRecord.getSegmentIndex(order) != NO_RECORD) {
+            segments.addToSegment(OrderRecord.getSegmentIndex(order), -quantity, -orderCount);
+        }
+        if (SessionTable.isIndexed(account)) {
+            accountLevels.addToLevel(account, index, -quantity, -orderCount);
+        }
+        BookSide bookSide = getBookSide(getSide(order));
+        long key = getOrderKey(order);
+        long level = bookSide.findOrAddLevel(key);
+        bookSide.getTree().addToLevel(level, key, -quantity, -orderCount);
+        return level;
     }
 
     /** Removes an order from the lists of its level and of its account. */
-    private void unlinkOrder(long order, long account) {
+    private void unlinkOrder(int index, long order, long account) {
         int previous = getInt(order + PREVIOUS_IN_LEVEL);
         int next = getInt(order + NEXT_IN_LEVEL);
         int previousInAccount = getInt(order + PREVIOUS_IN_ACCOUNT);
@@ -261,16 +316,13 @@ final class OrderBook extends RecordPool {
         putInt(getLinkAddress(previousInAccount, NEXT_IN_ACCOUNT, account + ACCOUNT_FIRST_ORDER), nextInAccount);
         putInt(getLinkAddress(nextInAccount, PREVIOUS_IN_ACCOUNT, account + ACCOUNT_LAST_ORDER), previousInAccount);
         putInt(account + ACCOUNT_ORDER_COUNT, getInt(account + ACCOUNT_ORDER_COUNT) - 1);
-        if (Math.min(previous, next) != NO_RECORD) {
-            // An order between two others is removed without finding its level.
-            putInt(getAddress(previous) + NEXT_IN_LEVEL, next);
-            putInt(getAddress(next) + PREVIOUS_IN_LEVEL, previous);
-            return;
+        if (!scanQueue.isEmpty()) {
+            sessions.extensions.excludeFromScan(
+                    SessionTable.getAccountIndex(account), index, previousInAccount, nextInAccount);
         }
-        int side = getSide(order);
-        BookSide bookSide = getBookSide(side);
-        long key = getKey(side, getPrice(order));
-        long level = treeNodes.prepareWrite(bookSide.findOrAddLevel(key));
+        BookSide bookSide = getBookSide(getSide(order));
+        long key = getOrderKey(order);
+        long level = subtractFromSums(index, order, account, OrderRecord.getRemainingQuantity(order), 1);
         putInt(getLinkAddress(previous, NEXT_IN_LEVEL, level + LEVEL_FIRST_ORDER), next);
         putInt(getLinkAddress(next, PREVIOUS_IN_LEVEL, level + LEVEL_LAST_ORDER), previous);
         bookSide.onOrderRemoved(level, key, ((previous | next) - 1) >>> 31);

@@ -13,7 +13,9 @@ final class OrderRecord {
     static final int PREVIOUS_IN_ACCOUNT = 8;
     static final int NEXT_IN_ACCOUNT = 12;
     static final int SESSION_INDEX = 16;
-    static final int ACCOUNT_ID = 20;
+    /** The index in {@link LevelSegments}, and in the highest bit the listing parity of {@link AccountScans}. */
+    static final int SEGMENT_AND_PARITY = 20;
+
     static final int CLIENT_ORDER_ID = 24;
     static final int PRICE = 32;
     static final int QUANTITY = 40;
@@ -31,9 +33,8 @@ final class OrderRecord {
     private OrderRecord() {}
 
     /** Sets all fields except the links from a valid NEW_ORDER entry. */
-    static void initializeOrder(long order, long entry, long orderId, int sessionIndex, int accountId) {
+    static void initializeOrder(long order, long entry, long orderId, int sessionIndex) {
         putInt(order + SESSION_INDEX, sessionIndex);
-        putInt(order + ACCOUNT_ID, accountId);
         putLong(order + CLIENT_ORDER_ID, EntryRecord.getClientOrderId(entry));
         putLong(order + PRICE, EntryRecord.getPrice(entry));
         putLong(order + QUANTITY, EntryRecord.getQuantity(entry));
@@ -49,7 +50,6 @@ final class OrderRecord {
     /** Copies all fields except the links. */
     static void copyOrder(long source, long destination) {
         putInt(destination + SESSION_INDEX, getSessionIndex(source));
-        putInt(destination + ACCOUNT_ID, getAccountId(source));
         putLong(destination + CLIENT_ORDER_ID, getClientOrderId(source));
         putLong(destination + PRICE, getPrice(source));
         putLong(destination + QUANTITY, getQuantity(source));
@@ -93,8 +93,8 @@ final class OrderRecord {
         return getInt(order + SESSION_INDEX);
     }
 
-    static int getAccountId(long order) {
-        return getInt(order + ACCOUNT_ID);
+    static int getSegmentIndex(long order) {
+        return getInt(order + SEGMENT_AND_PARITY) & Integer.MAX_VALUE;
     }
 
     static long getClientOrderId(long order) {

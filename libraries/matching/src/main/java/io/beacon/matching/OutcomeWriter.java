@@ -58,6 +58,10 @@ final class OutcomeWriter {
         return timestampNanos;
     }
 
+    int getEntryType() {
+        return entryType;
+    }
+
     /** Starts to append to queue, which the caller must not use until detachQueue. */
     void attachQueue(RecordQueue queue) {
         if (queue.getNextSequence() != outcomeSequence + 1) {
@@ -123,7 +127,7 @@ final class OutcomeWriter {
                 outcome,
                 SessionTable.getGatewayId(session),
                 SessionTable.getSessionId(session),
-                OrderRecord.getAccountId(order));
+                SessionTable.getAccountId(session));
         setRequestSequence(outcome, 0);
         setRelatedId(outcome, 0);
         putLong(outcome + OutcomeEncoder.clientOrderIdEncodingOffset(), OrderRecord.getClientOrderId(order));
@@ -133,8 +137,10 @@ final class OutcomeWriter {
         return outcome;
     }
 
-    void appendCancelled(long order, OutcomeReason reason, boolean resting) {
-        setRemainingQuantity(appendReport(OutcomeType.CANCELLED, reason, order, resting), 0);
+    long appendCancelled(long order, OutcomeReason reason, boolean resting) {
+        long outcome = appendReport(OutcomeType.CANCELLED, reason, order, resting);
+        setRemainingQuantity(outcome, 0);
+        return outcome;
     }
 
     void appendFill(long order, boolean resting, long price, long quantity, long otherOrderId) {
@@ -142,6 +148,10 @@ final class OutcomeWriter {
         putLong(outcome + OutcomeEncoder.priceEncodingOffset(), price);
         putLong(outcome + OutcomeEncoder.quantityEncodingOffset(), quantity);
         setRelatedId(outcome, otherOrderId);
+    }
+
+    static void setEntryType(long outcome, int entryType) {
+        NativeMemory.putByte(outcome + OutcomeEncoder.entryTypeEncodingOffset(), entryType);
     }
 
     static void setRequestSequence(long outcome, long requestSequence) {
@@ -193,7 +203,8 @@ final class OutcomeWriter {
         return outcome;
     }
 
-    private void reserveOutcome() {
+    /** Must precede a head outcome that is not the first outcome of its entry. */
+    void reserveOutcome() {
         if (nextOutcome != claimedEnd) {
             return;
         }

@@ -46,6 +46,12 @@ class PageTable {
         return addresses[index >>> PAGE_NUMBER_SHIFT] + ((long) (index & (LINES_PER_PAGE - 1)) << LINE_SHIFT);
     }
 
+    /** Only the line with index becomes writable. */
+    final long getWritableAddress(int index) {
+        prepareLineWrite(index);
+        return getAddress(index);
+    }
+
     final long getPageAddress(int pageNumber) {
         return addresses[pageNumber];
     }
@@ -142,7 +148,7 @@ class PageTable {
         }
     }
 
-    private static int findIndex(long address) {
+    static int findIndex(long address) {
         long page = address & -PAGE_LENGTH;
         return NativeMemory.getInt(page + HEADER_PAGE_NUMBER) << PAGE_NUMBER_SHIFT
                 | (int) (address - page) >>> LINE_SHIFT;

@@ -22,6 +22,7 @@ public final class PairState implements AutoCloseable {
     private final SessionTable sessions;
     private final OrderBook book;
     private final OutcomeWriter outcomeWriter;
+    private final AccountScans scans;
     private final EntryProcessor processor;
     private final EntryPrefetcher prefetcher;
     /** A copy of the current group of entries, if the caller passes a buffer on the heap. */
@@ -35,7 +36,8 @@ public final class PairState implements AutoCloseable {
         sessions = new SessionTable(store, hashSeed);
         book = new OrderBook(store, sessions, hashSeed);
         outcomeWriter = new OutcomeWriter(sessions);
-        processor = new EntryProcessor(pairId, controls, sessions, book, outcomeWriter);
+        scans = new AccountScans(controls, book, sessions, outcomeWriter);
+        processor = new EntryProcessor(pairId, controls, sessions, book, scans, outcomeWriter);
         prefetcher = new EntryPrefetcher(allocator, sessions, book);
     }
 
@@ -108,9 +110,16 @@ public final class PairState implements AutoCloseable {
         long hash = Hashes.appendValue(getAppliedSequence(), getOutcomeSequence());
         hash = Hashes.appendValue(hash, controls.getStateHash());
         hash = Hashes.appendValue(hash, sessions.getStateHash());
+        hash = Hashes.appendValue(hash, scans.getStateHash());
         return Hashes.appendValue(hash, book.getStateHash());
     }
 
+    /** Returns whether the owner must append CONTINUE_SCANS. */
+    public boolean hasQueuedScans() {
+        return !book.scanQueue.isEmpty();
+    }
+
+    /** Includes the cancelled orders whose reports are pending. */
     public long getRestingOrderCount() {
         return book.getOrderCount();
     }
@@ -188,6 +197,7 @@ public final class PairState implements AutoCloseable {
         controls.writeFields(fields);
         sessions.writeFields(fields);
         book.writeFields(fields);
+        scans.writeFields(fields);
     }
 
     void readFields(ByteBuffer fields) {
@@ -195,6 +205,7 @@ public final class PairState implements AutoCloseable {
         controls.readFields(fields);
         sessions.readFields(fields);
         book.readFields(fields);
+        scans.readFields(fields);
     }
 
     private long findGroupAddress(DirectBuffer entries, int offset, int groupSize) {

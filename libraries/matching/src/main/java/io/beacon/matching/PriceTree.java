@@ -12,9 +12,13 @@ import java.util.Arrays;
 /**
  * The price levels of one side, in a B+ tree. Keys are from 0 to MAX_KEY, and a better price has a higher key.
  *
- * <p>A node has 31 slots of 16 bytes in ascending key order, then one slot with the count. Unused slots have the key
- * Long.MAX_VALUE. A leaf slot is a level: key, first order, last order. An inner slot is a lower bound and a child; the
- * bound of its slot 0 is ignored. No node is empty, except a leaf that is the root.
+ * <p>A node has 15 slots of 32 bytes in ascending key order, then one slot with the count and the sum of its subtree.
+ * Unused slots have the key Long.MAX_VALUE. A leaf slot is a level: key, first order, last order, {@link QuantitySum}.
+ * An inner slot is a lower bound and a child; the bound of its slot 0 is ignored. No node is empty, except a leaf that is
+ * the root.
+ *
+ * <p>A change only marks the sums on its path as stale, which they usually are already. They are recomputed for a query,
+ * or at MAX_STALE_LEAF_COUNT, which bounds the time of a query.
  *
  * <p>A freed leaf has only unused slots, and is reused only as a leaf of the same tree. The key at a past address of a
  * level thus tells whether the level is still there.
@@ -23,19 +27,23 @@ final class PriceTree {
     static final int NODE_LENGTH = 512;
     static final int LEVEL_FIRST_ORDER = 8;
     static final int LEVEL_LAST_ORDER = 12;
+    static final int LEVEL_SUM = 16;
     static final long NO_LEVEL = 0;
     static final long MAX_KEY = Long.MAX_VALUE - 1;
 
-    private static final int SLOT_LENGTH = 16;
+    private static final int SLOT_LENGTH = 32;
     private static final int SLOT_CHILD = 8;
     private static final int MAX_SLOT_COUNT = NODE_LENGTH / SLOT_LENGTH - 1;
     private static final int NODE_SLOT_COUNT = MAX_SLOT_COUNT * SLOT_LENGTH + 8;
+    private static final int NODE_STALE_FLAG = NODE_SLOT_COUNT + Integer.BYTES;
+    private static final int NODE_SUM = MAX_SLOT_COUNT * SLOT_LENGTH + LEVEL_SUM;
+    private static final int MAX_STALE_LEAF_COUNT = 1_024;
 
-    private static final int MERGE_THRESHOLD = 7;
-    private static final int MAX_MERGED_SLOT_COUNT = 24;
+    private static final int MERGE_THRESHOLD = 3;
+    private static final int MAX_MERGED_SLOT_COUNT = 11;
     private static final long UNUSED_KEY = Long.MAX_VALUE;
-    /** Each level multiplies the insertions needed to create it by at least 7. */
-    private static final int MAX_HEIGHT = 24;
+    /** Each level multiplies the insertions needed to create it by at least 4. */
+    private static final int MAX_HEIGHT = 32;
     /** Higher nodes are so few that they stay in the processor's cache. */
     private static final int MAX_UNCACHED_HEIGHT = 1;
 
@@ -47,6 +55,7 @@ final class PriceTree {
     private int height;
     private int levelCount;
     private int firstFreeLeaf;
+    private int staleLeafCount;
 
     PriceTree(RecordPool nodes) {
         this.nodes = nodes;
@@ -120,6 +129,7 @@ final class PriceTree {
             return slot;
         }
         levelCount++;
+        markPathStale(getNode(slot));
         return insertSlot(0, slotKey < key ? slot + SLOT_LENGTH : slot, key, 0);
     }
 
@@ -127,6 +137,7 @@ final class PriceTree {
     void removeLevel(long key) {
         long slot = findSlot(key);
         levelCount--;
+        markPathStale(getNode(slot));
         removeSlot(slot);
         mergeNodes(getNode(slot));
     }
@@ -136,12 +147,14 @@ final class PriceTree {
         long leaf = getNode(findSlot(key));
         int slotCount = getSlotCount(leaf);
         int keptCount = 0;
+        markPathStale(leaf);
         prepareWriteFrom(leaf);
         for (int slotIndex = 0; slotIndex < slotCount; slotIndex++) {
             long slot = getSlot(leaf, slotIndex);
             long orders = getLong(slot + LEVEL_FIRST_ORDER);
-            putLong(getSlot(leaf, keptCount), getLong(slot));
-            putLong(getSlot(leaf, keptCount) + LEVEL_FIRST_ORDER, orders);
+            for (int offset = 0; offset < SLOT_LENGTH; offset += Long.BYTES) {
+                putLong(getSlot(leaf, keptCount) + offset, getLong(slot + offset));
+            }
             keptCount += Long.signum(orders);
         }
         truncateNode(leaf, keptCount);
@@ -150,8 +163,55 @@ final class PriceTree {
         return slotCount - keptCount;
     }
 
+    /** Changes the sum of level, whose key is key. level becomes writable. */
+    void addToLevel(long level, long key, long quantity, int orderCount) {
+        QuantitySum.addToStored(nodes.prepareWrite(level) + LEVEL_SUM, quantity, orderCount);
+        if (!isStale(getNode(level))) {
+            markLeafStale(key);
+        }
+    }
+
+    /** Adds the quantities of all levels whose key is at least minKey to sum. */
+    void sumLevelsFrom(long minKey, QuantitySum sum) {
+        if (root == NO_RECORD || minKey > MAX_KEY) {
+            return;
+        }
+        recomputeSums();
+        long firstLevel = findSlot(minKey);
+        for (long level = firstLevel; level <= getLastSlot(getNode(firstLevel)); level += SLOT_LENGTH) {
+            if (getLong(level) >= minKey) {
+                sum.addStored(level + LEVEL_SUM);
+            }
+        }
+        for (int slotHeight = 1; slotHeight <= height; slotHeight++) {
+            for (long slot = getLastSlot(getNode(path[slotHeight])); slot > path[slotHeight]; slot -= SLOT_LENGTH) {
+                sum.addStored(getChild(slot) + NODE_SUM);
+            }
+        }
+    }
+
+    /** Returns the address of the level with the highest key, or NO_LEVEL. */
+    long findBestLevel() {
+        return root == NO_RECORD || getSlotCount(nodes.getAddress(root)) == 0 ? NO_LEVEL : getLastLevel(root, height);
+    }
+
+    /** Returns what distinguishes this tree from the others that share this object. That of an empty tree may be 0. */
+    long getRootDescriptor() {
+        return (long) root << Integer.SIZE | (long) staleLeafCount << Byte.SIZE | height;
+    }
+
+    void setRootDescriptor(long descriptor) {
+        root = (int) (descriptor >>> Integer.SIZE);
+        staleLeafCount = (int) descriptor >>> Byte.SIZE;
+        height = (int) descriptor & 0xFF;
+    }
+
     void writeFields(ByteBuffer fields) {
-        fields.putInt(root).putInt(height).putInt(levelCount).putInt(firstFreeLeaf);
+        fields.putInt(root)
+                .putInt(height)
+                .putInt(levelCount)
+                .putInt(firstFreeLeaf)
+                .putInt(staleLeafCount);
     }
 
     void readFields(ByteBuffer fields) {
@@ -159,6 +219,49 @@ final class PriceTree {
         height = fields.getInt();
         levelCount = fields.getInt();
         firstFreeLeaf = fields.getInt();
+        staleLeafCount = fields.getInt();
+    }
+
+    private static boolean isStale(long node) {
+        return getInt(node + NODE_STALE_FLAG) != 0;
+    }
+
+    private void markLeafStale(long key) {
+        markPathStale(getNode(findSlot(key)));
+    }
+
+    /** The ancestors of a stale node are stale. */
+    private void markPathStale(long leaf) {
+        if (staleLeafCount >= MAX_STALE_LEAF_COUNT) {
+            recomputeSums();
+        }
+        if (isStale(leaf)) {
+            return;
+        }
+        staleLeafCount++;
+        prepareWriteFrom(leaf + NODE_STALE_FLAG);
+        for (int slotHeight = 1; slotHeight <= height; slotHeight++) {
+            prepareWriteFrom(getNode(path[slotHeight]) + NODE_STALE_FLAG);
+        }
+    }
+
+    private void recomputeSums() {
+        staleLeafCount = 0;
+        recomputeSum(nodes.getAddress(root), height);
+    }
+
+    /** Returns the address of the node's sum. */
+    private long recomputeSum(long node, int nodeHeight) {
+        long sum = node + NODE_SUM;
+        if (isStale(node)) {
+            QuantitySum.clearStored(nodes.prepareWrite(sum));
+            putInt(node + NODE_STALE_FLAG, 0);
+            for (long slot = getLastSlot(node); slot >= node; slot -= SLOT_LENGTH) {
+                QuantitySum.mergeStored(
+                        sum, nodeHeight == 0 ? slot + LEVEL_SUM : recomputeSum(getChild(slot), nodeHeight - 1));
+            }
+        }
+        return sum;
     }
 
     /** Returns the last slot of key's leaf whose key is not above key, or its slot 0. Sets path. */
@@ -171,13 +274,12 @@ final class PriceTree {
         return slot;
     }
 
-    /** A search without branches, in three rounds of independent loads. It never reads slot 0. */
+    /** A search without branches, in two rounds of independent loads. It never reads slot 0. */
     private static long searchNode(long node, long key) {
         long bound = key + 1;
-        long slot = node
-                + 8 * SLOT_LENGTH * (isBelow(node, 8, bound) + isBelow(node, 16, bound) + isBelow(node, 24, bound));
-        slot += 2 * SLOT_LENGTH * (isBelow(slot, 2, bound) + isBelow(slot, 4, bound) + isBelow(slot, 6, bound));
-        return slot + SLOT_LENGTH * isBelow(slot, 1, bound);
+        long slot =
+                node + 4 * SLOT_LENGTH * (isBelow(node, 4, bound) + isBelow(node, 8, bound) + isBelow(node, 12, bound));
+        return slot + SLOT_LENGTH * (isBelow(slot, 1, bound) + isBelow(slot, 2, bound) + isBelow(slot, 3, bound));
     }
 
     /** Returns 1 if the key at distance slots after slot is below bound, and 0 otherwise. */
@@ -209,8 +311,10 @@ final class PriceTree {
         return getSlot(node, getSlotCount(node) - 1);
     }
 
+    /** Also marks the sum of the node as stale. */
     private void prepareWriteFrom(long slot) {
         nodes.prepareRangeWrite(slot, (int) (getNode(slot) + NODE_LENGTH - slot));
+        putInt(getNode(slot) + NODE_STALE_FLAG, 1);
     }
 
     private int createNode(int nodeHeight) {
@@ -220,6 +324,7 @@ final class PriceTree {
     }
 
     private int allocateLeaf() {
+        staleLeafCount++;
         int index = firstFreeLeaf;
         if (index == NO_RECORD) {
             return nodes.appendRecord();
@@ -253,6 +358,7 @@ final class PriceTree {
         NativeMemory.copyBytes(slot, slot + SLOT_LENGTH, (int) (getSlot(node, slotCount) - slot));
         putLong(slot, key);
         putLong(slot + SLOT_CHILD, value);
+        QuantitySum.clearStored(slot + LEVEL_SUM);
         putInt(node + NODE_SLOT_COUNT, slotCount + 1);
         return slot;
     }

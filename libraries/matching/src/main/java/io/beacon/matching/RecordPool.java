@@ -23,12 +23,6 @@ class RecordPool extends PageTable {
         linesPerRecord = recordLength / PageAllocator.LINE_LENGTH;
     }
 
-    /** Only the first line of the record becomes writable. */
-    long getWritableAddress(int index) {
-        prepareLineWrite(index);
-        return getAddress(index);
-    }
-
     /** Returns an index above that of every record allocated so far. */
     int getEndIndex() {
         return endIndex;

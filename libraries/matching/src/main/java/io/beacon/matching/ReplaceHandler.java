@@ -71,7 +71,7 @@ final class ReplaceHandler extends CommandHandler {
         }
         long newClientOrderId = getNewClientOrderId(entry);
         if (newClientOrderId != OrderRecord.getClientOrderId(order)
-                && book.findOrder(OrderRecord.getAccountId(order), newClientOrderId) != NO_RECORD) {
+                && book.findOrder(book.getAccountId(order), newClientOrderId) != NO_RECORD) {
             return OutcomeReason.DUPLICATE_CLIENT_ORDER_ID;
         }
         return NONE;

@@ -1,6 +1,5 @@
 package io.beacon.matching;
 
-import static io.beacon.matching.RecordPool.NO_RECORD;
 import static io.beacon.protocol.RequestSequences.MAX_COUNTER;
 import static io.beacon.protocol.RequestSequences.createRequestSequence;
 import static io.beacon.protocol.RequestSequences.getCounter;
@@ -12,16 +11,17 @@ import io.beacon.protocol.codec.OutcomeReason;
 final class SessionProcessor {
     private final PairControls controls;
     private final SessionTable sessions;
-    private final AccountScan accountScan;
+    private final AccountScans scans;
     private final OutcomeWriter outcomes;
-    private int lostGatewayId;
-    /** The next session that a GATEWAY_LOST entry visits, or NO_RECORD. */
-    private int nextScannedIndex;
+    /** The sessions that the last GATEWAY_LOST entry disconnects. */
+    private int[] lostSessionIndexes = new int[0];
 
-    SessionProcessor(PairControls controls, SessionTable sessions, AccountScan accountScan, OutcomeWriter outcomes) {
+    private int disconnectedSessionCount;
+
+    SessionProcessor(PairControls controls, SessionTable sessions, AccountScans scans, OutcomeWriter outcomes) {
         this.controls = controls;
         this.sessions = sessions;
-        this.accountScan = accountScan;
+        this.scans = scans;
         this.outcomes = outcomes;
     }
 
@@ -33,7 +33,7 @@ final class SessionProcessor {
             long outcome = outcomes.appendControl(entry, OutcomeReason.NONE);
             OutcomeWriter.setPreviousSessionSequence(outcome, SessionTable.getChainEnd(session));
             if (hadCancelOnDisconnect) {
-                accountScan.startSessionCancel(index, OutcomeReason.DISCONNECTED);
+                scans.cancelSessionOrders(index, OutcomeReason.DISCONNECTED);
             }
         }
     }
@@ -72,41 +72,30 @@ final class SessionProcessor {
         }
     }
 
-    /** Returns the reason of the entry's head outcome. */
-    OutcomeReason startRevocation(long entry) {
-        if (controls.getRulesVersion() < 2) {
-            return OutcomeReason.INVALID_ENTRY_TYPE;
-        }
+    void startRevocation(long entry) {
         int index = findOrAddSession(entry);
         sessions.setRevoked(sessions.getWritableAddress(index));
         disconnectSession(index, OutcomeReason.KEY_REVOKED);
-        return OutcomeReason.NONE;
     }
 
     void applyGatewayLost(long entry) {
         outcomes.appendControl(entry, OutcomeReason.NONE);
-        lostGatewayId = EntryRecord.getGatewayId(entry);
-        nextScannedIndex = sessions.hasCancelOnDisconnectSession(lostGatewayId) ? 1 : NO_RECORD;
+        lostSessionIndexes = sessions.listCancelOnDisconnectSessions(EntryRecord.getGatewayId(entry));
+        disconnectedSessionCount = 0;
     }
 
     /** Returns whether a GATEWAY_LOST entry has sessions left to visit. */
     boolean isActive() {
-        return nextScannedIndex != NO_RECORD;
+        return disconnectedSessionCount < lostSessionIndexes.length;
     }
 
     /** Visits sessions until one has orders to scan or workBudget is used, and returns the unused budget. */
     int resume(int workBudget) {
         int remainingBudget = workBudget;
-        for (; isActive() && !accountScan.isActive() && remainingBudget > 0; remainingBudget--) {
-            int index = nextScannedIndex;
-            nextScannedIndex = index + 1 < sessions.getEndIndex() ? index + 1 : NO_RECORD;
-            long session = sessions.getAddress(index);
-            if (!RecordPool.isPageHeader(index)
-                    && SessionTable.getGatewayId(session) == lostGatewayId
-                    && SessionTable.hasCancelOnDisconnect(session)) {
-                endLostLogin(session);
-                disconnectSession(index, OutcomeReason.DISCONNECTED);
-            }
+        for (; isActive() && !scans.isActive() && remainingBudget > 0; remainingBudget--) {
+            int index = lostSessionIndexes[disconnectedSessionCount++];
+            endLostLogin(sessions.getAddress(index));
+            disconnectSession(index, OutcomeReason.DISCONNECTED);
         }
         return remainingBudget;
     }
@@ -158,6 +147,6 @@ final class SessionProcessor {
         long session = sessions.getAddress(index);
         sessions.prepareWrite(session);
         sessions.setConnection(session, SessionTable.getGatewayId(session), false);
-        accountScan.startSessionCancel(index, reason);
+        scans.cancelSessionOrders(index, reason);
     }
 }

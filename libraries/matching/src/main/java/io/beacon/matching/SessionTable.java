@@ -7,8 +7,10 @@ import static io.beacon.matching.NativeMemory.putLong;
 import static io.beacon.matching.RecordPool.NO_RECORD;
 
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.function.IntConsumer;
-import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 
 /**
  * The sessions and accounts that a pair has seen. A session is one 64-byte record and is never removed, so index order
@@ -36,6 +38,9 @@ final class SessionTable extends RecordPool {
     private static final int FLAG_CANCEL_ON_DISCONNECT = 1;
     private static final int FLAG_HAS_NONCE = 2;
     private static final int FLAG_REVOKED = 4;
+    // These two are the account's, and are not in the state hash.
+    private static final int FLAG_INDEXED = 8;
+    private static final int FLAG_LISTING_PARITY = Integer.MIN_VALUE;
 
     private static final long REQUEST_SEQUENCE_FACTOR = 0xC2B2AE3D27D4EB4FL;
     private static final long CHAIN_END_FACTOR = 0x165667B19E3779F9L;
@@ -46,10 +51,11 @@ final class SessionTable extends RecordPool {
     private static final int MIN_CACHE_LENGTH = 16;
     private static final int MAX_CACHE_LENGTH = 1 << 16;
 
+    final SessionExtensions extensions;
     private final HashIndex sessionsById;
     private final HashIndex accountsById;
-    /** The number of sessions with cancel-on-disconnect, by gatewayId. Derived from the records. */
-    private final Int2IntCounterMap flaggedSessionCounts = new Int2IntCounterMap(0);
+    /** The indexes of the sessions with cancel-on-disconnect, by gatewayId. Derived from the records. */
+    private final Int2ObjectHashMap<IntHashSet> flaggedSessions = new Int2ObjectHashMap<>();
 
     private long stateHash;
     /** A direct-mapped cache of sessionsById. The record tells whether an index is that of the requested session. */
@@ -57,6 +63,7 @@ final class SessionTable extends RecordPool {
 
     SessionTable(PageStore store, long hashSeed) {
         super(store, RECORD_LENGTH);
+        extensions = new SessionExtensions(store);
         sessionsById = new HashIndex(store, this, SESSION_ID, HashIndex.NO_LONG_KEY, hashSeed);
         accountsById = new HashIndex(store, this, ACCOUNT_ID, HashIndex.NO_LONG_KEY, hashSeed);
     }
@@ -91,7 +98,29 @@ final class SessionTable extends RecordPool {
 
     /** Returns the address of the record with the fields of the session's account. */
     long getAccount(long session) {
-        return getAddress(getInt(session + ACCOUNT_INDEX));
+        return getAddress(getAccountIndex(session));
+    }
+
+    static int getAccountIndex(long session) {
+        return getInt(session + ACCOUNT_INDEX);
+    }
+
+    /** Returns whether the account is in {@link AccountLevels}. */
+    static boolean isIndexed(long account) {
+        return (getInt(account + FLAGS) & FLAG_INDEXED) != 0;
+    }
+
+    static void setIndexed(long account, boolean indexed) {
+        putInt(account + FLAGS, (getInt(account + FLAGS) & ~FLAG_INDEXED) | (indexed ? FLAG_INDEXED : 0));
+    }
+
+    /** Returns 0 or Integer.MIN_VALUE. */
+    static int getListingParity(long account) {
+        return getInt(account + FLAGS) & FLAG_LISTING_PARITY;
+    }
+
+    static void toggleListingParity(long account) {
+        putInt(account + FLAGS, getInt(account + FLAGS) ^ FLAG_LISTING_PARITY);
     }
 
     static int getSessionId(long session) {
@@ -150,13 +179,17 @@ final class SessionTable extends RecordPool {
         }
     }
 
-    boolean hasCancelOnDisconnectSession(int gatewayId) {
-        return flaggedSessionCounts.containsKey(gatewayId);
+    /** Returns the indexes of the gateway's sessions with cancel-on-disconnect, in ascending order. */
+    int[] listCancelOnDisconnectSessions(int gatewayId) {
+        IntHashSet indexes = flaggedSessions.get(gatewayId);
+        return indexes == null
+                ? new int[0]
+                : indexes.stream().mapToInt(Integer::intValue).sorted().toArray();
     }
 
     void forEachCancelOnDisconnectGateway(IntConsumer consumer) {
-        if (!flaggedSessionCounts.isEmpty()) {
-            flaggedSessionCounts.forEach((gatewayId, sessionCount) -> consumer.accept(gatewayId));
+        if (!flaggedSessions.isEmpty()) {
+            flaggedSessions.forEachInt((gatewayId, indexes) -> consumer.accept(gatewayId));
         }
     }
 
@@ -201,6 +234,9 @@ final class SessionTable extends RecordPool {
 
     private int addSession(int sessionId, int accountId) {
         int index = allocateRecord();
+        if (extensions.getPageCount() < getPageCount()) {
+            extensions.addPage();
+        }
         long session = getWritableAddress(index);
         long weight = Hashes.appendValue(Hashes.appendValue(index, sessionId), accountId) | 1;
         stateHash += weight;
@@ -218,16 +254,24 @@ final class SessionTable extends RecordPool {
     }
 
     private void changeConnection(long session, int gatewayId, boolean cancelOnDisconnect) {
-        countFlaggedSession(session, -1);
+        if (hasCancelOnDisconnect(session)) {
+            IntHashSet indexes = Objects.requireNonNull(flaggedSessions.get(getGatewayId(session)));
+            indexes.remove(findIndex(session));
+            if (indexes.isEmpty()) {
+                flaggedSessions.remove(getGatewayId(session));
+            }
+        }
         int otherFlags = getInt(session + FLAGS) & ~FLAG_CANCEL_ON_DISCONNECT;
         replaceInt(session, FLAGS, FLAGS_FACTOR, otherFlags | (cancelOnDisconnect ? FLAG_CANCEL_ON_DISCONNECT : 0));
         replaceInt(session, GATEWAY_ID, GATEWAY_ID_FACTOR, gatewayId);
-        countFlaggedSession(session, 1);
+        registerFlaggedSession(session);
     }
 
-    private void countFlaggedSession(long session, int increment) {
+    private void registerFlaggedSession(long session) {
         if (hasCancelOnDisconnect(session)) {
-            flaggedSessionCounts.addAndGet(getGatewayId(session), increment);
+            flaggedSessions
+                    .computeIfAbsent(getGatewayId(session), (int gatewayId) -> new IntHashSet())
+                    .add(findIndex(session));
         }
     }
 
@@ -246,7 +290,7 @@ final class SessionTable extends RecordPool {
     @Override
     void onPageLoaded(int pageNumber) {
         for (int line = 1; line < PageAllocator.LINES_PER_PAGE; line++) {
-            countFlaggedSession(getAddress(pageNumber * PageAllocator.LINES_PER_PAGE + line), 1);
+            registerFlaggedSession(getAddress(pageNumber * PageAllocator.LINES_PER_PAGE + line));
         }
     }
 }

@@ -71,17 +71,38 @@ final class EntryGenerator {
     }
 
     DirectBuffer createEntries(int count) {
+        return createEntriesWithRefills(count, 0, count);
+    }
+
+    /** Alternates between refillCount entries that only add orders, and mixedCount entries of every type. */
+    DirectBuffer createEntriesWithRefills(int count, int refillCount, int mixedCount) {
         UnsafeBuffer entries = new UnsafeBuffer(new byte[count * Records.ENTRY_LENGTH]);
         for (int index = 0; index < count; index++) {
-            entries.putBytes(index * Records.ENTRY_LENGTH, createEntry().buffer(), 0, Records.ENTRY_LENGTH);
+            int phaseIndex = index % (refillCount + mixedCount);
+            EntryEncoder entry = phaseIndex < refillCount ? createRefillEntry(phaseIndex) : createEntry();
+            entries.putBytes(index * Records.ENTRY_LENGTH, entry.buffer(), 0, Records.ENTRY_LENGTH);
         }
         return entries;
+    }
+
+    private EntryEncoder createRefillEntry(int phaseIndex) {
+        return switch (phaseIndex) {
+            case 0 -> Entries.createUnlimitedConfiguration();
+            case 1 -> Entries.createEntry(EntryType.TRADING_STATUS);
+            default ->
+                createCommand(random.nextInt(profile.sessionCount()))
+                        .entryType(EntryType.NEW_ORDER)
+                        .orderType(OrderType.POST_ONLY);
+        };
     }
 
     private EntryEncoder createEntry() {
         // Some commands precede the configuration.
         if (++entryCount == 8) {
             return Entries.createUnlimitedConfiguration(random.nextInt(3) == 0 ? 1 : 2);
+        }
+        if (random.nextInt(300) == 0) {
+            return Entries.createEntry(EntryType.CONTINUE_SCANS);
         }
         int session = random.nextInt(profile.sessionCount());
         EntryEncoder entry = createCommand(session);

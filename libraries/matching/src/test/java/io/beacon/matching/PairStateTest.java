@@ -52,7 +52,7 @@ class PairStateTest {
                     state, createOrder(number + 1).entryType(EntryType.CANCEL).clientOrderId(number));
         }
         assertThat(state.getRestingOrderCount()).isEqualTo(1);
-        assertThat(state.getSizeBytes()).isLessThanOrEqualTo(160 << 10);
+        assertThat(state.getSizeBytes()).isLessThanOrEqualTo(256 << 10);
     }
 
     @Test

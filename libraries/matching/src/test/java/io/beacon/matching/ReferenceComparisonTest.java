@@ -50,6 +50,15 @@ class ReferenceComparisonTest {
         compareWithReference(random, new Profile(15_000, 5_000, 24, 1L << random.nextInt(6, 30), 30), 120_000);
     }
 
+    /** The accounts are large enough for scans that continue in later entries, and the levels for segments. */
+    @Property(tries = 40, shrinking = ShrinkingMode.OFF)
+    void shouldMatchReferenceOnLargeAccounts(@ForAll long seed) throws SnapshotException {
+        SplittableRandom random = new SplittableRandom(seed);
+        Profile profile = new Profile(6, random.nextInt(1, 4), 20_000, 1L << random.nextInt(12), 8_000);
+        journal = new EntryGenerator(random, profile).createEntriesWithRefills(40_000, 8_000, 2_000);
+        compareJournal(random);
+    }
+
     @Example
     void shouldGenerateEveryOutcomeTypeAndReason() throws SnapshotException {
         compareWithReference(new SplittableRandom(1), new Profile(12, 4, 32, 5, 50_000), 50_000);
@@ -60,8 +69,12 @@ class ReferenceComparisonTest {
 
     private void compareWithReference(SplittableRandom random, Profile profile, int journalLength)
             throws SnapshotException {
-        entryCount = journalLength;
-        journal = new EntryGenerator(random, profile).createEntries(entryCount);
+        journal = new EntryGenerator(random, profile).createEntries(journalLength);
+        compareJournal(random);
+    }
+
+    private void compareJournal(SplittableRandom random) throws SnapshotException {
+        entryCount = journal.capacity() / Records.ENTRY_LENGTH;
         computeExpectedResults();
         PageAllocator allocator = new PageAllocator(random.nextLong());
         PairState state = new PairState(PAIR_ID, allocator);

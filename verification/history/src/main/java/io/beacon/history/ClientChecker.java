@@ -170,7 +170,8 @@ final class ClientChecker {
         getDeliveries(pairId).emissions.addDelivery(record.getEpoch(), record.getPartitionId(), outcome.sequence());
         ChainSegment segment = extendChain(client, pairId, outcome);
         if (!OutcomeTraits.isAck(outcome)) {
-            segment.highestReportEntrySequence = Math.max(segment.highestReportEntrySequence, outcome.entrySequence());
+            long causeEntrySequence = outcome.entrySequence() - (OutcomeTraits.canPrecedeHead(outcome) ? 1 : 0);
+            segment.highestReportEntrySequence = Math.max(segment.highestReportEntrySequence, causeEntrySequence);
         } else if (client.findLogin(outcome.requestSequence()) != null) {
             // An ack of any other generation answers another client of this session, and is only part of the chain.
             onAck(client, segment, outcome);

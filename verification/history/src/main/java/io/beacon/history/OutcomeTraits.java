@@ -24,6 +24,16 @@ final class OutcomeTraits {
         };
     }
 
+    /** Returns whether outcome can be a pending report of an earlier entry's scan. */
+    static boolean canPrecedeHead(OutcomeDecoder outcome) {
+        boolean isScanReport =
+                switch (outcome.reason()) {
+                    case MASS_CANCEL, DISCONNECTED, OPERATOR, KEY_REVOKED -> true;
+                    default -> outcome.outcomeType() == OutcomeType.OPEN_ORDER;
+                };
+        return isScanReport && outcome.orderId() < outcome.entrySequence();
+    }
+
     static boolean isInChain(OutcomeDecoder outcome) {
         return isAck(outcome) || isOrderReport(outcome);
     }

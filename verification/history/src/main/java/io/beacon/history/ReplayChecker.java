@@ -8,6 +8,7 @@ import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.reference.OutcomeListener;
 import io.beacon.reference.Outcomes;
 import io.beacon.reference.ReferenceMatcher;
+import java.util.ArrayDeque;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -23,9 +24,12 @@ final class ReplayChecker implements OutcomeListener {
     private final UnsafeBuffer entry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
     private final int pairId;
     private final StreamCursor stream;
+    /** Copies of the reports that precede the head outcome of the current entry, and have not been compared. */
+    private final ArrayDeque<OutcomeDecoder> precedingReports = new ArrayDeque<>();
+
     private long entrySequence;
     private long matchedSequence;
-    /** Whether the cursor is at the outcome after matchedSequence. */
+    /** Whether the cursor is at the outcome after matchedSequence and precedingReports. */
     private boolean hasNextOutcome;
 
     private boolean hasFailed;
@@ -40,6 +44,9 @@ final class ReplayChecker implements OutcomeListener {
         while (hasNextOutcome && !hasFailed) {
             replayEntry(stream.getOutcome());
         }
+        if (!hasFailed && !precedingReports.isEmpty()) {
+            reportMismatch(precedingReports.getFirst(), "no head outcome follows the report");
+        }
         findings.addCount(Counter.REPLAYED_OUTCOMES, matchedSequence);
         return findings;
     }
@@ -49,7 +56,7 @@ final class ReplayChecker implements OutcomeListener {
         if (hasFailed) {
             return;
         }
-        OutcomeDecoder actual = stream.getOutcome();
+        OutcomeDecoder actual = precedingReports.isEmpty() ? stream.getOutcome() : precedingReports.getFirst();
         if (!hasNextOutcome) {
             hasFailed = true;
             findings.violations.addViolation(
@@ -60,18 +67,27 @@ final class ReplayChecker implements OutcomeListener {
                     Outcomes.getFields(expected, offset));
         } else if (Outcomes.areEqual(expected, offset, actual.buffer(), actual.offset())) {
             matchedSequence++;
-            advanceStream();
+            if (precedingReports.pollFirst() == null) {
+                advanceStream();
+            }
         } else {
             reportMismatch(actual, Outcomes.describeDifference(expected, offset, actual.buffer(), actual.offset()));
         }
     }
 
     private void replayEntry(OutcomeDecoder head) {
-        if (OutcomeTraits.isOrderReport(head) || head.entrySequence() <= entrySequence) {
+        if (head.entrySequence() <= entrySequence) {
             reportMismatch(
                     head,
                     "expected the head outcome of an entry after entrySequence=" + entrySequence + ", actual="
                             + Outcomes.getFields(head.buffer(), head.offset()));
+            return;
+        }
+        if (OutcomeTraits.isOrderReport(head)) {
+            UnsafeBuffer copy = new UnsafeBuffer(new byte[Records.OUTCOME_LENGTH]);
+            copy.putBytes(0, head.buffer(), head.offset(), Records.OUTCOME_LENGTH);
+            precedingReports.add(new OutcomeDecoder().wrap(copy, 0));
+            advanceStream();
             return;
         }
         findings.addCount(Counter.DUPLICATE_ENTRIES, head.entrySequence() - entrySequence - 1);

@@ -9,7 +9,7 @@ import io.beacon.protocol.codec.Placement;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 import io.beacon.protocol.codec.TradingStatus;
-import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,15 +19,17 @@ import org.jspecify.annotations.Nullable;
 final class CommandProcessor {
     private final EntryDecoder entry;
     private final OrderBook book;
+    private final AccountScans scans;
     private final OrderExecutor executor;
     private final OutcomePublisher publisher;
     private @Nullable PairLimits limits;
     private TradingStatus tradingStatus = TradingStatus.OPEN;
 
-    CommandProcessor(EntryDecoder entry, OrderBook book, OrderExecutor executor, OutcomePublisher publisher) {
+    CommandProcessor(EntryDecoder entry, OrderBook book, AccountScans scans, OutcomePublisher publisher) {
         this.entry = entry;
         this.book = book;
-        this.executor = executor;
+        this.scans = scans;
+        executor = new OrderExecutor(book, scans, publisher);
         this.publisher = publisher;
     }
 
@@ -40,10 +42,56 @@ final class CommandProcessor {
     }
 
     void applyCommand(long entrySequence, Session session) {
+        if (scans.hasQueuedScans() && !session.revoked) {
+            publishPrecedingReports(session.accountId, Objects.requireNonNull(limits));
+        }
         OutcomeReason reason = tryCommand(entrySequence, session);
         if (reason != OutcomeReason.NONE) {
             publisher.beginHead(OutcomeType.REJECTED).reason(reason);
             publisher.publishInChain(session);
+        }
+    }
+
+    private void publishPrecedingReports(int accountId, PairLimits pairLimits) {
+        publishReportsOfNamedOrder(accountId, entry.clientOrderId());
+        Order order = book.findOrder(accountId, entry.clientOrderId());
+        if (entry.entryType() == EntryType.NEW_ORDER) {
+            publishReportsOfCrossedOrders(entry.side());
+            while (book.getAccountOrderCount(accountId) >= pairLimits.maxAccountOrderCount()) {
+                if (!scans.isScanning(accountId)) {
+                    return;
+                }
+                scans.advanceScan(accountId);
+            }
+            while (book.getOrderCount() >= pairLimits.maxRestingOrderCount() && scans.hasQueuedScans()) {
+                scans.advanceFirstQueuedScan();
+            }
+        } else if (entry.entryType() == EntryType.REPLACE && order != null) {
+            publishReportsOfNamedOrder(accountId, entry.relatedId());
+            publishReportsOfCrossedOrders(order.side);
+        } else if (entry.entryType() == EntryType.LIST_ORDERS && entry.clientOrderId() == 0) {
+            while (scans.isScanning(accountId)) {
+                scans.advanceScan(accountId);
+            }
+        }
+    }
+
+    private void publishReportsOfNamedOrder(int accountId, long clientOrderId) {
+        Order order = book.findOrder(accountId, clientOrderId);
+        if (order != null) {
+            scans.publishPendingReports(order);
+        }
+    }
+
+    private void publishReportsOfCrossedOrders(Side side) {
+        while ((side == Side.BUY || side == Side.SELL) && entry.price() > 0) {
+            Order maker = book.findBestOrder(side == Side.BUY ? Side.SELL : Side.BUY);
+            if (maker == null
+                    || !maker.isCancelled()
+                    || (side == Side.BUY ? maker.price > entry.price() : maker.price < entry.price())) {
+                return;
+            }
+            scans.publishPendingReports(maker);
         }
     }
 
@@ -134,7 +182,7 @@ final class CommandProcessor {
         publisher.beginOrderAck(order, Placement.RESTING).remainingQuantity(0);
         publisher.publishInChain(session);
         if (order.session != session) {
-            executor.publishCancelled(order, Placement.RESTING, OutcomeReason.REQUESTED);
+            publisher.publishCancelled(order, Placement.RESTING, OutcomeReason.REQUESTED);
         }
         return OutcomeReason.NONE;
     }
@@ -196,28 +244,26 @@ final class CommandProcessor {
         }
         publisher.beginHead(OutcomeType.ACCEPTED);
         publisher.publishInChain(session);
-        executor.cancelAccountOrders(
+        scans.cancelOrders(
                 session.accountId, order -> side == Side.NONE || order.side == side, OutcomeReason.MASS_CANCEL);
         return OutcomeReason.NONE;
     }
 
     private OutcomeReason tryListOrders(Session session) {
-        List<Order> orders;
         if (entry.clientOrderId() == 0) {
-            orders = book.listOrders(session.accountId);
-        } else {
-            Order order = book.findOrder(session.accountId, entry.clientOrderId());
-            if (order == null) {
-                return OutcomeReason.UNKNOWN_ORDER;
-            }
-            orders = List.of(order);
-        }
-        publisher.beginHead(OutcomeType.ACCEPTED).remainingQuantity(orders.size());
-        publisher.publishInChain(session);
-        for (Order order : orders) {
-            publisher.beginReport(OutcomeType.OPEN_ORDER, order, session, Placement.RESTING);
+            publisher.beginHead(OutcomeType.ACCEPTED).remainingQuantity(book.getAccountOrderCount(session.accountId));
             publisher.publishInChain(session);
+            scans.listOrders(session);
+            return OutcomeReason.NONE;
         }
+        Order order = book.findOrder(session.accountId, entry.clientOrderId());
+        if (order == null) {
+            return OutcomeReason.UNKNOWN_ORDER;
+        }
+        publisher.beginHead(OutcomeType.ACCEPTED).remainingQuantity(1);
+        publisher.publishInChain(session);
+        publisher.beginReport(OutcomeType.OPEN_ORDER, order, session, Placement.RESTING);
+        publisher.publishInChain(session);
         return OutcomeReason.NONE;
     }
 }

@@ -1,6 +1,8 @@
 package io.beacon.reference;
 
+import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,14 @@ final class Order {
     @Nullable
     Order newerOrder;
 
+    /** The reason of a pending CANCELLED, or NONE. */
+    OutcomeReason cancelReason = OutcomeReason.NONE;
+
+    EntryType cancelEntryType = EntryType.NULL_VAL;
+    /** The recipient of a pending OPEN_ORDER. */
+    @Nullable
+    Session listingRequester;
+
     Order(long orderId, Session session, Side side, OrderType orderType, SelfTradePrevention selfTradePrevention) {
         this.orderId = orderId;
         this.session = session;
@@ -39,6 +49,10 @@ final class Order {
 
     long getRemainingQuantity() {
         return quantity - filledQuantity;
+    }
+
+    boolean isCancelled() {
+        return cancelReason != OutcomeReason.NONE;
     }
 
     boolean canRest() {

@@ -37,6 +37,7 @@ final class OrderBook {
     void removeOrder(Order order) {
         PriceLevel level = Objects.requireNonNull(order.level);
         level.removeOrder(order);
+        order.insertionNumber = 0;
         if (level.getOldestOrder() == null) {
             getLevels(order.side).remove(order.price);
         }
@@ -83,6 +84,13 @@ final class OrderBook {
                 getOppositeLevels(taker).firstEntry().getValue().getOldestOrder());
     }
 
+    @Nullable
+    Order findBestOrder(Side side) {
+        return getLevels(side).isEmpty()
+                ? null
+                : getLevels(side).firstEntry().getValue().getOldestOrder();
+    }
+
     boolean canFillCompletely(Order taker) {
         long missingQuantity = taker.quantity;
         for (Map.Entry<Long, PriceLevel> level : getOppositeLevels(taker).entrySet()) {
@@ -90,6 +98,9 @@ final class OrderBook {
                 return false;
             }
             for (Order maker = level.getValue().getOldestOrder(); maker != null; maker = maker.newerOrder) {
+                if (maker.isCancelled()) {
+                    continue;
+                }
                 if (maker.session.accountId != taker.session.accountId) {
                     missingQuantity -= maker.getRemainingQuantity();
                 } else if (taker.selfTradePrevention != SelfTradePrevention.CANCEL_MAKER) {

@@ -5,14 +5,15 @@ import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Placement;
 import io.beacon.protocol.codec.SelfTradePrevention;
-import java.util.function.Predicate;
 
 /** Trades and cancels orders, and publishes the order reports. */
 final class OrderExecutor {
     private final OrderBook book;
+    private final AccountScans scans;
     private final OutcomePublisher publisher;
 
-    OrderExecutor(OrderBook book, OutcomePublisher publisher) {
+    OrderExecutor(OrderBook book, AccountScans scans, OutcomePublisher publisher) {
+        this.scans = scans;
         this.book = book;
         this.publisher = publisher;
     }
@@ -29,11 +30,14 @@ final class OrderExecutor {
             return;
         }
         if (taker.orderType == OrderType.FILL_OR_KILL && !book.canFillCompletely(taker)) {
-            publishCancelled(taker, Placement.NONE, OutcomeReason.UNFILLED);
+            publisher.publishCancelled(taker, Placement.NONE, OutcomeReason.UNFILLED);
             return;
         }
         while (taker.getRemainingQuantity() > 0 && book.crossesBook(taker, taker.price)) {
             Order maker = book.getBestMaker(taker);
+            if (scans.publishPendingReports(maker)) {
+                continue;
+            }
             if (maker.session.accountId != taker.session.accountId) {
                 executeTrade(maker, taker);
                 continue;
@@ -42,7 +46,7 @@ final class OrderExecutor {
                 cancelRestingOrder(maker, OutcomeReason.SELF_TRADE);
             }
             if (taker.selfTradePrevention != SelfTradePrevention.CANCEL_MAKER) {
-                publishCancelled(taker, Placement.NONE, OutcomeReason.SELF_TRADE);
+                publisher.publishCancelled(taker, Placement.NONE, OutcomeReason.SELF_TRADE);
                 return;
             }
         }
@@ -54,29 +58,13 @@ final class OrderExecutor {
             publisher.beginReport(OutcomeType.RESTED, taker, taker.session, Placement.RESTING);
             publisher.publishInChain(taker.session);
         } else {
-            publishCancelled(taker, Placement.NONE, OutcomeReason.UNFILLED);
+            publisher.publishCancelled(taker, Placement.NONE, OutcomeReason.UNFILLED);
         }
-    }
-
-    void cancelAccountOrders(int accountId, Predicate<Order> filter, OutcomeReason reason) {
-        for (Order order : book.listOrders(accountId)) {
-            if (filter.test(order)) {
-                cancelRestingOrder(order, reason);
-            }
-        }
-    }
-
-    void publishCancelled(Order order, Placement placement, OutcomeReason reason) {
-        publisher
-                .beginReport(OutcomeType.CANCELLED, order, order.session, placement)
-                .reason(reason)
-                .remainingQuantity(0);
-        publisher.publishInChain(order.session);
     }
 
     private void cancelRestingOrder(Order order, OutcomeReason reason) {
         book.removeOrder(order);
-        publishCancelled(order, Placement.RESTING, reason);
+        publisher.publishCancelled(order, Placement.RESTING, reason);
     }
 
     private void executeTrade(Order maker, Order taker) {

@@ -55,6 +55,17 @@ final class OutcomePublisher {
                 .gatewayId(recipient.gatewayId);
     }
 
+    void publishCancelled(Order order, Placement placement, OutcomeReason reason) {
+        beginCancelled(order, placement, reason);
+        publishInChain(order.session);
+    }
+
+    OutcomeEncoder beginCancelled(Order order, Placement placement, OutcomeReason reason) {
+        return beginReport(OutcomeType.CANCELLED, order, order.session, placement)
+                .reason(reason)
+                .remainingQuantity(0);
+    }
+
     void publishSuperseded(Session session, int gatewayId) {
         beginSuperseded(session, gatewayId)
                 .requestSequence(RequestSequences.createRequestSequence(session.getGeneration(), 0));

@@ -22,8 +22,8 @@ public final class ReferenceMatcher {
     private final EntryDecoder entry = new EntryDecoder();
     private final OrderBook book = new OrderBook();
     private final OutcomePublisher publisher = new OutcomePublisher(entry);
-    private final OrderExecutor executor = new OrderExecutor(book, publisher);
-    private final CommandProcessor commands = new CommandProcessor(entry, book, executor, publisher);
+    private final AccountScans scans = new AccountScans(book, publisher);
+    private final CommandProcessor commands = new CommandProcessor(entry, book, scans, publisher);
     private final Int2ObjectHashMap<Session> sessionsById = new Int2ObjectHashMap<>();
     /** In the order in which the pair first saw them. */
     private final List<Session> sessions = new ArrayList<>();
@@ -45,6 +45,7 @@ public final class ReferenceMatcher {
     public void applyEntry(long entrySequence, DirectBuffer buffer, int offset, OutcomeListener listener) {
         entry.wrap(buffer, offset);
         publisher.beginEntry(entrySequence, listener);
+        scans.beginEntry(entry.entryType(), rulesVersion);
         switch (entry.entryType()) {
             case NEW_ORDER, CANCEL, REPLACE, MASS_CANCEL, LIST_ORDERS -> applyCommand(entrySequence);
             case SESSION_LOGIN -> applySessionLogin();
@@ -57,6 +58,7 @@ public final class ReferenceMatcher {
                 applyTradingStatus(new StatusEntryDecoder().wrap(buffer, offset).tradingStatus());
             case CANCEL_ACCOUNT -> applyCancelAccount();
             case REVOKE_SESSION -> applyRevokeSession();
+            case CONTINUE_SCANS -> applyContinueScans();
             case SBE_UNKNOWN, NULL_VAL -> publishControl(OutcomeReason.INVALID_ENTRY_TYPE);
         }
     }
@@ -161,6 +163,13 @@ public final class ReferenceMatcher {
         }
     }
 
+    private void applyContinueScans() {
+        publishControl(rulesVersion < 2 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
+        if (rulesVersion >= 2) {
+            scans.continueScans();
+        }
+    }
+
     private void applyRevokeSession() {
         if (rulesVersion < 2) {
             publishControl(OutcomeReason.INVALID_ENTRY_TYPE);
@@ -181,7 +190,7 @@ public final class ReferenceMatcher {
     }
 
     private void cancelSessionOrders(Session session, OutcomeReason reason) {
-        executor.cancelAccountOrders(session.accountId, order -> order.session == session, reason);
+        scans.cancelOrders(session.accountId, order -> order.session == session, reason);
     }
 
     private void applyConfiguration(ConfigurationEntryDecoder configuration) {
@@ -204,7 +213,7 @@ public final class ReferenceMatcher {
 
     private void applyCancelAccount() {
         publishControl(OutcomeReason.NONE);
-        executor.cancelAccountOrders(entry.accountId(), order -> true, OutcomeReason.OPERATOR);
+        scans.cancelOrders(entry.accountId(), order -> true, OutcomeReason.OPERATOR);
     }
 
     private void publishControl(OutcomeReason reason) {

@@ -9,16 +9,19 @@ import io.beacon.protocol.codec.MigrationPhase;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Commands that visit a whole book. The mass cancel takes about 3 s, longer than a migration's progress timeout. */
+/** Commands that visit a whole book. The sweep takes about 3 s, longer than a migration's progress timeout. */
 class LargeCommandTest {
     private final ScriptedRun run = new ScriptedRun(1);
 
     @Test
     void shouldWaitForALargeCommandBeforeTheSnapshot() {
         fillBook();
-        startMassCancel();
+        startSweep();
         run.world.runFor(100 * MILLISECOND);
 
         verifyCompletion(run.startMigration());
@@ -27,42 +30,37 @@ class LargeCommandTest {
     @Test
     void shouldWaitWhileTheTargetReplaysALargeCommand() {
         fillBook();
-        run.runAtPhase(MigrationPhase.SNAPSHOT, () -> run.world.schedule(0, this::sendMassCancel));
+        run.runAtPhase(MigrationPhase.SNAPSHOT, () -> run.world.schedule(0, this::sendSweep));
         run.runAtPhase(MigrationPhase.CATCH_UP, () -> setRoundDelayNanos(20 * MILLISECOND));
 
         verifyCompletion(run.startMigration());
     }
 
-    @Test
-    void shouldLimitASessionsScansBeforeItsFirstScanHasEnded() {
-        for (int count = 0; count < 4; count++) {
-            fillBook();
+    /** The new order reuses an identifier whose reports are pending, and the pair is idle afterwards. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldCompletePendingReportsOnTheNextOwner(boolean crashes) {
+        fillBook();
+        long previousReportCount = run.trader.getOpenOrderReportCount();
+        setRoundDelayNanos(20 * MILLISECOND);
+        for (EntryType type : List.of(EntryType.LIST_ORDERS, EntryType.MASS_CANCEL)) {
+            run.trader.sendCommand(Trader.Command.createWithoutOrder(ScriptedRun.PAIR_ID, type, Side.NONE, 0));
         }
-        Trader scanner = run.simulation.workload.getLiveTraders().get(1);
-        long ackCount = scanner.getAckCount();
-        long refusalCount = scanner.getRefusalCount();
-        setRoundDelayNanos(2 * MILLISECOND);
+        run.trader.sendCommand(ScriptedRun.createRestingOrder(1_010_000));
+        run.waitUntilAckCount(run.trader.getAckCount() + 3);
+        assertThat(run.trader.getOpenOrderReportCount() - previousReportCount).isLessThan(5_000);
 
-        for (int index = 0; index < 4; index++) {
-            scanner.sendCommand(new Trader.Command(
-                    ScriptedRun.PAIR_ID,
-                    EntryType.NEW_ORDER,
-                    Side.SELL,
-                    OrderType.FILL_OR_KILL,
-                    SelfTradePrevention.CANCEL_MAKER,
-                    2_000_000 + index,
-                    1,
-                    1_000_000,
-                    0));
-            run.world.runFor(250 * MILLISECOND);
+        if (crashes) {
+            run.injectFault(run.source, NodeFault.KILL, 500 * MILLISECOND);
+        } else {
+            assertThat(run.waitUntilFinished(run.startMigration()).isCompleted())
+                    .isTrue();
         }
-        assertThat(scanner.getAckCount())
-                .as("a scan is acknowledged when it starts")
-                .isEqualTo(ackCount + 1);
+        run.world.runFor(10_000 * MILLISECOND);
+
+        assertThat(run.trader.getOpenOrderReportCount() - previousReportCount).isBetween(10_000L, 10_150L);
         setRoundDelayNanos(0);
         run.verifyRecovery();
-
-        assertThat(scanner.getRefusalCount() - refusalCount).isEqualTo(2);
     }
 
     private void fillBook() {
@@ -72,14 +70,26 @@ class LargeCommandTest {
         }
     }
 
-    private void startMassCancel() {
+    private void startSweep() {
         setRoundDelayNanos(20 * MILLISECOND);
-        sendMassCancel();
+        sendSweep();
     }
 
-    private void sendMassCancel() {
-        run.trader.sendCommand(
-                Trader.Command.createWithoutOrder(ScriptedRun.PAIR_ID, EntryType.MASS_CANCEL, Side.NONE, 0));
+    private void sendSweep() {
+        run.simulation
+                .workload
+                .getLiveTraders()
+                .get(1)
+                .sendCommand(new Trader.Command(
+                        ScriptedRun.PAIR_ID,
+                        EntryType.NEW_ORDER,
+                        Side.SELL,
+                        OrderType.MARKET,
+                        SelfTradePrevention.CANCEL_MAKER,
+                        2_000_000,
+                        0,
+                        1_000_000,
+                        0));
     }
 
     private void setRoundDelayNanos(long delayNanos) {

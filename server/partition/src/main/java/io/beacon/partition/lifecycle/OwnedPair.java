@@ -15,6 +15,7 @@ import io.beacon.partition.migration.MigrationSource;
 import io.beacon.partition.migration.SourceMigration;
 import io.beacon.partition.publisher.OutcomeRegeneration;
 import io.beacon.partition.publisher.Publisher;
+import io.beacon.partition.sequencer.ScanContinuation;
 import io.beacon.partition.sequencer.Sequencer;
 import io.beacon.partition.sequencer.WriterEvents;
 import io.beacon.protocol.Epochs;
@@ -71,6 +72,7 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
     private final AdmissionController admission;
     private final OutcomeRegeneration regeneration;
     private final LogWriter writer;
+    private final ScanContinuation scanContinuation;
 
     private final IntakeMeter intake;
     private final CreditController credits;
@@ -104,6 +106,7 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
         startNanos = context.getNanos();
         intake = new IntakeMeter(startNanos);
         sequencer = new Sequencer(context, replica, writer);
+        scanContinuation = new ScanContinuation(replica, sequencer);
         publisher = new Publisher(context, services.publishing(), replica, epoch);
         admission = new AdmissionController(startNanos);
         credits = new CreditController(
@@ -207,6 +210,9 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
         }
         if (migration != null) {
             migration.advance();
+        }
+        if (active && !sealed) {
+            scanContinuation.enqueueIfDue();
         }
         return hasWork || (!sealed && sequencer.getSequenceableCount() > 0);
     }

@@ -16,6 +16,7 @@ final class PairProgress {
     TradingStatus tradingStatus = TradingStatus.NULL_VAL;
     long restingOrderCount;
     long sizeBytes;
+    boolean hasQueuedScans;
 
     private final IntConsumer gatewayCollector = cancelOnDisconnectGatewayIds::addInt;
 
@@ -26,6 +27,7 @@ final class PairProgress {
         rulesVersion = state.getRulesVersion();
         tradingStatus = state.getTradingStatus();
         restingOrderCount = state.getRestingOrderCount();
+        hasQueuedScans = state.hasQueuedScans();
         sizeBytes = state.getSizeBytes();
         cancelOnDisconnectGatewayIds.clear();
         state.forEachCancelOnDisconnectGateway(gatewayCollector);

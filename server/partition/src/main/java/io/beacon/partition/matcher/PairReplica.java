@@ -160,6 +160,10 @@ public final class PairReplica {
         return progress.epoch;
     }
 
+    public boolean hasQueuedScans() {
+        return progress.hasQueuedScans;
+    }
+
     public int getRulesVersion() {
         return progress.rulesVersion;
     }

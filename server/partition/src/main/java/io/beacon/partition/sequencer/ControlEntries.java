@@ -57,6 +57,11 @@ public final class ControlEntries {
         return buffer;
     }
 
+    DirectBuffer encodeScanContinuation() {
+        new EntryEncoder().wrap(clearBuffer(), 0).entryType(EntryType.CONTINUE_SCANS);
+        return buffer;
+    }
+
     private UnsafeBuffer clearBuffer() {
         buffer.setMemory(0, Records.ENTRY_LENGTH, (byte) 0);
         return buffer;

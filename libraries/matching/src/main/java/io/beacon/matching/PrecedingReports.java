@@ -1,0 +1,95 @@
+package io.beacon.matching;
+
+import static io.beacon.matching.NativeMemory.getInt;
+import static io.beacon.matching.RecordPool.NO_RECORD;
+
+import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.OutcomeReason;
+import java.nio.ByteBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Yields the pending reports that must precede the ack of a command, one order per step. It holds a copy of the entry. */
+final class PrecedingReports {
+    private final PairControls controls;
+    private final SessionTable sessions;
+    private final OrderBook book;
+    private final AccountScans scans;
+    private final UnsafeBuffer record = new UnsafeBuffer(ByteBuffer.allocateDirect(Records.ENTRY_LENGTH));
+    private final long entry = record.addressOffset();
+    private int sessionIndex;
+
+    PrecedingReports(PairControls controls, SessionTable sessions, OrderBook book, AccountScans scans) {
+        this.controls = controls;
+        this.sessions = sessions;
+        this.book = book;
+        this.scans = scans;
+    }
+
+    void holdCommand(long command, int commandSessionIndex) {
+        NativeMemory.copyBytes(command, entry, Records.ENTRY_LENGTH);
+        sessionIndex = commandSessionIndex;
+    }
+
+    boolean isActive() {
+        return sessionIndex != NO_RECORD;
+    }
+
+    /** Returns the address of the held entry. */
+    long releaseCommand() {
+        sessionIndex = NO_RECORD;
+        return entry;
+    }
+
+    /** Takes one step, or returns false if the command can be applied. */
+    boolean tryStep() {
+        long session = sessions.getAddress(sessionIndex);
+        int accountId = SessionTable.getAccountId(session);
+        int accountIndex = SessionTable.getAccountIndex(session);
+        int index = book.findOrder(accountId, EntryRecord.getClientOrderId(entry));
+        if (tryReportOrder(index)) {
+            return true;
+        }
+        return switch (EntryRecord.getEntryType(entry)) {
+            case NEW_ORDER -> tryReportCrossedOrder(EntryRecord.getSide(entry)) || tryLowerOrderCounts(accountIndex);
+            case REPLACE ->
+                index != NO_RECORD
+                        && (tryReportOrder(book.findOrder(accountId, EntryRecord.getRelatedId(entry)))
+                                || tryReportCrossedOrder(OrderRecord.getSide(book.getAddress(index))));
+            case LIST_ORDERS -> EntryRecord.getClientOrderId(entry) == 0 && tryAdvanceScan(accountIndex);
+            default -> false;
+        };
+    }
+
+    private boolean tryReportOrder(int index) {
+        return index != NO_RECORD && scans.appendPendingReports(index);
+    }
+
+    private boolean tryReportCrossedOrder(int side) {
+        long price = EntryRecord.getPrice(entry);
+        if (side < EntryRecord.BUY || side > EntryRecord.SELL || price <= 0 || !book.isCrossing(side, price)) {
+            return false;
+        }
+        int index = book.getBestOrder(OrderBook.getOppositeSide(side));
+        return scans.isCancelled(book.getAddress(index)) && tryReportOrder(index);
+    }
+
+    private boolean tryLowerOrderCounts(int accountIndex) {
+        int accountOrderCount = getInt(sessions.getAddress(accountIndex) + SessionTable.ACCOUNT_ORDER_COUNT);
+        OutcomeReason reason = controls.checkOrderCounts(accountOrderCount, book.getOrderCount());
+        if (reason == OutcomeReason.BOOK_FULL && !book.scanQueue.isEmpty()) {
+            if (!tryAdvanceScan(book.scanQueue.getFirstAccount())) {
+                book.scanQueue.removeFirstAccount();
+            }
+            return true;
+        }
+        return reason == OutcomeReason.ACCOUNT_ORDER_LIMIT && tryAdvanceScan(accountIndex);
+    }
+
+    private boolean tryAdvanceScan(int accountIndex) {
+        boolean scanning = scans.isScanning(accountIndex);
+        if (scanning) {
+            scans.advanceScan(accountIndex);
+        }
+        return scanning;
+    }
+}

@@ -1,0 +1,170 @@
+package io.beacon.matching;
+
+import static io.beacon.protocol.codec.SelfTradePrevention.CANCEL_MAKER;
+import static io.beacon.protocol.codec.SelfTradePrevention.CANCEL_TAKER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.EntryEncoder;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Every entry of these tests must complete within a work budget far below the size of the book. */
+class CommandCostTest {
+    private static final int ORDER_COUNT = 80_000;
+    private static final int WORK_BUDGET = 1_100;
+
+    private final PairState state = new PairState(1, new PageAllocator());
+    private long requestCount;
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 1", "1, 500", "2, 500", "1, 80000", "2, 80000"})
+    void shouldKillOrderWithoutVisitingTheBook(int rulesVersion, int priceCount) {
+        applyEntry(Entries.createUnlimitedConfiguration(rulesVersion));
+        for (int index = 0; index < ORDER_COUNT; index++) {
+            applyEntry(createSell(1 + index % 2, 1 + index % priceCount, 1));
+        }
+        applyEntry(createSell(3, priceCount, 1));
+        applyEntry(createSell(1, priceCount, 1));
+
+        verifyKilled(4, CANCEL_TAKER, priceCount, ORDER_COUNT + 3);
+        verifyKilled(3, CANCEL_TAKER, priceCount, ORDER_COUNT + 1);
+        verifyKilled(3, CANCEL_MAKER, priceCount, ORDER_COUNT + 2);
+        verifyKilled(2, CANCEL_MAKER, priceCount, ORDER_COUNT / 2 + 3);
+    }
+
+    @Test
+    void shouldFillOrderWhenTheSumOfTheBookExceeds64Bits() {
+        applyEntry(Entries.createUnlimitedConfiguration());
+        for (int index = 0; index < 24; index++) {
+            applyEntry(createSell(1, 1, index < 20 ? 1 : 1L << 62));
+        }
+
+        assertThat(applyEntry(createFillOrKill(2, 1, 100))).hasSize(1 + 2 * 21).endsWith("FILL NONE");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MASS_CANCEL", "SESSION_END", "GATEWAY_LOST", "CANCEL_ACCOUNT", "REVOKE_SESSION"})
+    void shouldCancelAtTheEntryAndReportInLaterEntries(EntryType type) {
+        createLargeAccount();
+        applyEntry(createSell(2, 2_000, 1).cancelOnDisconnect(BooleanType.FALSE));
+
+        List<String> outcomes = applyEntry(createCommand(type, 1));
+        List<String> takerOutcomes = applyEntry(createSell(3, 2_000, 5).side(Side.BUY));
+        assertThat(takerOutcomes).endsWith("ACCEPTED NONE", "FILL NONE", "FILL NONE", "RESTED NONE");
+        outcomes.addAll(takerOutcomes);
+        outcomes.addAll(completeScans());
+
+        assertThat(outcomes)
+                .filteredOn(outcome -> outcome.startsWith("CANCELLED"))
+                .hasSize(ORDER_COUNT);
+        assertThat(state.getRestingOrderCount()).isOne();
+    }
+
+    @Test
+    void shouldListEachOrderOnceAndBeforeItsChange() {
+        createLargeAccount();
+
+        List<String> outcomes = applyEntry(createCommand(EntryType.LIST_ORDERS, 1));
+        assertThat(applyEntry(createCommand(EntryType.CANCEL, 1).clientOrderId(ORDER_COUNT)))
+                .containsExactly("OPEN_ORDER NONE", "ACCEPTED NONE");
+        applyEntry(createSell(1, 1, 1));
+        outcomes.addAll(completeScans());
+
+        assertThat(outcomes).filteredOn("OPEN_ORDER NONE"::equals).hasSize(ORDER_COUNT - 1);
+    }
+
+    @Test
+    void shouldAcceptOrdersUpToTheLimitsDirectlyAfterMassCancel() {
+        createLargeAccount();
+        applyEntry(Entries.createConfiguration(Long.MAX_VALUE, 1, ORDER_COUNT, ORDER_COUNT + 1));
+        applyEntry(createCommand(EntryType.MASS_CANCEL, 1));
+
+        for (int index = 0; index < 4_000; index++) {
+            assertThat(applyEntry(createSell(1 + index / 2_000, 1, 1))).endsWith("ACCEPTED NONE");
+        }
+        assertThat(applyEntry(createSell(1, 1, 1).clientOrderId(ORDER_COUNT)))
+                .containsExactly("CANCELLED MASS_CANCEL", "ACCEPTED NONE");
+    }
+
+    @Test
+    void shouldBoundCancellationsThatMatchNothing() {
+        createLargeAccount();
+        for (int sessionId = 10; sessionId < 5_000; sessionId++) {
+            applyEntry(createCommand(EntryType.SESSION_FENCE, sessionId).gatewayId(sessionId));
+        }
+
+        applyEntry(createCommand(EntryType.MASS_CANCEL, 1).side(Side.BUY));
+        applyEntry(createCommand(EntryType.SESSION_END, 2).accountId(1));
+        applyEntry(Entries.createEntry(EntryType.GATEWAY_LOST).gatewayId(10));
+        completeScans();
+
+        assertThat(state.getRestingOrderCount()).isEqualTo(ORDER_COUNT);
+    }
+
+    private void createLargeAccount() {
+        applyEntry(Entries.createUnlimitedConfiguration());
+        for (int price = 1; price <= ORDER_COUNT; price++) {
+            applyEntry(createSell(1, price, 1));
+        }
+    }
+
+    private void verifyKilled(int sessionId, SelfTradePrevention prevention, long price, long quantity) {
+        assertThat(applyEntry(createFillOrKill(sessionId, price, quantity).selfTradePrevention(prevention)))
+                .containsExactly("ACCEPTED NONE", "CANCELLED UNFILLED");
+    }
+
+    private EntryEncoder createFillOrKill(int sessionId, long price, long quantity) {
+        return createSell(sessionId, price, quantity).side(Side.BUY).orderType(OrderType.FILL_OR_KILL);
+    }
+
+    private EntryEncoder createSell(int sessionId, long price, long quantity) {
+        return createCommand(EntryType.NEW_ORDER, sessionId)
+                .side(Side.SELL)
+                .orderType(OrderType.GOOD_TILL_CANCELLED)
+                .clientOrderId(requestCount)
+                .price(price)
+                .quantity(quantity);
+    }
+
+    private EntryEncoder createCommand(EntryType type, int sessionId) {
+        return Entries.createEntry(type)
+                .sessionId(sessionId)
+                .accountId(sessionId)
+                .cancelOnDisconnect(BooleanType.TRUE)
+                .requestSequence(++requestCount);
+    }
+
+    private List<String> completeScans() {
+        List<String> outcomes = new ArrayList<>();
+        while (state.hasQueuedScans()) {
+            outcomes.addAll(applyEntry(Entries.createEntry(EntryType.CONTINUE_SCANS)));
+        }
+        return outcomes;
+    }
+
+    private List<String> applyEntry(EntryEncoder entry) {
+        RecordQueue outcomes = Journals.createOutcomeQueue(state);
+        assertThat(state.applyEntries(entry.buffer(), 0, 1, WORK_BUDGET, outcomes))
+                .as("completed entries")
+                .isOne();
+        List<String> descriptions = new ArrayList<>();
+        for (long sequence = outcomes.getFirstSequence(); sequence < outcomes.getNextSequence(); sequence++) {
+            OutcomeDecoder outcome =
+                    new OutcomeDecoder().wrap(outcomes.getBuffer(sequence), outcomes.getOffset(sequence));
+            descriptions.add(outcome.outcomeType() + " " + outcome.reason());
+        }
+        outcomes.reset(1);
+        return descriptions;
+    }
+}

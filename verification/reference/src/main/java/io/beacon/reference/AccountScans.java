@@ -1,0 +1,148 @@
+package io.beacon.reference;
+
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.Placement;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** The section "Scans" of docs/matching-rules.md. */
+final class AccountScans {
+    private static final int MAX_STEPS_PER_ENTRY = 1_024;
+
+    /** An order that has left the book, or has entered it again, is no longer in the pass. */
+    private record Visit(Order order, long insertionNumber) {
+        boolean isObsolete() {
+            return order.insertionNumber != insertionNumber;
+        }
+    }
+
+    private static final class Scan {
+        final ArrayDeque<Visit> visits = new ArrayDeque<>();
+        boolean repeats;
+    }
+
+    private final OrderBook book;
+    private final OutcomePublisher publisher;
+    private final Map<Integer, Scan> scansByAccountId = new HashMap<>();
+    private final Set<Integer> queuedAccountIds = new LinkedHashSet<>();
+    private EntryType entryType = EntryType.NULL_VAL;
+    private long remainingStepCount;
+
+    AccountScans(OrderBook book, OutcomePublisher publisher) {
+        this.book = book;
+        this.publisher = publisher;
+    }
+
+    void beginEntry(EntryType entryType, int rulesVersion) {
+        this.entryType = entryType;
+        remainingStepCount = rulesVersion >= 2 ? MAX_STEPS_PER_ENTRY : Long.MAX_VALUE;
+    }
+
+    boolean hasQueuedScans() {
+        return !queuedAccountIds.isEmpty();
+    }
+
+    void cancelOrders(int accountId, Predicate<Order> filter, OutcomeReason reason) {
+        book.listOrders(accountId).stream().filter(filter).forEach(order -> {
+            order.cancelReason = reason;
+            order.cancelEntryType = entryType;
+        });
+        requestScan(accountId);
+    }
+
+    void listOrders(Session requester) {
+        book.listOrders(requester.accountId).forEach(order -> order.listingRequester = requester);
+        requestScan(requester.accountId);
+    }
+
+    void continueScans() {
+        while (remainingStepCount > 0 && hasQueuedScans()) {
+            int accountId = queuedAccountIds.iterator().next();
+            queuedAccountIds.remove(accountId);
+            remainingStepCount--;
+            runScan(accountId);
+        }
+    }
+
+    /** Takes a step of the first queued account, or removes it from the queue if its scan has ended. */
+    void advanceFirstQueuedScan() {
+        int accountId = queuedAccountIds.iterator().next();
+        if (isScanning(accountId)) {
+            advanceScan(accountId);
+        } else {
+            queuedAccountIds.remove(accountId);
+        }
+    }
+
+    boolean isScanning(int accountId) {
+        Scan scan = getScan(accountId);
+        return scan.repeats || !scan.visits.isEmpty();
+    }
+
+    void advanceScan(int accountId) {
+        Visit visit = getScan(accountId).visits.pollFirst();
+        if (visit == null) {
+            startPass(accountId);
+        } else {
+            publishPendingReports(visit.order());
+        }
+    }
+
+    /** Returns whether order had a pending report. */
+    boolean publishPendingReports(Order order) {
+        Session requester = order.listingRequester;
+        if (requester != null) {
+            order.listingRequester = null;
+            publisher
+                    .beginReport(OutcomeType.OPEN_ORDER, order, requester, Placement.RESTING)
+                    .entryType(EntryType.LIST_ORDERS);
+            publisher.publishInChain(requester);
+        }
+        if (order.isCancelled()) {
+            book.removeOrder(order);
+            publisher
+                    .beginCancelled(order, Placement.RESTING, order.cancelReason)
+                    .entryType(order.cancelEntryType);
+            publisher.publishInChain(order.session);
+        }
+        return requester != null || order.isCancelled();
+    }
+
+    private void requestScan(int accountId) {
+        if (isScanning(accountId)) {
+            getScan(accountId).repeats = true;
+        } else {
+            startPass(accountId);
+            runScan(accountId);
+        }
+    }
+
+    private void runScan(int accountId) {
+        for (; remainingStepCount > 0 && isScanning(accountId); remainingStepCount--) {
+            advanceScan(accountId);
+        }
+        if (isScanning(accountId)) {
+            queuedAccountIds.add(accountId);
+        }
+    }
+
+    private void startPass(int accountId) {
+        Scan scan = getScan(accountId);
+        scan.repeats = false;
+        book.listOrders(accountId).forEach(order -> scan.visits.add(new Visit(order, order.insertionNumber)));
+    }
+
+    private Scan getScan(int accountId) {
+        Scan scan = scansByAccountId.computeIfAbsent(accountId, key -> new Scan());
+        while (!scan.visits.isEmpty() && scan.visits.getFirst().isObsolete()) {
+            scan.visits.removeFirst();
+        }
+        return scan;
+    }
+}
