@@ -30,6 +30,8 @@
        LoadCheckpoint. The server reports a failure by closing it. -->
   <sbe:message name="ListCheckpoints" id="350">
     <field name="pairId" id="1" type="int32"/>
+    <!-- The list includes the newest archived checkpoint up to this outcome, unless it is the highest int64. -->
+    <field name="maxOutcomeSequence" id="2" type="int64"/>
   </sbe:message>
 
   <!-- Server to client: the answer to ListCheckpoints. -->

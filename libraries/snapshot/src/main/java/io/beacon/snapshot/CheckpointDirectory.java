@@ -21,6 +21,7 @@ final class CheckpointDirectory {
     private static final int MAX_GAP_FACTOR = 3;
     private static final long SCAN_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    final CheckpointArchive archive;
     private final Disk disk;
     private final Worker writer;
     private final int retainedCount;
@@ -31,6 +32,7 @@ final class CheckpointDirectory {
 
     CheckpointDirectory(Disk disk, Worker writer, int retainedCount) {
         this.disk = disk;
+        archive = new CheckpointArchive(disk);
         this.writer = writer;
         this.retainedCount = retainedCount;
     }
@@ -70,8 +72,8 @@ final class CheckpointDirectory {
 
     /**
      * Lists a durable checkpoint, and only then thins those before the newest retainedCount. No gap grows beyond
-     * MAX_GAP_FACTOR times its distance from the newest, so regenerating an outcome takes time in proportion to its age
-     * instead of the length of the log, and the number of files grows with the logarithm of that length.
+     * MAX_GAP_FACTOR times its distance from the newest, so their number grows with the logarithm of the length of the
+     * log. The others go to the archive.
      */
     void addCheckpoint(CheckpointId id) {
         List<CheckpointId> checkpoints = checkpointsByPair.computeIfAbsent(id.pairId(), pairId -> new ArrayList<>());
@@ -84,21 +86,40 @@ final class CheckpointDirectory {
             long previousSequence = index == 0 ? 0 : checkpoints.get(index - 1).appliedSequence();
             long nextSequence = checkpoints.get(index + 1).appliedSequence();
             if (nextSequence - previousSequence <= MAX_GAP_FACTOR * (newestSequence - nextSequence)) {
-                deleteCheckpoint(checkpoints.get(index));
+                CheckpointId removed = checkpoints.remove(index);
+                submitDeletion(getPath(removed), () -> archive.archiveOrDeleteFile(removed, getPath(removed)));
             }
         }
     }
 
+    /** Returns where the checkpoint is, if it exists. */
+    String findPath(CheckpointId id) {
+        return getCheckpoints(id.pairId()).contains(id) ? getPath(id) : CheckpointArchive.getPath(id);
+    }
+
     void deleteCheckpoint(CheckpointId id) {
+        deleteFile(findPath(id));
         List<CheckpointId> checkpoints = checkpointsByPair.get(id.pairId());
         if (checkpoints != null) {
             checkpoints.remove(id);
         }
-        deleteFile(getPath(id));
+    }
+
+    /** Deletes the listed or archived checkpoint after entry appliedSequence, if there is one. */
+    void deleteCheckpoint(int pairId, long appliedSequence) {
+        List<CheckpointId> listed = List.copyOf(getCheckpoints(pairId));
+        long maxOutcomeSequence =
+                listed.stream().mapToLong(CheckpointId::outcomeSequence).max().orElse(0);
+        listed.stream().filter(id -> id.appliedSequence() == appliedSequence).forEach(this::deleteCheckpoint);
+        submitDeletion(NAME, () -> archive.deleteCheckpoint(pairId, appliedSequence, maxOutcomeSequence));
     }
 
     private void deleteFile(String path) {
-        writer.submit(() -> disk.deleteFile(path), failure -> {
+        submitDeletion(path, () -> disk.deleteFile(path));
+    }
+
+    private void submitDeletion(String path, Worker.Task deletion) {
+        writer.submit(deletion, failure -> {
             if (failure != null) {
                 LOG.warn("cannot delete checkpoint: path={}: {}", path, failure.toString());
             }

@@ -46,7 +46,7 @@ final class CheckpointDownload implements CheckpointLoad {
         this.pairId = pairId;
         this.maxOutcomeSequence = maxOutcomeSequence;
         this.onLoaded = onLoaded;
-        survey = new CheckpointSurvey(environment, servers, pairId, this::startNextAttempt);
+        survey = new CheckpointSurvey(environment, servers, pairId, maxOutcomeSequence, this::startNextAttempt);
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
+import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +111,28 @@ public final class CheckpointServer {
         }
 
         private void sendList(Connection connection, ListCheckpointsDecoder request) {
-            List<CheckpointId> checkpoints = resources.directory().getCheckpoints(request.pairId());
+            int pairId = request.pairId();
+            long maxOutcomeSequence = request.maxOutcomeSequence();
+            List<CheckpointId> checkpoints =
+                    new ArrayList<>(resources.directory().getCheckpoints(pairId));
+            if (maxOutcomeSequence == Long.MAX_VALUE) {
+                sendList(connection, checkpoints);
+                return;
+            }
+            resources
+                    .reader()
+                    .submit(
+                            () -> {
+                                CheckpointId archived =
+                                        resources.directory().archive.findCheckpoint(pairId, maxOutcomeSequence);
+                                if (archived != null) {
+                                    checkpoints.add(archived);
+                                }
+                            },
+                            failure -> sendList(connection, checkpoints));
+        }
+
+        private void sendList(Connection connection, List<CheckpointId> checkpoints) {
             CheckpointListEncoder.CheckpointsEncoder group =
                     message.beginMessage(new CheckpointListEncoder()).checkpointsCount(checkpoints.size());
             for (CheckpointId id : checkpoints) {
@@ -120,12 +142,11 @@ public final class CheckpointServer {
         }
 
         private void deleteCheckpoint(DeleteCheckpointDecoder request) {
-            for (CheckpointId id : List.copyOf(resources.directory().getCheckpoints(request.pairId()))) {
-                if (id.appliedSequence() == request.appliedSequence()) {
-                    LOG.warn("deleting a checkpoint of lost entries: {}", id);
-                    resources.directory().deleteCheckpoint(id);
-                }
-            }
+            LOG.warn(
+                    "deleting any checkpoint of a lost entry: pairId={}, appliedSequence={}",
+                    request.pairId(),
+                    request.appliedSequence());
+            resources.directory().deleteCheckpoint(request.pairId(), request.appliedSequence());
         }
 
         private void startStore(Connection connection, StoreCheckpointDecoder request) {
@@ -136,10 +157,7 @@ public final class CheckpointServer {
 
         private void startLoad(Connection connection, LoadCheckpointDecoder request) {
             CheckpointId id = new CheckpointId(request.pairId(), request.appliedSequence(), request.outcomeSequence());
-            if (!resources.directory().getCheckpoints(id.pairId()).contains(id)) {
-                connection.close();
-                return;
-            }
+
             transfer = new OutgoingCheckpoint(resources, connection, id);
             loads.addTransfer(transfer);
         }

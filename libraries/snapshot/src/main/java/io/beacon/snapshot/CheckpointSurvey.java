@@ -27,6 +27,7 @@ final class CheckpointSurvey {
     record Answer(Member server, List<CheckpointId> checkpoints) {}
 
     private final int pairId;
+    private final long maxOutcomeSequence;
     private final Runnable onReady;
     private final Environment.Cancellable timeout;
     private final List<Answer> answers = new ArrayList<>();
@@ -34,7 +35,9 @@ final class CheckpointSurvey {
     private boolean notified;
 
     /** onReady runs once: at the second answer, when no server is pending, or at the timeout. */
-    CheckpointSurvey(Environment environment, List<Member> servers, int pairId, Runnable onReady) {
+    CheckpointSurvey(
+            Environment environment, List<Member> servers, int pairId, long maxOutcomeSequence, Runnable onReady) {
+        this.maxOutcomeSequence = maxOutcomeSequence;
         this.pairId = pairId;
         this.onReady = onReady;
         pendingCount = servers.size();
@@ -73,7 +76,7 @@ final class CheckpointSurvey {
         @Override
         public void onOpen(Connection connection) {
             MessageBuffer message = new MessageBuffer();
-            message.beginMessage(new ListCheckpointsEncoder()).pairId(pairId);
+            message.beginMessage(new ListCheckpointsEncoder()).pairId(pairId).maxOutcomeSequence(maxOutcomeSequence);
             connection.send(message.getBuffer(), message.getLength());
         }
 

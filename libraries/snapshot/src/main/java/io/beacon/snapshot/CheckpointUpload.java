@@ -59,7 +59,7 @@ final class CheckpointUpload implements Environment.Cancellable {
         chunks = new ChunkPrefetcher(encoder, ChunkSource.wrapSnapshot(snapshot, closer), failure -> {
             throw new UncheckedIOException(failure);
         });
-        survey = new CheckpointSurvey(environment, servers, id.pairId(), this::startCopies);
+        survey = new CheckpointSurvey(environment, servers, id.pairId(), Long.MAX_VALUE, this::startCopies);
         poller = environment.addPoller(this::sendFragments);
     }
 

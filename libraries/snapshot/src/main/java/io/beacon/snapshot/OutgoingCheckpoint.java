@@ -84,12 +84,13 @@ final class OutgoingCheckpoint implements CheckpointServer.Transfer {
     }
 
     private final class FileSource implements ChunkSource {
+        private final String path = server.directory().findPath(id);
         private @Nullable DiskFile file;
         private int chunkCount;
         private long position = CheckpointFormat.HEADER_LENGTH;
 
         private void openFile() throws IOException {
-            file = server.environment().getDisk().openFile(CheckpointDirectory.getPath(id));
+            file = server.environment().getDisk().openFile(path);
             chunkCount = CheckpointFormat.readHeader(file, id);
         }
 

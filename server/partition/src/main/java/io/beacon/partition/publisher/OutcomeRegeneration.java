@@ -5,6 +5,7 @@ import io.beacon.matching.PairState;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.MatcherStage;
 import io.beacon.partition.matcher.PairReplica;
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
@@ -118,6 +119,15 @@ public final class OutcomeRegeneration implements LogReader.Listener {
         }
     }
 
+    /** The report ends this owner's epoch, unless the loss is already accepted. */
+    @Override
+    public void onEntryLost(EntryMark entry) {
+        context.getLosses().reportLoss(owner.getDefinition().pairId(), entry, "a book or checkpoint", () -> {
+            context.getCheckpoints().deleteCheckpoint(owner.getDefinition(), entry.sequence());
+            close();
+        });
+    }
+
     private boolean canApply(PairReplica copy, Publisher copyPublisher) {
         long unsentCount = copy.getOutcomes().getNextSequence() - copyPublisher.getRequiredSequence();
         return !requests.isEmpty() && unsentCount < copy.getMaxOutcomeCount();
@@ -137,10 +147,11 @@ public final class OutcomeRegeneration implements LogReader.Listener {
 
     private void startReplay(PairState state) {
         checkpointLoad = null;
+        EntryMark lastEntry = state.getLastEntryMark();
         replica = new PairReplica(context, matcher, owner.getDefinition(), state);
         publisher = new Publisher(context, resources, replica, epoch);
         reader = context.getJournal(owner.getDefinition())
-                .read(owner.getDefinition().pairId(), state.getAppliedSequence() + 1, this);
+                .read(owner.getDefinition().pairId(), lastEntry, this);
         requests.forEach(this::subscribeRequest);
     }
 
