@@ -135,7 +135,13 @@ final class LoadReports {
             }
         }
         boolean changed = partition.overload.addSample(new OverloadDetector.Sample(
-                intervalNanos, busyNanos, matchingNanos, offeredWorkCount, servedWorkCount, partition.queueDelayNanos));
+                intervalNanos,
+                busyNanos,
+                matchingNanos,
+                offeredWorkCount,
+                servedWorkCount,
+                partition.queueDelayNanos,
+                computeBackgroundDelayNanos(partition)));
         updateMarketBaseline();
         for (PairCopy copy : partition.copies) {
             if (!copy.sampled || copy.role != PairRole.OWNER || copy != copy.pair.lastOwner) {
@@ -149,11 +155,21 @@ final class LoadReports {
                     2 * copy.getOfferedWorkCount() >= offeredWorkCount,
                     partition.overload.isSaturated(),
                     marketBaselineRate));
-            if (partition.member.spare() && isOnlyHotPair(copy)) {
+            if (partition.member.spare() && copy.pair.surge.getState().isHot() && isOnlyHotPair(copy)) {
                 copy.pair.aloneOnSpareEpochNanos = clock.getEpochNanos();
             }
         }
         return changed;
+    }
+
+    /** Returns the median recent delay of the other connected partitions. */
+    private long computeBackgroundDelayNanos(PartitionView partition) {
+        long[] delaysNanos = view.partitions.stream()
+                .filter(other -> other != partition && other.connection != null)
+                .mapToLong(other -> other.overload.getRecentDelayNanos())
+                .sorted()
+                .toArray();
+        return delaysNanos.length == 0 ? 0 : delaysNanos[(delaysNanos.length - 1) / 2];
     }
 
     private void updateMarketBaseline() {

@@ -14,10 +14,13 @@ final class TrafficSeries {
     long waitingNanos;
 
     private final int pairId;
-    private final long[] epochMillis = new long[SAMPLE_CAPACITY];
+    /** The time from each sample to the next, which takes a quarter of the memory of a timestamp. */
+    private final short[] intervalsMillis = new short[SAMPLE_CAPACITY];
+
     private final int[] commandsPerSecond = new int[SAMPLE_CAPACITY];
     private final int[] p99Micros = new int[SAMPLE_CAPACITY];
     private final int[] refusedCounts = new int[SAMPLE_CAPACITY];
+    private long latestEpochMillis;
     private int nextIndex;
     private int sampleCount;
     private long totalRefusedCount;
@@ -46,7 +49,10 @@ final class TrafficSeries {
         sampleCount = Math.min(sampleCount + 1, SAMPLE_CAPACITY);
         long recentRefusedCount = latest.recentRefusedCount() - refusedCounts[index];
         int replacedP99Micros = p99Micros[index];
-        epochMillis[index] = nowEpochMillis;
+        intervalsMillis[Math.floorMod(index - 1, SAMPLE_CAPACITY)] =
+                (short) Math.max(0, Math.min(nowEpochMillis - latestEpochMillis, Short.MAX_VALUE));
+        intervalsMillis[index] = 0;
+        latestEpochMillis = nowEpochMillis;
         commandsPerSecond[index] = limitToInt(Math.round(rate));
         p99Micros[index] = getPercentileMicros(ackCounts, 99);
         refusedCounts[index] = limitToInt(refusedCount);
@@ -76,8 +82,15 @@ final class TrafficSeries {
     }
 
     Overview.TrafficHistory copyHistory() {
+        long[] epochMillis =
+                listIndexes().mapToLong(index -> intervalsMillis[index]).toArray();
+        long sampleEpochMillis = latestEpochMillis;
+        for (int index = epochMillis.length - 1; index >= 0; index--) {
+            sampleEpochMillis -= epochMillis[index];
+            epochMillis[index] = sampleEpochMillis;
+        }
         return new Overview.TrafficHistory(
-                listIndexes().mapToLong(index -> epochMillis[index]).toArray(),
+                epochMillis,
                 listIndexes().map(index -> commandsPerSecond[index]).toArray(),
                 listIndexes().map(index -> p99Micros[index]).toArray(),
                 listIndexes().map(index -> refusedCounts[index]).toArray());

@@ -54,8 +54,8 @@ class SurgePatternTest {
                 reversalCount);
         System.out.println(figures);
 
-        assertThat(actualContention / bestContention).as(figures).isLessThan(1.05);
-        assertThat(unservedWork / offeredWork).as(figures).isLessThan(0.001);
+        assertThat(actualContention / bestContention).as(figures).isLessThan(1.01);
+        assertThat(unservedWork / offeredWork).as(figures).isLessThan(0.0001);
         assertThat(migrationCount).as(figures).isLessThan(surgeCount * 5 / 4);
         assertThat(reversalCount).as(figures).isZero();
     }

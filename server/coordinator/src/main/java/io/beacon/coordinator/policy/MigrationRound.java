@@ -46,13 +46,13 @@ final class MigrationRound {
                 .toList();
         for (PairLoad pair : candidates) {
             Trigger trigger = Objects.requireNonNull(findTrigger(pair, automatic));
-            if (!isMovable(pair)) {
+            boolean urgent = trigger == Trigger.SURGE || trigger == Trigger.OVERLOAD;
+            if ((!urgent && getSource(pair).leavingCount > 0) || !isMovable(pair)) {
                 continue;
             }
             Role role = Role.getOwnerRole(pair);
             PlannedPartition target = plan.findTarget(pair, role, createTargetFilter(pair, role, trigger));
-            boolean urgent = trigger == Trigger.SURGE || trigger == Trigger.OVERLOAD;
-            if (target != null && (urgent || (getSource(pair).leavingCount == 0 && target.arrivingCount == 0))) {
+            if (target != null && (urgent || target.arrivingCount == 0)) {
                 addDecision(pair, role, target, trigger);
             } else if (target == null && trigger == Trigger.SURGE) {
                 displaceSmallerPair(pair);

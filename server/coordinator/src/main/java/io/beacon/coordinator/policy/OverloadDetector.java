@@ -1,5 +1,6 @@
 package io.beacon.coordinator.policy;
 
+import static io.beacon.cluster.CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -14,6 +15,7 @@ public final class OverloadDetector {
      * @param matchingNanos the part of busyNanos spent on the pairs' books
      * @param offeredWorkCount the work that arrived, including queued and refused commands
      * @param servedWorkCount the work that was matched
+     * @param backgroundDelayNanos the typical {@link #getRecentDelayNanos} of the other partitions
      */
     public record Sample(
             long intervalNanos,
@@ -21,7 +23,8 @@ public final class OverloadDetector {
             long matchingNanos,
             long offeredWorkCount,
             long servedWorkCount,
-            long queueDelayNanos) {}
+            long queueDelayNanos,
+            long backgroundDelayNanos) {}
 
     /** The speed of a matcher whose time is not measurable, and the capacity of one that was never saturated. */
     static final double MAX_SPEED = 1e9;
@@ -34,14 +37,21 @@ public final class OverloadDetector {
     private static final double MIN_STANDING_QUEUE_MATCHING_FRACTION = 0.25;
     /** Longer than the confirmation of a surge, whose pair should move before its neighbors do. */
     private static final int CONTENTION_CONFIRMATION_FACTOR = 3;
-    /** What a saturation has measured is trusted less over time: the figure doubles in about 20 s. */
-    private static final long MEASUREMENT_DECAY_MILLIS = 30_000;
+    /** A delay that the other partitions have too comes from a shared machine, and no move would end it. */
+    private static final int BACKGROUND_DELAY_FACTOR = 4;
+
+    private static final long DELAY_DECAY_MILLIS = 2_000;
+    private static final long SPEED_DECAY_MILLIS = 30_000;
+    /** A measured capacity expires with a time constant of this multiple of its saturation's duration. */
+    private static final int CAPACITY_DECAY_FACTOR = 10;
 
     private final PolicySettings settings;
     private final MovingAverage busyFraction = new MovingAverage(SurgeDetector.SHORT_AVERAGE_MILLIS);
     private final MovingAverage matchingFraction = new MovingAverage(SurgeDetector.SHORT_AVERAGE_MILLIS);
     private final MovingAverage servedRate = new MovingAverage(SurgeDetector.SHORT_AVERAGE_MILLIS);
-    private final MovingAverage peakSpeed = new MovingAverage(MEASUREMENT_DECAY_MILLIS);
+    private final MovingAverage peakSpeed = new MovingAverage(SPEED_DECAY_MILLIS);
+    private final MovingAverage recentDelayNanos = new MovingAverage(DELAY_DECAY_MILLIS);
+    private double capacityDecayNanos = SPEED_DECAY_MILLIS * 1e6;
     private double saturatedCapacity = MAX_SPEED;
     private double saturatedSpeed = MAX_SPEED;
     private boolean saturated;
@@ -52,6 +62,8 @@ public final class OverloadDetector {
     private int backlogSampleCount;
 
     private long backlogNanos;
+    private long backlogReportedNanos;
+    private double precedingServedRate;
     private long backlogServedCount;
     private long backlogUnservedCount;
 
@@ -64,6 +76,12 @@ public final class OverloadDetector {
         long intervalNanos = sample.intervalNanos();
         double busy = Math.min(1, (double) sample.busyNanos() / intervalNanos);
         double sampleRate = sample.servedWorkCount() * 1e9 / intervalNanos;
+        if (backlogSampleCount == 0) {
+            precedingServedRate = servedRate.getValue();
+        }
+        recentDelayNanos.addPeakSample(
+                (double) Math.max(sample.queueDelayNanos(), intervalNanos - PARTITION_HEARTBEAT_INTERVAL_NANOS),
+                intervalNanos);
         busyFraction.addSample(busy, intervalNanos);
         matchingFraction.addSample((double) sample.matchingNanos() / intervalNanos, intervalNanos);
         servedRate.addSample(sampleRate, intervalNanos);
@@ -83,11 +101,11 @@ public final class OverloadDetector {
                     ? backlogServedCount * 1e9 / backlogNanos
                     : servedRate.getValue();
             saturatedSpeed = speed;
+            capacityDecayNanos = Math.min(
+                    (double) CAPACITY_DECAY_FACTOR * Math.max(backlogNanos, standingQueueNanos),
+                    SPEED_DECAY_MILLIS * 1e6);
         } else {
-            double growthFactor = 1 + intervalNanos / (MEASUREMENT_DECAY_MILLIS * 1e6);
-            double provenCapacity = sample.servedWorkCount() * 1e9 / Math.max(sample.busyNanos(), intervalNanos / 2);
-            saturatedCapacity = Math.min(Math.max(saturatedCapacity * growthFactor, provenCapacity), MAX_SPEED);
-            saturatedSpeed = Math.min(Math.max(saturatedSpeed * growthFactor, saturatedCapacity), MAX_SPEED);
+            expireMeasurements(sample);
         }
         contendedNanos = getUtilization() > settings.contentionUtilization()
                 ? contendedNanos + Math.min(intervalNanos, SurgeDetector.MAX_SAMPLE_NANOS)
@@ -119,37 +137,61 @@ public final class OverloadDetector {
                 peakSpeed.getValue(), saturatedSpeed, saturatedCapacity, saturated, saturated || contended);
     }
 
-    /** Returns whether the unserved work of consecutive samples has reached the overload's queue delay. */
+    /** Returns the longest recent queue delay or lateness of a report. An idle partition has the latter too. */
+    public long getRecentDelayNanos() {
+        return (long) recentDelayNanos.getValue();
+    }
+
+    private void expireMeasurements(Sample sample) {
+        long intervalNanos = sample.intervalNanos();
+        double provenCapacity = sample.servedWorkCount() * 1e9 / Math.max(sample.busyNanos(), intervalNanos / 2);
+        saturatedCapacity *= 1 + intervalNanos / capacityDecayNanos;
+        saturatedCapacity = Math.min(Math.max(saturatedCapacity, provenCapacity), MAX_SPEED);
+        saturatedSpeed *= 1 + intervalNanos / (SPEED_DECAY_MILLIS * 1e6);
+        saturatedSpeed = Math.min(Math.max(saturatedSpeed, provenCapacity), MAX_SPEED);
+    }
+
+    /** Returns whether the unserved work of consecutive samples shows a saturation. */
     private boolean updateBacklog(Sample sample, boolean threadBusy) {
         if (!threadBusy || sample.offeredWorkCount() <= sample.servedWorkCount()) {
             backlogSampleCount = 0;
             backlogNanos = 0;
+            backlogReportedNanos = 0;
             backlogServedCount = 0;
             backlogUnservedCount = 0;
             return false;
         }
         backlogSampleCount++;
         backlogNanos += sample.intervalNanos();
+        backlogReportedNanos += Math.min(sample.intervalNanos(), PARTITION_HEARTBEAT_INTERVAL_NANOS);
         backlogServedCount += sample.servedWorkCount();
         backlogUnservedCount += sample.offeredWorkCount() - sample.servedWorkCount();
         double addedDelayNanos = (double) backlogUnservedCount / backlogServedCount * backlogNanos;
+        // A partition that serves less than before has become slow, which must last longer than a pause would.
+        boolean slowed = backlogServedCount * 1e9 / backlogNanos < precedingServedRate;
+        long minDurationNanos = Math.max(
+                BACKGROUND_DELAY_FACTOR * sample.backgroundDelayNanos(),
+                slowed ? MILLISECONDS.toNanos(settings.confirmationMillis()) / 2 : 0);
         // Commands also accumulate before a slow journal, but then none waits for the matcher.
         return backlogSampleCount >= MIN_BACKLOG_SAMPLE_COUNT
-                && addedDelayNanos >= getOverloadDelayNanos()
-                && (saturated || 3 * sample.queueDelayNanos() >= getOverloadDelayNanos());
+                && backlogReportedNanos >= minDurationNanos
+                && addedDelayNanos >= getOverloadDelayNanos(sample)
+                && (saturated || BACKGROUND_DELAY_FACTOR * sample.queueDelayNanos() >= getOverloadDelayNanos(sample));
     }
 
     /** Clients that wait for their results offer no more than is served, so only the queue delay shows their demand. */
     private boolean updateStandingQueue(Sample sample, boolean threadBusy) {
         boolean queued = threadBusy
-                && sample.queueDelayNanos() >= getOverloadDelayNanos()
+                && sample.queueDelayNanos() >= getOverloadDelayNanos(sample)
                 && matchingFraction.getValue() >= MIN_STANDING_QUEUE_MATCHING_FRACTION;
         standingQueueNanos =
-                queued ? standingQueueNanos + Math.min(sample.intervalNanos(), SurgeDetector.MAX_SAMPLE_NANOS) : 0;
+                queued ? standingQueueNanos + Math.min(sample.intervalNanos(), PARTITION_HEARTBEAT_INTERVAL_NANOS) : 0;
         return standingQueueNanos >= MILLISECONDS.toNanos(settings.confirmationMillis());
     }
 
-    private long getOverloadDelayNanos() {
-        return MICROSECONDS.toNanos(settings.overloadQueueDelayMicros());
+    private long getOverloadDelayNanos(Sample sample) {
+        return Math.max(
+                MICROSECONDS.toNanos(settings.overloadQueueDelayMicros()),
+                BACKGROUND_DELAY_FACTOR * sample.backgroundDelayNanos());
     }
 }

@@ -44,7 +44,7 @@ public final class SurgeDetector {
     private static final long LONG_AVERAGE_MILLIS = 500;
     private static final long FORECAST_MILLIS = 2_000;
     private static final long PEAK_DECAY_MILLIS = 2_000;
-    private static final double MAX_STALL_SECONDS = 2;
+    private static final double DEFERRAL_DECAY_NANOS = 2e9;
     private static final long SURGE_END_NANOS = MILLISECONDS.toNanos(1_000);
 
     private final PolicySettings settings;
@@ -76,10 +76,11 @@ public final class SurgeDetector {
     public boolean addSample(Sample sample) {
         long intervalNanos = sample.intervalNanos();
         double sampleRate = sample.offeredWorkCount() * 1e9 / intervalNanos;
-        updateAverages(sample, sampleRate);
+        double newWorkRate = subtractDeferredWork(sample);
+        updateAverages(sample, sampleRate, newWorkRate);
         dominant = sample.dominant();
         long stepNanos = Math.min(intervalNanos, MAX_SAMPLE_NANOS);
-        boolean above = hot ? sampleRate >= surgeEndRate : subtractDeferredWork(sample) >= getThresholdRate();
+        boolean above = hot ? sampleRate >= surgeEndRate : newWorkRate >= getThresholdRate();
         if (above && aboveThresholdNanos == 0 && !hot) {
             thresholdEpochNanos = sample.endEpochNanos() - intervalNanos;
         }
@@ -162,13 +163,12 @@ public final class SurgeDetector {
         return coolNanos;
     }
 
-    private void updateAverages(Sample sample, double sampleRate) {
+    private void updateAverages(Sample sample, double sampleRate, double newWorkRate) {
         long intervalNanos = sample.intervalNanos();
         commandRate.addSample(sample.commandCount() * 1e9 / intervalNanos, intervalNanos);
+        demand.addSample(sampleRate, intervalNanos);
         if (sample.saturated()) {
-            demand.addPeakSample(sampleRate, intervalNanos);
-        } else {
-            demand.addSample(sampleRate, intervalNanos);
+            demand.setValue(Math.max(demand.getValue(), newWorkRate));
         }
         laggingDemand.addSample(sampleRate, intervalNanos);
         if (hot) {
@@ -180,10 +180,11 @@ public final class SurgeDetector {
 
     /** Returns the sample's demand without the work that a preceding stall of the clients or gateways has deferred. */
     private double subtractDeferredWork(Sample sample) {
-        double usualRate = baseline.isMeasured() ? baseline.getRate() : 0;
+        double usualRate = hot ? peakDemand.getValue() : baseline.isMeasured() ? baseline.getRate() : 0;
         double excessCount = sample.offeredWorkCount() - usualRate * sample.intervalNanos() / 1e9;
         double lateCount = Math.max(0, Math.min(excessCount, deferredWorkCount));
-        deferredWorkCount = Math.max(0, Math.min(deferredWorkCount - excessCount, usualRate * MAX_STALL_SECONDS));
+        deferredWorkCount =
+                Math.max(0, deferredWorkCount - excessCount) / (1 + sample.intervalNanos() / DEFERRAL_DECAY_NANOS);
         return (sample.offeredWorkCount() - lateCount) * 1e9 / sample.intervalNanos();
     }
 

@@ -11,6 +11,7 @@ class OverloadDetectorTest {
     private static final long INTERVAL_NANOS = 25_000_000;
 
     private final OverloadDetector detector = new OverloadDetector(PolicySettings.createDefault());
+    private long backgroundDelayNanos;
 
     @ParameterizedTest(name = "{0}")
     @CsvSource({
@@ -44,8 +45,36 @@ class OverloadDetectorTest {
         assertThat(detector.getThroughput().saturatedCapacity()).isEqualTo(2_000_000);
 
         addSamples(40, 0.99, 0.2, 1_600_000, 1_600_000, 1_000);
+        assertThat(detector.getThroughput().overloaded()).isFalse();
+    }
+
+    @Test
+    void shouldRememberTheCapacityOfALongSaturation() {
+        addSamples(200, 1, 0.25, 2_400_000, 2_000_000, 9_000);
+        addSamples(40, 0.99, 0.2, 1_600_000, 1_600_000, 1_000);
+
         assertThat(detector.getUtilization()).isCloseTo(0.78, within(0.01));
         assertThat(detector.getThroughput().overloaded()).isTrue();
+    }
+
+    @Test
+    void shouldConfirmASlowdownForLongerThanAHigherDemand() {
+        addSamples(40, 0.9, 0.1, 200_000, 200_000, 500);
+        addSamples(3, 1, 0.4, 200_000, 100_000, 9_000);
+        assertThat(detector.isSaturated()).isFalse();
+
+        addSamples(1, 1, 0.4, 200_000, 100_000, 9_000);
+        assertThat(detector.isSaturated()).isTrue();
+    }
+
+    @Test
+    void shouldIgnoreDelaysThatTheOtherPartitionsHaveToo() {
+        backgroundDelayNanos = 50_000_000;
+        addSamples(7, 1, 0.3, 30_000, 15_000, 60_000);
+        assertThat(detector.isSaturated()).isFalse();
+
+        addSamples(40, 1, 0.3, 30_000, 30_000, 60_000);
+        assertThat(detector.isSaturated()).isFalse();
     }
 
     @Test
@@ -71,7 +100,8 @@ class OverloadDetectorTest {
                     (long) (matchingFraction * INTERVAL_NANOS),
                     offeredPerSecond / 40,
                     servedPerSecond / 40,
-                    queueDelayMicros * 1_000));
+                    queueDelayMicros * 1_000,
+                    backgroundDelayNanos));
         }
     }
 }

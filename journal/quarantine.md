@@ -1,0 +1,28 @@
+# A pair that crashes its partitions
+
+## Problem
+
+In `memory-limit` one book ended its owner, its standby and then every other partition within 5 s. A memory budget removes
+that cause, but any deterministic failure in replay would do the same. A partition reports an exception that it survives. For
+a process that disappears, the coordinator cannot tell a crash from `kill -9`.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Stop a pair after n lost owners, until an operator resumes it | Rejected by reasoning. It stops the innocent pairs of those partitions too, and any pair in a kill test. |
+| Only delay each further takeover | Rejected by reasoning. The pair still stops every partition, more slowly. |
+| Retry only on empty partitions | Rejected by reasoning. After a rolling outage many pairs are suspects, and the first to recover occupies the partition. |
+| Attribute the loss, then retry only where the pair has already stopped a process | Chosen. It needs no operator, and a wrong verdict ends with the restart of one partition. |
+
+A suspect is loaded by itself, on the partition with the fewest pairs, so that the third loss has one explanation. Stopping
+after two would stop a healthy pair in an ordinary double fault.
+
+In `QuarantineTest`, with five partitions, the pair stops three. The other nine pairs have owners after 1 s.
+
+## What failed
+
+- Every loss during a quarantine lengthened the delay. Killing and restarting each new owner once per second then stopped a
+  healthy pair at the sixth or seventh kill. A retry that has served no longer counts.
+- The failures expired while the pair had an owner. A pair that crashed only its standbys then stopped all four other
+  partitions in 200 s. A quarantine now ends only with a new stable copy.
