@@ -124,14 +124,14 @@ class PairTransitionTest {
     @Test
     void shouldDropAStandbyThatOutgrowsItsPartition() {
         coordinator.followPair(1);
-        coordinator.addSessions(EXCESSIVE_SESSION_COUNT);
+        coordinator.fenceSessions(0, EXCESSIVE_SESSION_COUNT);
         assertRoles(1, ABSENT, "LOADING", "STANDBY", ABSENT);
         assertThat(coordinator.getFailureCauses()).isEmpty();
     }
 
     @Test
     void shouldRefuseAnOfferAndReportATakeoverThatDoNotFit() {
-        coordinator.addSessions(EXCESSIVE_SESSION_COUNT);
+        coordinator.fenceSessions(0, EXCESSIVE_SESSION_COUNT);
         coordinator.migratePair(0, firstEpoch);
         assertRoles(1, ABSENT);
         coordinator.takeOverPair(1, firstEpoch);

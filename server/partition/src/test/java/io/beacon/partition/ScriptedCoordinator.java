@@ -12,11 +12,13 @@ import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.FollowPairEncoder;
 import io.beacon.protocol.codec.MigratePairEncoder;
 import io.beacon.protocol.codec.MigrationPhase;
+import io.beacon.protocol.codec.MigrationStatusDecoder;
 import io.beacon.protocol.codec.PairFailureDecoder;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
 import io.beacon.protocol.codec.ReleasePairEncoder;
@@ -49,12 +51,16 @@ final class ScriptedCoordinator implements ConnectionHandler {
     private MessageBuffer message = new MessageBuffer();
     private final List<SimulatedProcess> journals = new ArrayList<>();
     private final List<SimulatedProcess> partitions = new ArrayList<>();
+    private final List<PartitionNode> nodes = new ArrayList<>();
     private final List<List<String>> roleHistories = new ArrayList<>();
     private final List<String> failureCauses = new ArrayList<>();
     private final Connection[] connections = new Connection[PARTITION_COUNT];
     private final long[] epochs = new long[PARTITION_COUNT];
     private Consumer<MigrationPhase> phaseListener = phase -> {};
     private long lastMigrationId;
+    private int generation;
+    private long sizeBytes;
+    private AbortReason abortReason = AbortReason.NONE;
 
     /** Partition 1 has directMemoryLimitBytes. */
     ScriptedCoordinator(long directMemoryLimitBytes) {
@@ -79,9 +85,10 @@ final class ScriptedCoordinator implements ConnectionHandler {
         MigrationObserver observer = (pairId, phase, sourceId, targetId) -> phaseListener.accept(phase);
         for (Member member : catalog.getMembers(Role.PARTITION)) {
             roleHistories.add(new ArrayList<>(List.of(ABSENT)));
-            partitions.add(world.startProcess(
-                    member.host(),
-                    environment -> new PartitionNode(environment, catalog, member, settings, observer).start()));
+            partitions.add(world.startProcess(member.host(), environment -> {
+                nodes.add(new PartitionNode(environment, catalog, member, settings, observer));
+                nodes.get(member.index()).start();
+            }));
         }
         runUntilSettled();
     }
@@ -116,8 +123,9 @@ final class ScriptedCoordinator implements ConnectionHandler {
         sendRequest(sourceId);
     }
 
-    /** Makes partition 0 journal a fence for each of sessionCount sessions, which grows the pair's session table. */
-    void addSessions(int sessionCount) {
+    /** Makes the owner journal a fence for the sessions 1 to sessionCount, which adds or changes their records. */
+    void fenceSessions(int ownerId, int sessionCount) {
+        generation++;
         UnsafeBuffer entry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
         for (int sessionId = 1; sessionId <= sessionCount; sessionId++) {
             new EntryEncoder()
@@ -125,9 +133,12 @@ final class ScriptedCoordinator implements ConnectionHandler {
                     .entryType(EntryType.SESSION_FENCE)
                     .sessionId(sessionId)
                     .accountId(sessionId)
-                    .requestSequence(RequestSequences.createRequestSequence(1, 0));
+                    .requestSequence(RequestSequences.createRequestSequence(generation, 0));
             beginMessage(new SubmitEntryEncoder()).pairId(PAIR_ID).requestId(sessionId);
-            connections[0].send(message.getBuffer(), message.getLength(), entry, 0, entry.capacity());
+            connections[ownerId].send(message.getBuffer(), message.getLength(), entry, 0, entry.capacity());
+            if (sessionId % 100 == 0) {
+                world.runFor(TimeUnit.MILLISECONDS.toNanos(1));
+            }
         }
         runUntilSettled();
     }
@@ -156,6 +167,22 @@ final class ScriptedCoordinator implements ConnectionHandler {
         return failureCauses;
     }
 
+    SimulatedWorld getWorld() {
+        return world;
+    }
+
+    PartitionNode getNode(int partitionId) {
+        return nodes.get(partitionId);
+    }
+
+    long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    AbortReason getAbortReason() {
+        return abortReason;
+    }
+
     long getEpoch(int partitionId) {
         return epochs[partitionId];
     }
@@ -169,6 +196,10 @@ final class ScriptedCoordinator implements ConnectionHandler {
 
     @Override
     public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+        if (Messages.getTemplateId(buffer, offset) == MigrationStatusDecoder.TEMPLATE_ID) {
+            abortReason = Messages.wrapMessage(new MigrationStatusDecoder(), buffer, offset)
+                    .abortReason();
+        }
         if (Messages.getTemplateId(buffer, offset) == PairFailureDecoder.TEMPLATE_ID) {
             failureCauses.add(Messages.wrapMessage(new PairFailureDecoder(), buffer, offset)
                     .cause());
@@ -181,6 +212,7 @@ final class ScriptedCoordinator implements ConnectionHandler {
         String role = ABSENT;
         for (PartitionLoadDecoder.PairsDecoder pair : load.pairs()) {
             role = pair.role().name();
+            sizeBytes = pair.sizeBytes();
             epochs[load.partitionId()] = pair.epoch();
         }
         List<String> roles = roleHistories.get(load.partitionId());
@@ -201,9 +233,13 @@ final class ScriptedCoordinator implements ConnectionHandler {
         runUntilSettled();
     }
 
+    static Member createMember(Role role, int index) {
+        return new Member(role, index, role.getLabel() + "-" + index, 7000, false);
+    }
+
     private static void addMembers(List<Member> members, Role role, int memberCount) {
         for (int index = 0; index < memberCount; index++) {
-            members.add(new Member(role, index, role.getLabel() + "-" + index, 7000, false));
+            members.add(createMember(role, index));
         }
     }
 }
