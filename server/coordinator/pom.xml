@@ -16,6 +16,10 @@
     </dependency>
     <dependency>
       <groupId>io.beacon</groupId>
+      <artifactId>beacon-journal</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
       <artifactId>beacon-monitoring</artifactId>
     </dependency>
     <dependency>

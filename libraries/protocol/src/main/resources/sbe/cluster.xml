@@ -193,7 +193,17 @@
     </group>
   </sbe:message>
 
-  <!-- Coordinator to a node whose catalogVersion is old. -->
+  <!-- The start of the JSON of the next CatalogUpdate or CatalogDelta, if that does not fit one frame. -->
+  <sbe:message name="CatalogFragment" id="190">
+    <data name="json" id="1" type="varString"/>
+  </sbe:message>
+
+  <!-- Coordinator to a node that has the preceding catalogVersion: a CatalogChange. -->
+  <sbe:message name="CatalogDelta" id="191">
+    <data name="json" id="1" type="varString"/>
+  </sbe:message>
+
+  <!-- Coordinator to any other node whose catalogVersion is old. A node responds to version 0 with its own catalog. -->
   <sbe:message name="CatalogUpdate" id="121">
     <data name="json" id="1" type="varString"/>
   </sbe:message>

@@ -18,10 +18,20 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * The part of a catalog that denies access. Partitions pass it on, so that a gateway or feed that can serve a client
  * enforces it even if it reaches no coordinator.
+ *
+ * @param revokedRanges are not passed on, because their keys fail authentication
  */
-public record AccessLists(long catalogVersion, List<Integer> revokedSessionIds, List<Integer> disabledAccountIds) {
+public record AccessLists(
+        long catalogVersion,
+        List<Integer> revokedSessionIds,
+        List<Integer> disabledAccountIds,
+        List<KeyState.SessionIdRange> revokedRanges) {
     public static AccessLists copyFromCatalog(Catalog catalog) {
-        return new AccessLists(catalog.version(), catalog.revokedSessionIds(), catalog.disabledAccountIds());
+        return new AccessLists(
+                catalog.version(),
+                catalog.revokedSessionIds(),
+                catalog.disabledAccountIds(),
+                catalog.keys().revokedRanges());
     }
 
     public boolean hasSameContent(AccessLists other) {
@@ -32,7 +42,11 @@ public record AccessLists(long catalogVersion, List<Integer> revokedSessionIds, 
     public IntPredicate createRevocationPredicate() {
         IntHashSet sessionIds = new IntHashSet();
         sessionIds.addAll(revokedSessionIds);
-        return sessionIds::contains;
+        IntPredicate revoked = sessionIds::contains;
+        for (KeyState.SessionIdRange range : revokedRanges) {
+            revoked = revoked.or(range::containsSession);
+        }
+        return revoked;
     }
 
     public void sendUpdate(Connection connection, MessageBuffer message) {
@@ -60,6 +74,7 @@ public record AccessLists(long catalogVersion, List<Integer> revokedSessionIds, 
         return new AccessLists(
                 update.catalogVersion(),
                 ids.subList(0, update.revokedCount()),
-                ids.subList(update.revokedCount(), ids.size()));
+                ids.subList(update.revokedCount(), ids.size()),
+                revokedRanges);
     }
 }

@@ -1,26 +1,39 @@
 package io.beacon.cluster;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What every node knows about its cluster. Version 0 comes from the cluster file; the coordinator distributes later
- * versions, which add pairs, partitions and revocations.
+ * What every node knows about its cluster. The leading coordinator commits each version in the journal
+ * and then distributes it. Version 0 is a cluster file, which only bootstraps that log.
  *
  * @param pairs every log, including the session registry
  * @param feedCopyCount how many feed nodes store each pair
- * @param sessionIdLimit exceeds the session identifier of every key that a coordinator has created
+ * @param feedIndexesByPairId the feeds that store each pair, the preferred one first
  */
 public record Catalog(
         long version,
         List<Member> members,
         List<PairDefinition> pairs,
         int feedCopyCount,
+        Map<Integer, List<Integer>> feedIndexesByPairId,
         List<Integer> revokedSessionIds,
         List<Integer> disabledAccountIds,
-        int sessionIdLimit) {
+        KeyState keys) {
     public static final int JOURNAL_GROUP_SIZE = 3;
+    public static final int MAX_PAIR_COUNT = 10_000;
+    public static final int MAX_MEMBER_COUNT = 1_000;
+
+    /** The version of a cluster file with the pairs that release 0.1.0 recorded in a data directory. */
+    public static final long LAYOUT_VERSION = 1;
+
+    public static final long MIN_COMMITTED_VERSION = 2;
+    public static final Catalog EMPTY = new Catalog(0, List.of(), List.of(), 0, List.of(), List.of());
 
     /** Creates the catalog of a cluster that has created no key. */
     public Catalog(
@@ -30,16 +43,85 @@ public record Catalog(
             int feedCopyCount,
             List<Integer> revokedSessionIds,
             List<Integer> disabledAccountIds) {
-        this(version, members, pairs, feedCopyCount, revokedSessionIds, disabledAccountIds, 0);
+        this(version, members, pairs, feedCopyCount, Map.of(), revokedSessionIds, disabledAccountIds, KeyState.EMPTY);
     }
 
-    public Catalog withLayout(List<Member> newMembers, List<PairDefinition> newPairs, int newFeedCopyCount) {
+    public boolean isCommitted() {
+        return version >= MIN_COMMITTED_VERSION;
+    }
+
+    public Catalog withVersion(long newVersion) {
         return new Catalog(
-                version, newMembers, newPairs, newFeedCopyCount, revokedSessionIds, disabledAccountIds, sessionIdLimit);
+                newVersion,
+                members,
+                pairs,
+                feedCopyCount,
+                feedIndexesByPairId,
+                revokedSessionIds,
+                disabledAccountIds,
+                keys);
     }
 
-    public Catalog withSessionIdLimit(int limit) {
-        return new Catalog(version, members, pairs, feedCopyCount, revokedSessionIds, disabledAccountIds, limit);
+    /** Sorts newMembers by role and index. */
+    public Catalog withMembers(List<Member> newMembers) {
+        List<Member> sorted = newMembers.stream()
+                .sorted(Comparator.comparing(Member::role).thenComparing(Member::index))
+                .toList();
+        return new Catalog(
+                version,
+                sorted,
+                pairs,
+                feedCopyCount,
+                feedIndexesByPairId,
+                revokedSessionIds,
+                disabledAccountIds,
+                keys);
+    }
+
+    /** A node's own cluster file decides the address of each member that it lists. */
+    public Catalog withMembersOf(Catalog file) {
+        Stream<Member> unlisted =
+                members.stream().filter(member -> file.findMember(member.role(), member.index()) == null);
+        return withMembers(Stream.concat(file.members.stream(), unlisted).toList());
+    }
+
+    public Catalog withPairs(List<PairDefinition> newPairs) {
+        return new Catalog(
+                version,
+                members,
+                newPairs,
+                feedCopyCount,
+                feedIndexesByPairId,
+                revokedSessionIds,
+                disabledAccountIds,
+                keys);
+    }
+
+    public Catalog withFeeds(int copyCount, Map<Integer, List<Integer>> assignments) {
+        return new Catalog(
+                version, members, pairs, copyCount, assignments, revokedSessionIds, disabledAccountIds, keys);
+    }
+
+    public Catalog withRevokedSessions(List<Integer> sessionIds) {
+        return new Catalog(
+                version, members, pairs, feedCopyCount, feedIndexesByPairId, sessionIds, disabledAccountIds, keys);
+    }
+
+    public Catalog withDisabledAccounts(List<Integer> accountIds) {
+        return new Catalog(
+                version, members, pairs, feedCopyCount, feedIndexesByPairId, revokedSessionIds, accountIds, keys);
+    }
+
+    public Catalog withKeys(KeyState newKeys) {
+        return new Catalog(
+                version,
+                members,
+                pairs,
+                feedCopyCount,
+                feedIndexesByPairId,
+                revokedSessionIds,
+                disabledAccountIds,
+                newKeys);
     }
 
     /** Returns the members of a role, in index order. */
@@ -77,8 +159,14 @@ public record Catalog(
         return getMembers(Role.JOURNAL).subList(group * JOURNAL_GROUP_SIZE, (group + 1) * JOURNAL_GROUP_SIZE);
     }
 
-    /** Returns the feed nodes that store a pair, the preferred one first. */
+    /** Returns the feed nodes that store a pair, the preferred one first. Pairs without an assignment take them in turn. */
     public List<Member> getFeeds(int pairId) {
+        List<Integer> assigned = feedIndexesByPairId.get(pairId);
+        if (assigned != null) {
+            return assigned.stream()
+                    .map(index -> Objects.requireNonNull(findMember(Role.FEED, index)))
+                    .toList();
+        }
         List<Member> feeds = getMembers(Role.FEED);
         List<Member> selected = new ArrayList<>();
         for (int copy = 0; copy < Math.min(feedCopyCount, feeds.size()); copy++) {

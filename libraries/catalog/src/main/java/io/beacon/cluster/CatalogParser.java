@@ -1,5 +1,7 @@
 package io.beacon.cluster;
 
+import static io.beacon.cluster.Catalog.MAX_MEMBER_COUNT;
+import static io.beacon.cluster.Catalog.MAX_PAIR_COUNT;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,8 +15,6 @@ import java.util.regex.Pattern;
 
 /** Validates the members and pairs of a cluster file, and builds version 0 of the catalog from them. */
 final class CatalogParser {
-    private static final int MAX_MEMBER_COUNT = 1_000;
-    private static final int MAX_PAIR_COUNT = 10_000;
 
     private static final Pattern ADDRESS = Pattern.compile("(" + Member.HOST_REGEX + ")(?::(\\d{1,5}))?");
 

@@ -3,8 +3,6 @@ package io.beacon.cluster;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
-import io.beacon.protocol.codec.CatalogUpdateDecoder;
-import io.beacon.protocol.codec.CatalogUpdateEncoder;
 import io.beacon.protocol.codec.NodeHeartbeatEncoder;
 import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.runtime.Connection;
@@ -14,7 +12,6 @@ import io.beacon.runtime.Link;
 import io.beacon.runtime.MetricSource;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
@@ -104,37 +101,31 @@ public final class CoordinatorClient {
 
     private void onCatalogUpdate(Connection connection, Catalog received) {
         if (received.version() > catalog.version()) {
-            catalog = applyFileAddresses(received);
+            catalog = received.withMembersOf(fileCatalog);
             listener.onCatalog(catalog);
             sendHeartbeat();
-        } else if (received.version() < catalog.version()) {
-            // The coordinator's store was restored from an old copy; it recovers the catalog from the nodes.
-            message.beginMessage(new CatalogUpdateEncoder()).json(Json.formatJson(catalog));
-            connection.send(message.getBuffer(), message.getLength());
+        } else if (received.version() == 0) {
+            // A coordinator whose catalog is older requests this one.
+            new CatalogFrames(catalog).sendTo(connection);
         }
     }
 
-    /** The node's own cluster file decides the address of each member that it lists. */
-    private Catalog applyFileAddresses(Catalog received) {
-        List<Member> members = received.members().stream()
-                .map(member ->
-                        Objects.requireNonNullElse(fileCatalog.findMember(member.role(), member.index()), member))
-                .toList();
-        return received.withLayout(members, received.pairs(), received.feedCopyCount());
-    }
-
     private final class Events implements ConnectionHandler {
+        private final CatalogFrames.Receiver catalogReceiver = new CatalogFrames.Receiver();
+
         @Override
         public void onOpen(Connection connection) {
+            catalogReceiver.clearFragments();
             sendHeartbeat();
         }
 
         @Override
         public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
-            if (Messages.getTemplateId(buffer, offset) == CatalogUpdateDecoder.TEMPLATE_ID) {
-                String json = Messages.wrapMessage(new CatalogUpdateDecoder(), buffer, offset)
-                        .json();
-                onCatalogUpdate(connection, Json.parseJson(json, Catalog.class));
+            if (CatalogFrames.isCatalogFrame(Messages.getTemplateId(buffer, offset))) {
+                Catalog received = catalogReceiver.decodeFrame(connection, catalog, buffer, offset);
+                if (received != null) {
+                    onCatalogUpdate(connection, received);
+                }
             } else if (Messages.getTemplateId(buffer, offset) == PingEncoder.TEMPLATE_ID) {
                 message.beginMessage(ping);
                 connection.send(message.getBuffer(), message.getLength());

@@ -62,6 +62,21 @@ public record PairDefinition(
         return createDefault(Records.SESSION_REGISTRY_PAIR_ID, "session-registry", 0, homePartitionId);
     }
 
+    public PairDefinition withPlacement(int newPairId, int newHomePartitionId) {
+        return new PairDefinition(
+                newPairId,
+                symbol,
+                journalGroup,
+                newHomePartitionId,
+                tickSize,
+                lotSize,
+                maxPrice,
+                minQuantity,
+                maxQuantity,
+                maxAccountOrderCount,
+                maxRestingOrderCount);
+    }
+
     public boolean isTradingPair() {
         return pairId != Records.SESSION_REGISTRY_PAIR_ID;
     }

@@ -2,8 +2,8 @@ package io.beacon.runtime;
 
 import java.util.Map;
 
-/** Leader election, and durable records that only the leader writes. All calls are on the environment's thread. */
-public interface CoordinatorStore {
+/** Leader election, and records that can be recomputed. All calls are on the environment's thread. */
+public interface CoordinatorStore extends RecordStore {
     interface Listener {
         /** Delivers all records. No earlier leader can write after they were read. */
         void onLeadershipAcquired(Map<String, String> records);
@@ -17,10 +17,4 @@ public interface CoordinatorStore {
 
     /** Lets another candidate lead, if there is one. {@link Listener#onLeadershipLost} follows. */
     void resignLeadership();
-
-    /**
-     * Replaces a record. Writes apply in order. Either onWritten runs or leadership is lost, in which case the write
-     * may or may not have been applied.
-     */
-    void writeRecord(String key, String value, Runnable onWritten);
 }

@@ -50,7 +50,9 @@ final class ActingLeader {
                     "no leader is heard, so this coordinator orders takeovers: coordinator={}",
                     context.member.getName());
             ownership = new OwnershipReconciler(
-                    context, new ControlState(store, Map.of()), new Placements(context, store, Map.of()));
+                    context,
+                    new ControlState(store, Map.of()),
+                    new Placements(context, store, Map.of(), store, Map.of()));
         }
         // The first placement of a pair needs the stored records.
         ownership.reconcileOwners(pair -> pair.lastOwner != null && !backoff.checkDelay(pair.lastOwner));

@@ -1,6 +1,7 @@
 package io.beacon.coordinator;
 
-import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.coordinator.admin.AdminException;
@@ -13,6 +14,7 @@ import io.beacon.coordinator.admin.AdminMessages.Leadership;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.Overview;
+import io.beacon.coordinator.catalog.KeyRegistry;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,15 +29,15 @@ import org.slf4j.LoggerFactory;
  */
 public final class AdminService {
     private static final Logger LOG = LoggerFactory.getLogger(AdminService.class);
-    private static final String STORE = "the store";
+    private static final String STORE = "the journal";
 
     private final CoordinatorContext context;
-    private final ApiKeys apiKeys;
+
     private final Supplier<@Nullable Leader> currentLeader;
 
-    AdminService(CoordinatorContext context, ApiKeys apiKeys, Supplier<@Nullable Leader> currentLeader) {
+    AdminService(CoordinatorContext context, Supplier<@Nullable Leader> currentLeader) {
         this.context = context;
-        this.apiKeys = apiKeys;
+
         this.currentLeader = currentLeader;
     }
 
@@ -45,6 +47,16 @@ public final class AdminService {
 
     public ClusterStatus getStatus() {
         return new StatusBuilder(context, currentLeader.get()).buildStatus();
+    }
+
+    /** Returns the members, pairs and feed assignments, without the keys and access lists. */
+    public Catalog getCatalog() {
+        requireLeader();
+        return context.view
+                .getCatalog()
+                .withKeys(KeyState.EMPTY)
+                .withRevokedSessions(List.of())
+                .withDisabledAccounts(List.of());
     }
 
     public Overview getOverview() {
@@ -155,20 +167,22 @@ public final class AdminService {
         Leader leader = requireLeader();
         PairDefinition pair =
                 CatalogAdditions.createPair(leader.catalogs.getLatest(), leader.control.drainingPartitionIds, request);
+        Catalog changed = CatalogAdditions.addPair(leader.catalogs.getLatest(), pair);
         CompletableFuture<PairDefinition> result = leader.requests.addRequest(STORE);
         LOG.info("adding a pair: {}", pair);
-        leader.catalogs.addPair(pair, () -> result.complete(pair));
+        leader.catalogs.storeCatalog(changed, () -> result.complete(pair));
         return result;
     }
 
     public CompletableFuture<Member> addPartition(AddPartitionRequest request) {
         Leader leader = requireLeader();
         Member member = CatalogAdditions.createPartition(leader.catalogs.getLatest(), request);
+        Catalog changed = CatalogAdditions.addPartition(leader.catalogs.getLatest(), member);
         CompletableFuture<Member> result = leader.requests.addRequest(STORE);
         LOG.info("adding a partition: {}", member);
         leader.control.addedPartitionIds.add(member.index());
         leader.control.record.writeDocument();
-        leader.catalogs.addMember(member, () -> result.complete(member));
+        leader.catalogs.storeCatalog(changed, () -> result.complete(member));
         return result;
     }
 
@@ -196,43 +210,41 @@ public final class AdminService {
     public CompletableFuture<CreatedKey> createKey(int accountId, boolean privileged) {
         Leader leader = requireLeader();
         requireIdentifier("accountId", accountId);
-        int sessionId =
-                leader.control.allocateSessionId(context.clock.getEpochNanos(), leader.catalogs.getMinSessionId());
-        if (sessionId > ControlState.MAX_ID) {
-            throw createConflict("no session identifier is left: maxSessionId=" + ControlState.MAX_ID);
-        }
+        CreatedKey key = leader.keys.createKey(accountId, privileged);
         CompletableFuture<CreatedKey> result = leader.requests.addRequest(STORE);
-        LOG.info("creating a key: sessionId={}, accountId={}, privileged={}", sessionId, accountId, privileged);
-        String key = apiKeys.createKey(new ApiKeys.Identity(sessionId, accountId, privileged));
-        leader.catalogs.reserveSessionId(
-                sessionId,
-                () -> leader.control.record.writeDocument(
-                        () -> result.complete(new CreatedKey(key, sessionId, accountId, privileged))));
+        LOG.info("creating a key: sessionId={}, accountId={}, privileged={}", key.sessionId(), accountId, privileged);
+        leader.keys.registerKey(key, () -> result.complete(key));
         return result;
     }
 
     public CompletableFuture<Acknowledgement> revokeKey(int sessionId) {
         Leader leader = requireLeader();
         requireIdentifier("sessionId", sessionId);
+        if (!leader.keys.mayHaveKey(sessionId)) {
+            throw new AdminException(
+                    Kind.NOT_FOUND,
+                    "no key has sessionId=" + sessionId + "; it is the second field of the key, bk1.SESSION.ACCOUNT");
+        }
+        Catalog changed = CatalogAdditions.revokeSession(leader.catalogs.getLatest(), sessionId);
         CompletableFuture<Acknowledgement> result = leader.requests.addRequest("every pair to cancel the key's orders");
         Runnable acknowledger = createAcknowledger(result, "the key of session " + sessionId + " is revoked");
-        leader.catalogs.revokeSession(sessionId, () -> leader.revocations.startRevocation(sessionId, acknowledger));
+        leader.catalogs.storeCatalog(changed, () -> leader.revocations.startRevocation(sessionId, acknowledger));
         return result;
     }
 
     public CompletableFuture<Acknowledgement> setAccountDisabled(int accountId, boolean disabled) {
         Leader leader = requireLeader();
         requireIdentifier("accountId", accountId);
+        Catalog changed = CatalogAdditions.setAccountDisabled(leader.catalogs.getLatest(), accountId, disabled);
         CompletableFuture<Acknowledgement> result =
                 leader.requests.addRequest(disabled ? "every pair to cancel the account's orders" : STORE);
         if (disabled) {
             leader.cancellations.startCancellation(
                     accountId,
                     createAcknowledger(result, "account " + accountId + " is disabled, and its orders are cancelled"));
-            leader.catalogs.setAccountDisabled(accountId, true, () -> {});
+            leader.catalogs.storeCatalog(changed, () -> {});
         } else {
-            leader.catalogs.setAccountDisabled(
-                    accountId, false, createAcknowledger(result, "account " + accountId + " is enabled"));
+            leader.catalogs.storeCatalog(changed, createAcknowledger(result, "account " + accountId + " is enabled"));
         }
         return result;
     }
@@ -270,10 +282,10 @@ public final class AdminService {
     }
 
     private static void requireIdentifier(String name, int value) {
-        if (value < 1 || value > ControlState.MAX_ID) {
+        if (value < 1 || value > KeyRegistry.MAX_ID) {
             throw new AdminException(
                     Kind.INVALID_REQUEST,
-                    name + " must be from 1 to " + ControlState.MAX_ID + ": " + name + "=" + value);
+                    name + " must be from 1 to " + KeyRegistry.MAX_ID + ": " + name + "=" + value);
         }
     }
 

@@ -8,18 +8,55 @@ import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
+import io.beacon.coordinator.catalog.CatalogMerge;
+import io.beacon.coordinator.catalog.KeyRegistry;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Validates requests for a new pair or partition, and fills in their defaults. */
+/** Validates the requests that grow the catalog, fills in their defaults and enforces its limits. */
 final class CatalogAdditions {
 
+    private static final int MAX_DISABLED_ACCOUNT_COUNT = 1_000_000;
+
     private CatalogAdditions() {}
+
+    static Catalog addPair(Catalog catalog, PairDefinition pair) {
+        requireCapacity("pairs", catalog.getTradingPairs().size(), Catalog.MAX_PAIR_COUNT);
+        return CatalogMerge.assignFeeds(catalog.withPairs(appendElement(catalog.pairs(), pair)), catalog);
+    }
+
+    static Catalog addPartition(Catalog catalog, Member member) {
+        requireCapacity("partitions", catalog.getMembers(Role.PARTITION).size(), Catalog.MAX_MEMBER_COUNT);
+        return catalog.withMembers(appendElement(catalog.members(), member));
+    }
+
+    static Catalog revokeSession(Catalog catalog, int sessionId) {
+        requireCapacity("revoked keys", catalog.revokedSessionIds().size(), KeyRegistry.MAX_KEY_COUNT);
+        return catalog.withRevokedSessions(appendElement(catalog.revokedSessionIds(), sessionId));
+    }
+
+    static Catalog setAccountDisabled(Catalog catalog, int accountId, boolean disabled) {
+        List<Integer> accountIds = catalog.disabledAccountIds();
+        if (!disabled) {
+            return catalog.withDisabledAccounts(
+                    accountIds.stream().filter(id -> id != accountId).toList());
+        }
+        requireCapacity("disabled accounts", accountIds.size(), MAX_DISABLED_ACCOUNT_COUNT);
+        return catalog.withDisabledAccounts(appendElement(accountIds, accountId));
+    }
+
+    static void requireCapacity(String description, int count, int maxCount) {
+        if (count >= maxCount) {
+            throw new AdminException(
+                    Kind.CONFLICT, "the catalog has reached its limit of " + description + ": maxCount=" + maxCount);
+        }
+    }
 
     static PairDefinition createPair(Catalog catalog, Set<Integer> drainingPartitionIds, AddPairRequest request) {
         String symbol = request.symbol() == null ? "" : request.symbol();
@@ -106,6 +143,12 @@ final class CatalogAdditions {
             throw createInvalidRequest(String.valueOf(e.getMessage()));
         }
         return stripped.setScale(Math.max(0, stripped.scale()));
+    }
+
+    private static <T> List<T> appendElement(List<T> elements, T element) {
+        return elements.contains(element)
+                ? elements
+                : Stream.concat(elements.stream(), Stream.of(element)).toList();
     }
 
     private static AdminException createInvalidRequest(String message) {

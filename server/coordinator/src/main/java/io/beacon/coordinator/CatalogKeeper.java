@@ -1,178 +1,155 @@
 package io.beacon.coordinator;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.KeyState;
+import io.beacon.cluster.LegacyCatalog;
 import io.beacon.cluster.Member;
-import io.beacon.cluster.PairDefinition;
-import io.beacon.runtime.CoordinatorStore;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.catalog.CatalogLog;
+import io.beacon.coordinator.catalog.CatalogMerge;
+import io.beacon.coordinator.catalog.KeyRegistry;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The leader's changes to the catalog. Each version is stored before it is distributed. If the nodes have a newer
- * version than the store, the store was restored from an old copy, and their version replaces it.
+ * The leader's changes to the catalog. Each version is committed in the journal before it is distributed. A copy that is
+ * newer than the log comes from release 0.1.0, or shows that the journal was restored; either way it is appended.
  */
 final class CatalogKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogKeeper.class);
-    private static final String KEY = "catalog";
-    /** Every catalog version goes to every node, so one version covers many keys. */
-    private static final int SESSION_ID_BLOCK_SIZE = 1_000;
+    private static final String LEGACY_RECORD_KEY = "catalog";
 
     private final CoordinatorContext context;
     private final ControlState control;
-    private final StoredRecord record;
+    private final CatalogLog log;
+    private final String secretFingerprint;
     private final Runnable distributeCatalog;
-    /** The newest version that was read from the store or passed to it. */
-    private Catalog latest;
+    private final boolean hasLegacyRecord;
 
-    private List<String> conflicts = List.of();
-    /** The sessionIdLimit that this leader last set. Identifiers below any other limit may be in use. */
-    private int ownSessionIdLimit;
-
+    private List<String> problems = List.of();
     private boolean merged;
     private boolean synchronizedOnce;
 
     CatalogKeeper(
             CoordinatorContext context,
             ControlState control,
-            CoordinatorStore store,
-            Map<String, String> records,
+            CatalogLog log,
+            Map<String, String> storeRecords,
+            String secretFingerprint,
             Runnable distributeCatalog) {
         this.context = context;
         this.control = control;
+        this.log = log;
+        this.secretFingerprint = secretFingerprint;
         this.distributeCatalog = distributeCatalog;
-        Catalog stored = StoredRecord.parseRecord(records, KEY, Catalog.class);
-        latest = stored == null ? context.fileCatalog : stored;
-        record = new StoredRecord(store, KEY, this::getLatest);
-        context.adoptCatalog(latest);
+        LegacyCatalog legacy = StoredRecord.parseRecord(storeRecords, LEGACY_RECORD_KEY, LegacyCatalog.class);
+        hasLegacyRecord = legacy != null;
+        if (log.getCatalog().isCommitted()) {
+            context.adoptCatalog(log.getCatalog());
+        } else if (legacy != null) {
+            context.adoptCatalog(legacy.convertToCatalog());
+        }
     }
 
+    /** Returns the newest version that was read from the log or appended to it. */
     Catalog getLatest() {
-        return latest;
+        return log.getCatalog();
     }
 
-    List<String> getConflicts() {
-        return conflicts;
+    /** Returns the conflicts with the cluster file, or what the first version waits for. */
+    List<String> getProblems() {
+        return problems;
     }
 
-    /** Returns whether the store, the nodes and the cluster file have been reconciled in this term. */
+    /** Returns whether the log, the nodes and the cluster file have been reconciled in this term. */
     boolean isSynchronized() {
         return synchronizedOnce;
     }
 
     void synchronizeCatalog() {
-        Catalog known = context.view.getCatalog();
-        boolean recovered = known.version() > latest.version();
-        if ((merged && !recovered) || !haveNodesReported()) {
+        boolean recovering = context.view.getCatalog().version() > getLatest().version();
+        if ((merged && !recovering) || !haveNodesReported() || (recovering && isWaitingForLegacyCopies())) {
             return;
-        }
-        if (recovered) {
-            LOG.warn(
-                    "the nodes' catalog is newer than the store's: nodeVersion={}, storedVersion={}",
-                    known.version(),
-                    latest.version());
-            latest = known;
         }
         merged = true;
-        CatalogMerge merge = CatalogMerge.mergeCatalogs(latest, context.fileCatalog, this::isPartitionInUse);
-        conflicts = merge.conflicts();
-        conflicts.forEach(LOG::error);
-        if (recovered || latest.version() == 0 || !merge.catalog().equals(latest)) {
-            storeCatalog(merge.catalog(), () -> synchronizedOnce = true);
-        } else {
+        Catalog stored = getLatest().isCommitted() ? getLatest() : context.fileCatalog;
+        CatalogMerge merge = CatalogMerge.mergeCatalogs(
+                recovering ? recoverCatalog() : stored, context.fileCatalog, this::isMemberInUse);
+        problems = merge.conflicts();
+        problems.forEach(LOG::error);
+        Catalog next = applySecret(merge.catalog());
+        if (next.equals(getLatest())) {
+            context.view.setCatalog(next);
             distributeCatalog.run();
             synchronizedOnce = true;
+        } else {
+            storeCatalog(next, () -> synchronizedOnce = true);
         }
     }
 
-    void addPair(PairDefinition pair, Runnable onStored) {
-        storeChange(
-                latest.members(),
-                appendElement(latest.pairs(), pair),
-                latest.revokedSessionIds(),
-                latest.disabledAccountIds(),
-                onStored);
+    /** Appends changed as the next version. onStored runs once that is committed and has been sent to the nodes. */
+    void storeCatalog(Catalog changed, Runnable onStored) {
+        // Versions follow the wall clock, so that a restored journal cannot give two catalogs the same version.
+        long minVersion = Math.max(changed.version() + 1, Catalog.MIN_COMMITTED_VERSION);
+        log.appendCatalog(
+                changed.withVersion(Math.max(minVersion, context.clock.getEpochNanos() / 1_000_000)), catalog -> {
+                    context.adoptCatalog(catalog);
+                    distributeCatalog.run();
+                    onStored.run();
+                });
     }
 
-    void addMember(Member member, Runnable onStored) {
-        storeChange(
-                appendElement(latest.members(), member),
-                latest.pairs(),
-                latest.revokedSessionIds(),
-                latest.disabledAccountIds(),
-                onStored);
-    }
-
-    void revokeSession(int sessionId, Runnable onStored) {
-        storeChange(
-                latest.members(),
-                latest.pairs(),
-                appendElement(latest.revokedSessionIds(), sessionId),
-                latest.disabledAccountIds(),
-                onStored);
-    }
-
-    void setAccountDisabled(int accountId, boolean disabled, Runnable onStored) {
-        List<Integer> accountIds = disabled
-                ? appendElement(latest.disabledAccountIds(), accountId)
-                : latest.disabledAccountIds().stream()
-                        .filter(id -> id != accountId)
-                        .toList();
-        storeChange(latest.members(), latest.pairs(), latest.revokedSessionIds(), accountIds, onStored);
-    }
-
-    /** Returns the lowest session identifier that no other leader can have used, also after a restore of the store. */
-    int getMinSessionId() {
-        return latest.sessionIdLimit() == ownSessionIdLimit ? 0 : latest.sessionIdLimit();
-    }
-
-    /** Runs onStored once a stored and distributed catalog has a sessionIdLimit above sessionId. */
-    void reserveSessionId(int sessionId, Runnable onStored) {
-        if (sessionId < context.view.getCatalog().sessionIdLimit()) {
-            onStored.run();
-            return;
+    /** Returns the view's catalog, in which the keys that the log lacks are an unregistered range. */
+    private Catalog recoverCatalog() {
+        Catalog copy = context.view.getCatalog();
+        LOG.warn(
+                "a copy of the catalog is newer than the journal's: copyVersion={}, journalVersion={}",
+                copy.version(),
+                getLatest().version());
+        KeyState keys = copy.keys();
+        if (keys.secretFingerprint().isEmpty() && keys.sessionIdLimit() == 0) {
+            // No limit is recorded. Release 0.1.0 allocated upward from the clock's bound.
+            long limit =
+                    (long) KeyRegistry.computeClockSessionId(context.clock.getEpochNanos()) + KeyRegistry.MAX_KEY_COUNT;
+            keys = keys.withSessionIdLimit((int) Math.min(limit, KeyRegistry.MAX_ID));
         }
-        if (sessionId >= latest.sessionIdLimit()) {
-            ownSessionIdLimit = sessionId + SESSION_ID_BLOCK_SIZE;
-            latest = latest.withSessionIdLimit(ownSessionIdLimit);
+        int firstSessionId =
+                Math.max(log.getKeys().getSessionIdLimit(), getLatest().keys().sessionIdLimit());
+        return copy.withKeys(keys.withUnregisteredRange(firstSessionId));
+    }
+
+    private Catalog applySecret(Catalog catalog) {
+        KeyState keys = catalog.keys();
+        if (keys.secretFingerprint().equals(secretFingerprint)) {
+            return catalog;
         }
-        storeCatalog(latest, onStored);
+        if (!keys.secretFingerprint().isEmpty()) {
+            LOG.warn(
+                    "the cluster secret has changed: retainedKeyCount={}, revokedRanges={}",
+                    log.getKeys().getKeyCount(),
+                    keys.unregisteredRanges());
+        }
+        return catalog.withKeys(keys.withSecret(
+                secretFingerprint,
+                keys.earlierSecretDigests().addDigests(log.getKeys().streamDigests())));
     }
 
-    private void storeCatalog(Catalog catalog, Runnable onStored) {
-        latest = catalog;
-        storeChange(
-                catalog.members(),
-                catalog.pairs(),
-                catalog.revokedSessionIds(),
-                catalog.disabledAccountIds(),
-                onStored);
-    }
-
-    private void storeChange(
-            List<Member> members,
-            List<PairDefinition> pairs,
-            List<Integer> revokedSessionIds,
-            List<Integer> disabledAccountIds,
-            Runnable onStored) {
-        // Versions follow the wall clock, so that a restored store cannot give two catalogs the same version.
-        long version = Math.max(latest.version() + 1, context.clock.getEpochNanos() / 1_000_000);
-        Catalog catalog = new Catalog(
-                version,
-                members,
-                pairs,
-                latest.feedCopyCount(),
-                revokedSessionIds,
-                disabledAccountIds,
-                latest.sessionIdLimit());
-        latest = catalog;
-        record.writeDocument(() -> {
-            context.adoptCatalog(catalog);
-            distributeCatalog.run();
-            onStored.run();
-        });
+    /** Without ZooKeeper's record of release 0.1.0, any gateway or feed may hold the only copy of the newest catalog. */
+    private boolean isWaitingForLegacyCopies() {
+        if (getLatest().isCommitted() || hasLegacyRecord) {
+            return false;
+        }
+        problems = context.view.nodes.stream()
+                .filter(node -> node.member.role() == Role.GATEWAY || node.member.role() == Role.FEED)
+                .filter(node -> node.connection == null
+                        && context.fileCatalog.findMember(node.member.role(), node.member.index()) != null)
+                .map(node ->
+                        "neither the journal nor ZooKeeper has this cluster's catalog, and " + node.member.getName()
+                                + " may hold the newest copy: start it, or remove it from the cluster file")
+                .toList();
+        return !problems.isEmpty();
     }
 
     private boolean haveNodesReported() {
@@ -181,13 +158,9 @@ final class CatalogKeeper {
         return waited && !context.view.isCatalogBehind();
     }
 
-    private boolean isPartitionInUse(Member member) {
-        PartitionView partition = context.view.findPartition(member.index());
-        return control.addedPartitionIds.contains(member.index())
-                || (partition != null && partition.connection != null);
-    }
-
-    private static <T> List<T> appendElement(List<T> elements, T element) {
-        return Stream.concat(elements.stream(), Stream.of(element)).distinct().toList();
+    private boolean isMemberInUse(Member member) {
+        NodeView node = context.view.findNode(member.role().getCode(), member.index());
+        return (member.role() == Role.PARTITION && control.addedPartitionIds.contains(member.index()))
+                || (node != null && node.connection != null);
     }
 }

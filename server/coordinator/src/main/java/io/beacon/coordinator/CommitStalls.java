@@ -21,7 +21,7 @@ final class CommitStalls {
     }
 
     void updateQuorums() {
-        for (int group = context.fileCatalog.getJournalGroupCount() - 1; group >= 0; group--) {
+        for (int group = context.view.getCatalog().getJournalGroupCount() - 1; group >= 0; group--) {
             if (!context.failures.hasJournalQuorum(group)) {
                 quorumMissingNanos.put(group, context.clock.getNanos());
             }

@@ -5,6 +5,7 @@ import io.beacon.cluster.Member;
 import io.beacon.runtime.Environment;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.agrona.collections.LongHashSet;
 
 /** The state that a coordinator keeps whether or not it is the leader. */
@@ -30,8 +31,14 @@ final class CoordinatorContext {
     /** When a leader, which may be this coordinator, was last heard; at first, when this coordinator started. */
     long leaderHeardNanos;
 
+    /** Whether this coordinator is elected, and has not replayed the catalog's log yet. */
+    boolean openingCatalogLog;
+
+    RandomGenerator keyNonceSource;
+
     CoordinatorContext(Environment environment, Catalog fileCatalog, Member member, CoordinatorSettings settings) {
         this.member = member;
+        keyNonceSource = environment.getRandom();
         this.fileCatalog = fileCatalog;
         this.settings = settings;
         clock = new RunClock(environment);

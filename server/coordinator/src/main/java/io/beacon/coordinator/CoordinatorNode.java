@@ -11,9 +11,10 @@ import io.beacon.runtime.CoordinatorStore;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.MetricSink;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,8 +36,9 @@ public final class CoordinatorNode {
     private final AdminService admin;
     private final LeaderIsolation isolation;
     private final ActingLeader actingLeader;
+    private final LeaderElection election;
     private @Nullable CoordinatorClient coordinators;
-    private @Nullable Leader leader;
+    private Consumer<Catalog> catalogListener = catalog -> {};
     private boolean roundScheduled;
 
     public CoordinatorNode(
@@ -49,8 +51,10 @@ public final class CoordinatorNode {
         this.environment = environment;
         this.store = store;
         context = new CoordinatorContext(environment, catalog, member, settings);
-        connections = new NodeConnections(context, () -> leader != null, this::scheduleRound);
-        admin = new AdminService(context, apiKeys, () -> leader);
+        connections = new NodeConnections(context, this::isLeading, this::scheduleRound);
+        election = new LeaderElection(
+                environment, context, store, apiKeys, connections::distributeCatalog, this::runRound);
+        admin = new AdminService(context, election::getLeader);
         isolation = new LeaderIsolation(context);
         actingLeader = new ActingLeader(context, store);
     }
@@ -58,6 +62,17 @@ public final class CoordinatorNode {
     /** Adds the store's failed members to the status. */
     void setStoreProblemSource(Supplier<List<String>> source) {
         context.storeProblemSource = source;
+    }
+
+    /** Replaces the environment's generator, which is predictable. */
+    void setKeyNonceSource(RandomGenerator source) {
+        context.keyNonceSource = source;
+    }
+
+    /** Sets the catalog from this node's disk, and the receiver of each later one. Call it before start. */
+    public void setStoredCatalog(Catalog stored, Consumer<Catalog> listener) {
+        context.adoptCatalog(stored);
+        catalogListener = listener;
     }
 
     public void start() {
@@ -70,23 +85,24 @@ public final class CoordinatorNode {
                     @Override
                     public void onCatalog(Catalog catalog) {
                         context.adoptCatalog(catalog);
+                        catalogListener.accept(catalog);
                     }
 
                     @Override
                     public void onHeartbeat() {
-                        actingLeader.broadcastStatus(Objects.requireNonNull(coordinators), leader != null);
+                        actingLeader.broadcastStatus(Objects.requireNonNull(coordinators), isLeading());
                         context.losses.broadcastAcceptance(coordinators);
                     }
 
                     @Override
                     public void collectMetrics(MetricSink sink) {
-                        CoordinatorMetrics.collectLeadership(leader != null, sink);
-                        if (leader != null) {
+                        CoordinatorMetrics.collectLeadership(isLeading(), sink);
+                        if (isLeading()) {
                             CoordinatorMetrics.collectCluster(context, admin.getStatus(), sink);
                         }
                     }
                 });
-        store.start(new LeadershipEvents());
+        store.start(election);
     }
 
     /** Returns the operations of the admin API, for use on the environment's thread. */
@@ -95,7 +111,7 @@ public final class CoordinatorNode {
     }
 
     private void scheduleRound() {
-        if (leader != null && !roundScheduled) {
+        if (isLeading() && !roundScheduled) {
             roundScheduled = true;
             environment.schedule(EVENT_DELAY_NANOS, () -> {
                 roundScheduled = false;
@@ -108,34 +124,20 @@ public final class CoordinatorNode {
         context.failures.updateTimeouts();
         context.reachability.updatePartitions();
         PartitionLosses.updateLosses(context.view, context.failures);
-        if (isolation.checkIsolation(leader != null)) {
+        if (isolation.checkIsolation(isLeading())) {
             LOG.warn("resigning because no partition is heard: coordinator={}", context.member.getName());
             store.resignLeadership();
             isolation.startTerm();
         }
+        election.checkJournalContact();
+        Leader leader = election.getLeader();
         if (leader != null) {
             leader.reconcileCluster();
         }
-        actingLeader.reconcileOwners(leader != null);
+        actingLeader.reconcileOwners(isLeading());
     }
 
-    private final class LeadershipEvents implements CoordinatorStore.Listener {
-        @Override
-        public void onLeadershipAcquired(Map<String, String> records) {
-            LOG.info("became the leader: coordinator={}", context.member.getName());
-            isolation.startTerm();
-            leader = new Leader(context, store, records, connections::distributeCatalog);
-            runRound();
-        }
-
-        @Override
-        public void onLeadershipLost() {
-            LOG.warn("no longer the leader: coordinator={}", context.member.getName());
-            Leader previous = leader;
-            leader = null;
-            if (previous != null) {
-                previous.requests.failAllRequests();
-            }
-        }
+    private boolean isLeading() {
+        return election.isLeading();
     }
 }

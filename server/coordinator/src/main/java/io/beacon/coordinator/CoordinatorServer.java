@@ -12,7 +12,9 @@ import io.beacon.coordinator.store.ZooKeeperTls;
 import io.beacon.monitoring.NodeMonitor;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.ServerTls;
+import java.security.SecureRandom;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A production coordinator: a {@link CoordinatorNode} with ZooKeeper and the admin API's HTTP server. */
@@ -32,6 +34,8 @@ public final class CoordinatorServer implements AutoCloseable {
             Environment environment,
             Executor environmentThread,
             Catalog catalog,
+            Catalog storedCatalog,
+            Consumer<Catalog> catalogListener,
             Member member,
             byte[] clusterSecret,
             @Nullable ServerTls tls,
@@ -65,6 +69,8 @@ public final class CoordinatorServer implements AutoCloseable {
                 environmentThread);
         ZooKeeperMonitor storeMonitor = new ZooKeeperMonitor(catalog.getMembers(Role.ZOOKEEPER), zooKeeperTls);
         node.setStoreProblemSource(storeMonitor::listProblems);
+        node.setStoredCatalog(storedCatalog, catalogListener);
+        node.setKeyNonceSource(new SecureRandom());
         node.start();
         return new CoordinatorServer(store, storeMonitor, adminServer);
     }

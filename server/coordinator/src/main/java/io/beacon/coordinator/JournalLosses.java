@@ -9,7 +9,7 @@ import io.beacon.protocol.codec.LossAcceptedDecoder;
 import io.beacon.protocol.codec.LossAcceptedEncoder;
 import io.beacon.protocol.codec.LossEvidenceDecoder;
 import io.beacon.runtime.Connection;
-import io.beacon.runtime.CoordinatorStore;
+import io.beacon.runtime.RecordStore;
 import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -117,7 +117,7 @@ final class JournalLosses {
     }
 
     /** Applies the stored acceptance, and returns the operation that stores and applies a new one in this term. */
-    Consumer<Runnable> openAcceptanceRecord(CoordinatorStore store, Map<String, String> records) {
+    Consumer<Runnable> openAcceptanceRecord(RecordStore store, Map<String, String> records) {
         Document stored = StoredRecord.parseRecord(records, KEY, Document.class);
         if (stored != null) {
             applyAcceptance(stored.lastTimestampNanos());

@@ -1,5 +1,7 @@
 package io.beacon.coordinator;
 
+import io.beacon.cluster.ApiKeys;
+import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.runtime.CoordinatorStore;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -10,6 +12,7 @@ final class Leader {
 
     final ControlState control;
     final CatalogKeeper catalogs;
+    final KeyIssuer keys;
     final Placements placements;
     final OwnershipReconciler ownership;
     final MigrationDriver migrations;
@@ -28,14 +31,22 @@ final class Leader {
 
     Leader(
             CoordinatorContext context,
+            CatalogLog log,
             CoordinatorStore store,
             Map<String, String> records,
+            ApiKeys apiKeys,
             Runnable distributeCatalog) {
         this.context = context;
         clock = context.clock;
-        control = new ControlState(store, records);
-        catalogs = new CatalogKeeper(context, control, store, records, distributeCatalog);
-        placements = new Placements(context, store, records);
+        String legacyControl = records.get(ControlState.KEY);
+        if (legacyControl != null && !log.getRecords().containsKey(ControlState.KEY)) {
+            log.writeRecord(ControlState.KEY, legacyControl, () -> {});
+        }
+        control = new ControlState(log, log.getRecords());
+        catalogs = new CatalogKeeper(
+                context, control, log, records, apiKeys.computeClusterFingerprint(), distributeCatalog);
+        keys = new KeyIssuer(context, log, catalogs, apiKeys);
+        placements = new Placements(context, log, log.getRecords(), store, records);
         ownership = new OwnershipReconciler(context, control, placements);
         standbys = new StandbyPlanner(context, control, ownership);
         migrations = new MigrationDriver(context, control, placements, ownership, standbys, store, records);
@@ -43,7 +54,7 @@ final class Leader {
         cancellations = new AccountCancellations(context, control, catalogs);
         revocations = new KeyRevocations(context);
         requests = new PendingRequests(clock);
-        lossAcceptance = context.losses.openAcceptanceRecord(store, records);
+        lossAcceptance = context.losses.openAcceptanceRecord(log, log.getRecords());
     }
 
     void reconcileCluster() {
@@ -62,6 +73,7 @@ final class Leader {
             reserveSpareMemory();
             placements.updatePlacements();
             requests.expireRequests();
+            keys.updateSessionIdLimit();
         }
     }
 

@@ -1,13 +1,13 @@
 package io.beacon.coordinator;
 
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.Json;
+import io.beacon.cluster.CatalogFrames;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.CatalogFragmentDecoder;
 import io.beacon.protocol.codec.CatalogUpdateDecoder;
-import io.beacon.protocol.codec.CatalogUpdateEncoder;
 import io.beacon.protocol.codec.CommittedEntryDecoder;
 import io.beacon.protocol.codec.EntryAppliedDecoder;
 import io.beacon.protocol.codec.GatewayTrafficDecoder;
@@ -46,12 +46,11 @@ final class NodeConnections {
     private final PartitionLoadDecoder load = new PartitionLoadDecoder();
     private final MigrationStatusDecoder migrationStatus = new MigrationStatusDecoder();
     private final GatewayTrafficDecoder traffic = new GatewayTrafficDecoder();
-    private final MessageBuffer catalogMessage = new MessageBuffer();
+    private final CatalogDistributor distributor;
     private final MessageBuffer pingMessage = new MessageBuffer();
     /** Each member's open connections. A gateway has one per shard. */
     private final Map<NodeView, List<Handler>> handlersByMember = new LinkedHashMap<>();
 
-    private @Nullable Catalog encodedCatalog;
     private long acceptedCount;
     private long catalogRequestNanos = RunClock.NEVER;
 
@@ -59,6 +58,7 @@ final class NodeConnections {
     NodeConnections(CoordinatorContext context, BooleanSupplier leading, Runnable onChange) {
         this.context = context;
         this.leading = leading;
+        distributor = new CatalogDistributor(context.view);
         this.onChange = onChange;
         pingMessage.beginMessage(new PingEncoder());
     }
@@ -72,17 +72,9 @@ final class NodeConnections {
         handlersByMember.values().forEach(handlers -> handlers.forEach(Handler::sendCatalogIfNewer));
     }
 
-    private void sendCatalog(Connection connection) {
-        Catalog catalog = context.view.getCatalog();
-        if (encodedCatalog == null || encodedCatalog.version() != catalog.version()) {
-            encodedCatalog = catalog;
-            catalogMessage.beginMessage(new CatalogUpdateEncoder()).json(Json.formatJson(catalog));
-        }
-        connection.send(catalogMessage.getBuffer(), catalogMessage.getLength());
-    }
-
     private final class Handler implements ConnectionHandler {
         private final long connectionNumber;
+        private final CatalogFrames.Receiver catalogReceiver = new CatalogFrames.Receiver();
         private @Nullable NodeView node;
         private @Nullable Connection openConnection;
         private long incarnation;
@@ -125,10 +117,12 @@ final class NodeConnections {
                 }
                 case GatewayTrafficDecoder.TEMPLATE_ID ->
                     context.traffic.applyReport(Messages.wrapMessage(traffic, buffer, offset));
-                case CatalogUpdateDecoder.TEMPLATE_ID -> {
-                    String json = Messages.wrapMessage(new CatalogUpdateDecoder(), buffer, offset)
-                            .json();
-                    context.adoptCatalog(Json.parseJson(json, Catalog.class));
+                case CatalogFragmentDecoder.TEMPLATE_ID, CatalogUpdateDecoder.TEMPLATE_ID -> {
+                    Catalog received =
+                            catalogReceiver.decodeFrame(connection, context.view.getCatalog(), buffer, offset);
+                    if (received != null) {
+                        context.adoptCatalog(received);
+                    }
                 }
                 case UnreachablePartitionsDecoder.TEMPLATE_ID -> {
                     if (node != null) {
@@ -166,10 +160,13 @@ final class NodeConnections {
         }
 
         void sendCatalogIfNewer() {
-            long version = context.view.getCatalog().version();
-            if (openConnection != null && Math.max(catalogVersion, sentCatalogVersion) < version) {
-                sentCatalogVersion = version;
-                sendCatalog(openConnection);
+            Catalog catalog = context.view.getCatalog();
+            long nodeVersion = Math.max(catalogVersion, sentCatalogVersion);
+            if (openConnection != null
+                    && catalog.isCommitted()
+                    && nodeVersion < catalog.version()
+                    && distributor.trySendCatalog(openConnection, nodeVersion)) {
+                sentCatalogVersion = catalog.version();
             }
         }
 
@@ -191,9 +188,13 @@ final class NodeConnections {
             degradedReason = notReadyReason != null || detail.isEmpty() ? null : detail;
             if (catalogVersion > context.view.getCatalog().version()
                     && context.clock.hasElapsed(catalogRequestNanos, CATALOG_REQUEST_INTERVAL_MILLIS)) {
-                // A node answers an older catalog with its own.
+                // A node answers an empty catalog with its own.
                 catalogRequestNanos = context.clock.getNanos();
-                sendCatalog(connection);
+                new CatalogFrames(Catalog.EMPTY).sendTo(connection);
+            }
+            // Followers serve a restarted node too, so that it learns of revoked keys while there is no leader.
+            if (catalogVersion < Catalog.MIN_COMMITTED_VERSION || leading.getAsBoolean()) {
+                sendCatalogIfNewer();
             }
             NodeView sender = context.view.findNode(message.role(), message.memberIndex());
             if (sender == null) {
@@ -213,10 +214,7 @@ final class NodeConnections {
                 node = sender;
                 getHandlers(sender).add(this);
             }
-            // Followers serve a restarted node too, so that it learns of revoked keys while there is no leader.
-            if (catalogVersion == 0 || leading.getAsBoolean()) {
-                sendCatalogIfNewer();
-            }
+
             if (sender instanceof PartitionView && context.clock.hasElapsed(pingNanos, PING_INTERVAL_MILLIS)) {
                 if (pingOutstanding) {
                     // A partition that sends but does not receive gets no commands either, so it counts as silent.

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Admin requests that wait for the store or for a partition. Each ends by its timeout or with the leader's term. */
+/** Admin requests that wait for the journal or for a partition. Each ends by its timeout or with the leader's term. */
 final class PendingRequests {
     static final long TIMEOUT_MILLIS = 10_000;
 
@@ -23,7 +23,8 @@ final class PendingRequests {
 
     /** description says what the request waits for. Call it before changing any state, because it may throw. */
     <T> CompletableFuture<T> addRequest(String description) {
-        if (requests.size() >= MAX_REQUEST_COUNT) {
+        if (requests.size() >= MAX_REQUEST_COUNT
+                && !requests.removeIf(request -> request.result().isDone())) {
             throw new AdminException(Kind.UNAVAILABLE, "too many pending requests: requestCount=" + requests.size());
         }
         CompletableFuture<T> result = new CompletableFuture<>();

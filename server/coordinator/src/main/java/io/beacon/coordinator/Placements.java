@@ -2,15 +2,17 @@ package io.beacon.coordinator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.beacon.runtime.CoordinatorStore;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.runtime.RecordStore;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** What the leader stores about each pair: its last known owner, its surge, and the operators' moves. */
+/** What the leader stores about each pair: its last known owner, its surge, and, in the journal, the operators' moves. */
 final class Placements {
     private static final String KEY = "placement";
+    private static final String MOVES_KEY = "operator-moves";
     private static final int NONE = -1;
 
     /**
@@ -33,6 +35,10 @@ final class Placements {
             int pinnedPartitionId,
             boolean releaseWhenCool) {
 
+        OperatorMove getOperatorMove() {
+            return new OperatorMove(operatorHomeId, pinnedPartitionId, releaseWhenCool);
+        }
+
         Placement withOperatorMove(int homeId, int pinnedId, boolean release) {
             return new Placement(
                     pairId,
@@ -47,35 +53,61 @@ final class Placements {
         }
     }
 
+    private record OperatorMove(int homePartitionId, int pinnedPartitionId, boolean releaseWhenCool) {}
+
     private record Document(List<Placement> pairs) {}
+
+    private record MovesDocument(Map<Integer, OperatorMove> movesByPairId) {}
+
+    private static final OperatorMove NO_MOVE = new OperatorMove(NONE, NONE, false);
 
     private final CoordinatorContext context;
     private final StoredRecord record;
+    private final StoredRecord movesRecord;
     private final Map<Integer, Placement> placements = new TreeMap<>();
 
-    Placements(CoordinatorContext context, CoordinatorStore store, Map<String, String> records) {
+    Placements(
+            CoordinatorContext context,
+            RecordStore log,
+            Map<String, String> logRecords,
+            RecordStore store,
+            Map<String, String> records) {
         this.context = context;
         record = new StoredRecord(store, KEY, () -> new Document(List.copyOf(placements.values())));
         Document stored = StoredRecord.parseRecord(records, KEY, Document.class);
         if (stored != null) {
             stored.pairs().forEach(this::restorePlacement);
         }
+        movesRecord = new StoredRecord(log, MOVES_KEY, this::collectMoves);
+        MovesDocument moves = StoredRecord.parseRecord(logRecords, MOVES_KEY, MovesDocument.class);
+        if (moves != null) {
+            for (PairDefinition pair : context.view.getCatalog().pairs()) {
+                OperatorMove move = moves.movesByPairId().getOrDefault(pair.pairId(), NO_MOVE);
+                placements.put(
+                        pair.pairId(),
+                        getPlacement(pair.pairId())
+                                .withOperatorMove(
+                                        move.homePartitionId(), move.pinnedPartitionId(), move.releaseWhenCool()));
+            }
+        } else if (!collectMoves().movesByPairId().isEmpty()) {
+            movesRecord.writeDocument(); // Release 0.1.0 kept them only in the store.
+        }
     }
 
     int getHomePartitionId(PairView pair) {
-        int operatorHomeId = getPlacement(pair).operatorHomeId();
+        int operatorHomeId = getPlacement(pair.getId()).operatorHomeId();
         return operatorHomeId == NONE ? pair.definition.homePartitionId() : operatorHomeId;
     }
 
     boolean isPinned(PairCopy owner) {
-        return getPlacement(owner.pair).pinnedPartitionId() == owner.partition.getId();
+        return getPlacement(owner.pair.getId()).pinnedPartitionId() == owner.partition.getId();
     }
 
     void recordOperatorMove(PairView pair, @Nullable PartitionView target) {
         if (target == null) {
             return;
         }
-        Placement previous = getPlacement(pair);
+        Placement previous = getPlacement(pair.getId());
         boolean hot = pair.surge.getState().isHot();
         putPlacement(
                 hot || target.member.spare()
@@ -91,7 +123,7 @@ final class Placements {
             if (owner == null) {
                 continue;
             }
-            Placement previous = getPlacement(pair);
+            Placement previous = getPlacement(pair.getId());
             boolean hot = pair.surge.getState().isHot();
             boolean pinned = previous.pinnedPartitionId() != NONE
                     && !(previous.releaseWhenCool() && pair.surge.getCoolNanos() >= coolDownNanos);
@@ -119,14 +151,25 @@ final class Placements {
         }
     }
 
-    private Placement getPlacement(PairView pair) {
-        return placements.computeIfAbsent(
-                pair.getId(), id -> new Placement(id, NONE, 0, false, 0, 0, NONE, NONE, false));
+    private MovesDocument collectMoves() {
+        Map<Integer, OperatorMove> moves = new TreeMap<>();
+        placements.forEach((pairId, placement) -> moves.put(pairId, placement.getOperatorMove()));
+        moves.values().removeIf(NO_MOVE::equals);
+        return new MovesDocument(moves);
+    }
+
+    private Placement getPlacement(int pairId) {
+        return placements.computeIfAbsent(pairId, id -> new Placement(id, NONE, 0, false, 0, 0, NONE, NONE, false));
     }
 
     private void putPlacement(Placement placement) {
-        if (!placement.equals(placements.put(placement.pairId(), placement))) {
+        Placement previous = getPlacement(placement.pairId());
+        placements.put(placement.pairId(), placement);
+        if (!placement.equals(previous)) {
             record.writeDocument();
+        }
+        if (!placement.getOperatorMove().equals(previous.getOperatorMove())) {
+            movesRecord.writeDocument();
         }
     }
 }

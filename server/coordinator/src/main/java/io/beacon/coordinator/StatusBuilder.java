@@ -81,11 +81,15 @@ final class StatusBuilder {
 
     private List<String> listProblems(List<NodeStatus> nodes, List<PairStatus> pairs) {
         List<String> problems = new ArrayList<>();
-        if (leader == null) {
+        if (context.openingCatalogLog) {
+            problems.add(
+                    context.member.getName()
+                            + " is elected and is reading the catalog, which needs 2 replicas of journal group 0; until then no pair is moved");
+        } else if (leader == null) {
             problems.add(context.member.getName() + " is not the leader: an election is in progress, ZooKeeper has no"
                     + " quorum, or the leader is unreachable; without a leader no pair is moved");
         } else {
-            problems.addAll(leader.catalogs.getConflicts());
+            problems.addAll(leader.catalogs.getProblems());
             if (!leader.catalogs.isSynchronized()) {
                 problems.add("the leader has not stored the catalog yet");
             }

@@ -1,7 +1,7 @@
 package io.beacon.coordinator;
 
 import io.beacon.cluster.Json;
-import io.beacon.runtime.CoordinatorStore;
+import io.beacon.runtime.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
 final class StoredRecord {
     private static final String HEADER = "beacon-coordinator 1\n";
 
-    private final CoordinatorStore store;
+    private final RecordStore store;
     private final String key;
     private final Supplier<?> document;
     private List<Runnable> pendingCallbacks = new ArrayList<>();
     private boolean dirty;
     private boolean writing;
 
-    StoredRecord(CoordinatorStore store, String key, Supplier<?> document) {
+    StoredRecord(RecordStore store, String key, Supplier<?> document) {
         this.store = store;
         this.key = key;
         this.document = document;

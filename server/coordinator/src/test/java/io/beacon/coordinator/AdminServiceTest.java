@@ -13,11 +13,14 @@ import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
+import io.beacon.coordinator.catalog.CatalogLog;
+import io.beacon.journal.JournalClient;
 import io.beacon.protocol.codec.TradingStatus;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -37,10 +40,12 @@ class AdminServiceTest {
     }
 
     @Test
-    void shouldRecoverTheCatalogFromTheNodesAfterTheStoreIsRestored() {
+    void shouldKeepTheCatalogAfterTheStoreIsRestored() {
         Map<String, String> oldRecords = cluster.ensemble.copyRecords();
         cluster.completeRequest(admin -> admin.addPair(createPairRequest("SOL-USD", "1")));
-        cluster.completeRequest(admin -> admin.revokeKey(77));
+        int sessionId =
+                cluster.completeRequest(admin -> admin.createKey(7, false)).sessionId();
+        cluster.completeRequest(admin -> admin.revokeKey(sessionId));
         cluster.completeRequest(admin -> admin.setTradingStatus(1, TradingStatus.HALTED));
         cluster.waitUntilReady();
         cluster.takeoverOrders.clear();
@@ -52,8 +57,8 @@ class AdminServiceTest {
         cluster.runMillis(3_000);
 
         assertThat(cluster.gatewayShards.get(0).getCatalog().revokedSessionIds())
-                .containsExactly(77);
-        assertThat(cluster.ensemble.copyRecords().get("catalog")).contains("SOL-USD");
+                .containsExactly(sessionId);
+        assertThat(cluster.getStatus().findPair(10).symbol()).isEqualTo("SOL-USD");
         assertThat(cluster.getStatus().findPair(1).tradingStatus()).isEqualTo("HALTED");
         assertThat(cluster.takeoverOrders).isEmpty();
     }
@@ -93,10 +98,10 @@ class AdminServiceTest {
 
     @Test
     void shouldStopOnARecordOfAnUnknownFormat() {
-        cluster.ensemble.restoreRecords(Map.of("control", "beacon-coordinator 2\n{}"));
+        cluster.ensemble.restoreRecords(Map.of("placement", "beacon-coordinator 2\n{}"));
 
         assertThatThrownBy(() -> cluster.runMillis(1_000))
-                .hasMessageContaining("key=control")
+                .hasMessageContaining("key=placement")
                 .hasMessageContaining("actualHeader=beacon-coordinator 2");
     }
 
@@ -142,7 +147,7 @@ class AdminServiceTest {
             assertThat(cluster.getLog(pairId).cancelledAccountIds).containsOnly(42);
         }
         assertThat(cluster.getLog(0).cancelledAccountIds).isEmpty();
-        assertThat(cluster.ensemble.copyRecords().get("control")).contains("\"cancelling_account_ids\":[]");
+        assertThat(readLogRecords().get("control")).contains("\"cancelling_account_ids\":[]");
     }
 
     @Test
@@ -172,7 +177,7 @@ class AdminServiceTest {
         cluster.runMillis(3_000);
 
         assertThat(cluster.getLog(9).cancelledAccountIds).hasSize(4);
-        assertThat(cluster.ensemble.copyRecords().get("control")).contains("\"cancelling_account_ids\":[]");
+        assertThat(readLogRecords().get("control")).contains("\"cancelling_account_ids\":[]");
     }
 
     @Test
@@ -223,6 +228,16 @@ class AdminServiceTest {
         assertThatExceptionOfType(AdminException.class)
                 .isThrownBy(() -> cluster.callAdmin(admin -> admin.migratePair(1, null)))
                 .withMessageContaining("journal group 0 has fewer than 2 ready replicas");
+    }
+
+    private Map<String, String> readLogRecords() {
+        CompletableFuture<CatalogLog> log = new CompletableFuture<>();
+        cluster.world.startProcess("reader", environment -> {
+            var unused = new CatalogLog(
+                    environment, new JournalClient(environment, cluster.fileCatalog, 0), 9, log::complete, () -> {});
+        });
+        cluster.waitUntil("the replay of the log", log::isDone);
+        return log.join().getRecords();
     }
 
     private void assertRefusal(Kind kind, Function<AdminService, ?> operation) {

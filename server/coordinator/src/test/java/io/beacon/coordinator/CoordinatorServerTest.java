@@ -14,6 +14,8 @@ import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminTokens;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.store.EmbeddedZooKeeper;
+import io.beacon.journal.JournalNode;
+import io.beacon.journal.JournalSettings;
 import io.beacon.monitoring.NodeMonitor;
 import io.beacon.monitoring.ReadAccess;
 import io.beacon.runtime.FreePorts;
@@ -156,6 +158,13 @@ class CoordinatorServerTest {
                     member.getName(),
                     EmbeddedZooKeeper.start(catalog, member, directory.resolve(member.getName()), SECRET, null));
         }
+        for (Member member : catalog.getMembers(Role.JOURNAL)) {
+            NettyEnvironment environment =
+                    NettyEnvironment.start(member.getName(), directory.resolve(member.getName()));
+            environment.execute(
+                    () -> new JournalNode(environment, catalog, member, JournalSettings.createSmall()).start());
+            running.put(member.getName(), environment);
+        }
         for (Member member : catalog.getMembers(Role.COORDINATOR)) {
             NettyEnvironment environment = NettyEnvironment.start(member.getName());
             CoordinatorServer server = environment
@@ -163,6 +172,8 @@ class CoordinatorServerTest {
                             environment,
                             environment::execute,
                             catalog,
+                            catalog,
+                            received -> {},
                             member,
                             SECRET,
                             null,

@@ -12,6 +12,8 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.journal.JournalNode;
+import io.beacon.journal.JournalSettings;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.simulatedruntime.InMemoryEnsemble;
@@ -105,6 +107,8 @@ final class ScriptedCluster {
                     node.start();
                 }
                 case PARTITION -> partitions.put(member.index(), new ScriptedPartition(this, environment, member));
+                case JOURNAL ->
+                    new JournalNode(environment, fileCatalog, member, JournalSettings.createSmall()).start();
                 case GATEWAY -> {
                     gatewayShards.clear();
                     for (int shard = 0; shard < 2; shard++) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
@@ -164,7 +165,9 @@ final class SimulatedVenue implements AutoCloseable {
             case COORDINATOR -> {
                 coordinator = new CoordinatorNode(
                         environment,
-                        catalog,
+                        // The traders derive their keys from the secret, so the registry does not list them.
+                        catalog.withKeys(
+                                KeyState.EMPTY.withSessionIdLimit(1_000).withUnregisteredRange(1)),
                         member,
                         apiKeys,
                         ensemble.connect(environment),

@@ -20,7 +20,9 @@ final class CoordinatorRole implements NodeRole {
                 environment -> CoordinatorServer.start(
                         environment,
                         environment::execute,
+                        context.getFileCatalog(),
                         context.getCatalog(),
+                        context.getLiveCatalog().createWriter(environment),
                         context.getMember(),
                         context.readSecret(),
                         context.getSecurity().serverTls(),

@@ -1,14 +1,11 @@
 package io.beacon.node;
 
-import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Role;
 import io.beacon.feed.FeedNode;
 import io.beacon.feed.FeedSettings;
 import io.beacon.websocket.MarketDataServer;
 import io.beacon.websocket.MarketDataSettings;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 
 /** Runs a feed on one event loop, and its public market data on another. */
 final class FeedRole implements NodeRole {
@@ -22,17 +19,18 @@ final class FeedRole implements NodeRole {
 
     @Override
     public void start(NodeContext context) {
-        AtomicReference<Catalog> newestCatalog = new AtomicReference<>(context.getCatalog());
+        CatalogDownload.runWithCatalog(context, () -> startThreads(context));
+    }
+
+    private void startThreads(NodeContext context) {
+
         context.startRestartingEnvironment("market-data", environment -> new MarketDataServer(
-                        environment,
-                        () -> Objects.requireNonNull(newestCatalog.get()),
-                        context.getMember(),
-                        marketDataSettings)
+                        environment, context::getCatalog, context.getMember(), marketDataSettings)
                 .start());
         context.startEnvironment("feed", environment -> {
             FeedNode node = new FeedNode(
                     environment, context.getCatalog(), context.getMember(), context.createApiKeys(), settings);
-            node.setCatalogListener(StoredCatalog.createWriter(environment).andThen(newestCatalog::set));
+            node.setCatalogListener(context.getLiveCatalog().createWriter(environment));
             node.start();
         });
     }

@@ -1,7 +1,6 @@
 package io.beacon.node;
 
 import io.beacon.cluster.AccessLists;
-import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Role;
 import io.beacon.fix.FixGateway;
@@ -31,6 +30,10 @@ final class GatewayRole implements NodeRole {
 
     @Override
     public void start(NodeContext context) {
+        CatalogDownload.runWithCatalog(context, () -> startThreads(context));
+    }
+
+    private void startThreads(NodeContext context) {
         long incarnation = new SecureRandom().nextLong(1, Long.MAX_VALUE);
         startFixThreads(context, incarnation);
         int shardCount = GatewayShards.chooseShardCount(file, context.getMember(), Machine.detectMachine());
@@ -51,7 +54,7 @@ final class GatewayRole implements NodeRole {
                     shardIndex,
                     incarnation);
             if (shardIndex == 0) {
-                node.setCatalogListener(StoredCatalog.createWriter(environment));
+                node.setCatalogListener(context.getLiveCatalog().createWriter(environment));
             }
             node.start();
             new WebSocketAdapter(environment, node, webSocketSettings)
@@ -64,7 +67,7 @@ final class GatewayRole implements NodeRole {
         FixGateway.Context fixContext = new FixGateway.Context(
                 context.getMember(),
                 incarnation,
-                () -> getNewestCatalog(context),
+                context::getCatalog,
                 this::findAccessLists,
                 context.createApiKeys(),
                 settings,
@@ -80,10 +83,5 @@ final class GatewayRole implements NodeRole {
     private @Nullable AccessLists findAccessLists() {
         GatewayNode shard = anyShard.get();
         return shard == null ? null : shard.findConfirmedAccessLists();
-    }
-
-    private Catalog getNewestCatalog(NodeContext context) {
-        GatewayNode shard = anyShard.get();
-        return shard == null ? context.getCatalog() : shard.getCatalog();
     }
 }

@@ -46,7 +46,7 @@ public final class NodeContext {
     private final FileDisk disk;
     private final NodeHooks hooks;
     private final NetworkSecurity security;
-    private final Catalog catalog;
+    private final LiveCatalog liveCatalog;
     private final CompletableFuture<String> failureMessage = new CompletableFuture<>();
 
     private NodeContext(ClusterFile file, Member member, FileDisk disk, NodeHooks hooks) throws IOException {
@@ -55,7 +55,7 @@ public final class NodeContext {
         this.disk = disk;
         this.hooks = hooks;
         security = file.createNodeSecurity(member);
-        catalog = StoredCatalog.readCatalog(getDataDirectory(), file.getCatalog());
+        liveCatalog = new LiveCatalog(getDataDirectory(), file.getCatalog());
     }
 
     /** Locks the member's data directory for the life of this process. */
@@ -64,7 +64,7 @@ public final class NodeContext {
         FileDisk disk = FileDisk.open(directory);
         try {
             PidFile.writeFile(directory);
-            DataLayout.verifyAndRecord(directory, disk, file.getCatalog(), member);
+            DataLayout.verifyAndRecord(directory, disk, member);
         } catch (IOException e) {
             throw new IOException("cannot use the data directory: directory=" + directory + ", cause=" + e, e);
         }
@@ -104,9 +104,17 @@ public final class NodeContext {
         return new IllegalStateException(failureMessage.join());
     }
 
-    /** Returns the cluster file's catalog, combined with the one that the member has stored, if any. */
+    /** Returns the newest catalog of this process. Any thread may call it. */
     Catalog getCatalog() {
-        return catalog;
+        return liveCatalog.getCatalog();
+    }
+
+    LiveCatalog getLiveCatalog() {
+        return liveCatalog;
+    }
+
+    Catalog getFileCatalog() {
+        return file.getCatalog();
     }
 
     NetworkSecurity getSecurity() {
@@ -139,7 +147,7 @@ public final class NodeContext {
     }
 
     ApiKeys createApiKeys() {
-        return new ApiKeys(readSecret());
+        return new ApiKeys(readSecret(), () -> getCatalog().keys());
     }
 
     /** Starts a supervised event loop on the member's disk, and runs main on it. */

@@ -7,6 +7,7 @@ import io.beacon.partition.PartitionNode;
 import io.beacon.partition.PartitionSettings;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 
 /** Warms the process up, then runs the partition on one event loop. */
 final class PartitionRole implements NodeRole {
@@ -30,7 +31,8 @@ final class PartitionRole implements NodeRole {
         context.startEnvironment("partition", environment -> {
             new PartitionNode(
                             environment,
-                            context.getCatalog(),
+                            // Only a committed catalog defines pairs.
+                            context.getFileCatalog().withPairs(List.of()),
                             context.getMember(),
                             settings,
                             context.getMigrationObserver())

@@ -10,7 +10,7 @@ final class ZooKeeperRole implements NodeRole {
     public void start(NodeContext context) throws IOException {
         ZooKeeperTls tls = context.createZooKeeperTls();
         EmbeddedZooKeeper server = EmbeddedZooKeeper.start(
-                context.getCatalog(),
+                context.getFileCatalog(),
                 context.getMember(),
                 context.getDataDirectory().resolve("zookeeper"),
                 context.readSecret(),

@@ -1,48 +1,62 @@
 package io.beacon.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.PairDefinition;
 import io.beacon.runtime.FileDisk;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataLayoutTest {
     @TempDir
     Path directory;
 
     @Test
-    void shouldAcceptAndRecordAddedPairs() throws IOException {
-        verifyLayout("journal-0", "pairs: 2");
-        verifyLayout("journal-0", "{pairs: 3, partitions: 5}");
+    void shouldRejectDirectoryOfAnotherMember() throws IOException {
+        verifyLayout("journal-0");
+        verifyLayout("journal-0");
         assertThatIllegalStateException()
-                .isThrownBy(() -> verifyLayout("journal-0", "pairs: 2"))
-                .withMessageContainingAll("pair_id=3", "no such pair");
+                .isThrownBy(() -> verifyLayout("journal-1"))
+                .withMessageContaining("member=journal-1");
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            journal-1 | pairs: 2                                    | member=journal-1
-            journal-0 | {pairs: 2, journals: 6}                     | journal_group=1
-            journal-0 | pairs: [{symbol: PAIR-2}, {symbol: PAIR-1}] | pair_id=1 symbol=PAIR-2
-            journal-0 | pairs: [{count: 2, tick_size: 0.1}]         | tick_size=0.1
-            """)
-    void shouldRejectChangeThatReinterpretsStoredData(String memberName, String yaml, String expectedMessage)
-            throws IOException {
-        verifyLayout("journal-0", "pairs: 2");
-        assertThatIllegalStateException()
-                .isThrownBy(() -> verifyLayout(memberName, yaml))
-                .withMessageContaining(expectedMessage);
+    @ValueSource(
+            strings = {
+                "pairs: 1",
+                "{pairs: 2, journals: 6}",
+                "pairs: [{symbol: PAIR-2}, {symbol: PAIR-1}]",
+                "pairs: [{count: 2, tick_size: 0.1}]"
+            })
+    void shouldPreferRecordedPairsToTheClusterFile(String yaml) throws IOException {
+        Files.writeString(directory.resolve(".layout"), """
+                member=journal-0
+                pair_id=1 symbol=PAIR-1 journal_group=0 tick_size=0.01 lot_size=0.00000001
+                pair_id=2 symbol=PAIR-2 journal_group=0 tick_size=0.01 lot_size=0.00000001
+                """);
+        Catalog catalog = DataLayout.applyRecordedPairs(
+                directory, ClusterFile.createTemporary(yaml, directory).getCatalog());
+        assertThat(catalog.getTradingPairs())
+                .map(pair -> pair.withPlacement(pair.pairId(), 0))
+                .containsExactly(
+                        PairDefinition.createDefault(1, "PAIR-1", 0, 0),
+                        PairDefinition.createDefault(2, "PAIR-2", 0, 0));
     }
 
-    private void verifyLayout(String memberName, String yaml) throws IOException {
-        ClusterFile file = ClusterFile.createTemporary(yaml, directory);
+    private void verifyLayout(String memberName) throws IOException {
         try (FileDisk disk = FileDisk.open(directory)) {
-            DataLayout.verifyAndRecord(directory, disk, file.getCatalog(), file.getMember(memberName));
+            DataLayout.verifyAndRecord(
+                    directory,
+                    disk,
+                    ClusterFile.createTemporary("pairs: 2", directory).getMember(memberName));
         }
     }
 }

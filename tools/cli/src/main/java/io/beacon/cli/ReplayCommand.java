@@ -1,9 +1,11 @@
 package io.beacon.cli;
 
 import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.coordinator.admin.AdminClient;
+import io.beacon.coordinator.admin.AdminException;
 import io.beacon.feed.ReplayCheck;
 import io.beacon.feed.ReplayResult;
 import io.beacon.runtime.NettyEnvironment;
@@ -22,7 +24,7 @@ import picocli.CommandLine.Parameters;
         description = "Rebuild a pair from the first entry of its journal, and compare every outcome with the"
                 + " published one. Exits with 1 if one differs or is unavailable.")
 final class ReplayCommand implements Callable<Integer> {
-    /** The command signs its own privileged key with the cluster secret, so it needs no coordinator. */
+    /** The command signs its own privileged key with the cluster secret. */
     private static final ApiKeys.Identity REPLAY_IDENTITY = new ApiKeys.Identity(999_999_999, 999_999_999, true);
 
     @Parameters(paramLabel = "PAIR", description = "The pair's symbol or identifier.")
@@ -47,39 +49,40 @@ final class ReplayCommand implements Callable<Integer> {
                     "--timeout-seconds must be at least 1: timeoutSeconds=" + timeoutSeconds);
         }
         ClusterFile file = cluster.readFile();
-        PairDefinition pair = findPair(file);
+        Catalog catalog = readCatalog(file);
+        PairDefinition pair = catalog.pairs().stream()
+                .filter(candidate -> isNamed(candidate.pairId(), candidate.symbol()))
+                .findAny()
+                .orElseThrow(() -> new IllegalArgumentException("the cluster has no pair " + pairName));
         String apiKey = new ApiKeys(file.readSecret()).createKey(REPLAY_IDENTITY);
-        ReplayResult result = runCheck(file, pair, apiKey);
+        ReplayResult result = runCheck(file, catalog, pair, apiKey);
         json.printResult(result, value -> formatResult(pair, value));
         return result.failure() == null ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
-    /** A pair that was added to the running cluster is not in the file; the coordinator knows its journal group. */
-    private PairDefinition findPair(ClusterFile file) {
-        for (PairDefinition pair : file.getCatalog().pairs()) {
-            if (isNamed(pair.pairId(), pair.symbol())) {
-                return pair;
+    /** The cluster file may give a symbol another pair's identifier, so only a numeric pairName works without a leader. */
+    private Catalog readCatalog(ClusterFile file) {
+        try {
+            return new AdminClient(file).getCatalog().withMembersOf(file.getCatalog());
+        } catch (AdminException e) {
+            if (pairName.matches("\\d+")) {
+                return file.getCatalog();
             }
+            throw new IllegalStateException(
+                    "cannot resolve symbol=" + pairName + "; pass the pair's identifier instead: " + e.getMessage(), e);
         }
-        return new AdminClient(file)
-                .getStatus().pairs().stream()
-                        .filter(pair -> isNamed(pair.pairId(), pair.symbol()))
-                        .map(pair -> PairDefinition.createDefault(pair.pairId(), pair.symbol(), pair.journalGroup(), 0))
-                        .findAny()
-                        .orElseThrow(() -> new IllegalArgumentException("the cluster has no pair " + pairName));
     }
 
     private boolean isNamed(int pairId, String symbol) {
         return pairName.equals(symbol) || pairName.equals(Integer.toString(pairId));
     }
 
-    private ReplayResult runCheck(ClusterFile file, PairDefinition pair, String apiKey) {
+    private ReplayResult runCheck(ClusterFile file, Catalog catalog, PairDefinition pair, String apiKey) {
         CompletableFuture<ReplayResult> result = new CompletableFuture<>();
         try (NettyEnvironment environment = NettyEnvironment.start("replay")) {
             environment.setSecurity(file.createClientSecurity());
-            environment.execute(() -> new ReplayCheck(
-                            environment, file.getCatalog(), pair, apiKey, timeoutSeconds, result::complete)
-                    .start());
+            environment.execute(() ->
+                    new ReplayCheck(environment, catalog, pair, apiKey, timeoutSeconds, result::complete).start());
             // The environment terminates first only with an exception, which join throws.
             CompletableFuture.anyOf(result, environment.getTermination()).join();
             return result.join();

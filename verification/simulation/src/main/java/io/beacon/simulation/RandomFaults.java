@@ -28,10 +28,12 @@ final class RandomFaults {
     private final StorageFaults storage;
     private final Choices choices;
     private final RandomTargets targets;
+    private final CatalogChanges catalogChanges;
     private Map<String, String> oldRecords = Map.of();
 
     RandomFaults(Simulation simulation, RandomTargets targets) {
         this.targets = targets;
+        catalogChanges = simulation.catalogChanges;
         cluster = simulation.cluster;
         world = simulation.world;
         network = world.getNetwork();
@@ -80,6 +82,7 @@ final class RandomFaults {
                 new Action("partition cut off from the gateways", this::cutPartitionFromGateways),
                 new Action("store unavailable", this::interruptStore),
                 new Action("store restored from an old copy", () -> cluster.ensemble.restoreRecords(oldRecords)),
+                new Action("store lost in a full restart", catalogChanges::eraseStoreAndRestartNodes),
                 new Action("leader session expired", cluster.ensemble::expireLeaderSession),
                 new Action("network partitioned", this::partitionNetwork),
                 new Action("connections reset with late delivery", this::resetConnections),

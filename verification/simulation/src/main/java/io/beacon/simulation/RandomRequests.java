@@ -20,10 +20,12 @@ final class RandomRequests {
     private final FaultInjector injector;
     private final Choices choices;
     private final RandomTargets targets;
+    private final CatalogChanges catalogChanges;
     private final RevokedKeys revokedKeys;
 
     RandomRequests(Simulation simulation, RandomTargets targets) {
         this.targets = targets;
+        catalogChanges = simulation.catalogChanges;
         cluster = simulation.cluster;
         workload = simulation.workload;
         injector = simulation.injector;
@@ -45,6 +47,9 @@ final class RandomRequests {
                         .forEach(pair -> requestMigration(pair.pairId(), targets.pickMember(Role.PARTITION)))),
                 new Action("migration abort", this::abortMigration),
                 new Action("key revoked", revokedKeys::startAndRevokeTrader),
+                new Action("pair added", catalogChanges::addPair),
+                new Action("partition added", catalogChanges::addPartition),
+                new Action("key created", catalogChanges::createKey),
                 new Action("drain", this::drainPartition),
                 new Action(
                         "trading status",

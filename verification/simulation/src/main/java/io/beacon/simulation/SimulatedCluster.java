@@ -2,6 +2,7 @@ package io.beacon.simulation;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.AdminService;
@@ -55,6 +56,7 @@ final class SimulatedCluster {
         this.plan = plan;
         this.durability = durability;
         catalog = plan.catalog();
+
         ensemble = new InMemoryEnsemble(sessionTimeoutNanos);
         for (Member journal : catalog.getMembers(Role.JOURNAL)) {
             getDisk(journal).setSyncObserver(bytes -> durability.recordSync(journal, bytes));
@@ -86,7 +88,14 @@ final class SimulatedCluster {
     }
 
     Member getMember(Role role, int index) {
-        return Objects.requireNonNull(catalog.findMember(role, index));
+        return Objects.requireNonNull(findMember(role, index));
+    }
+
+    List<Catalog> listGatewayCatalogs() {
+        return gatewayShards.values().stream()
+                .flatMap(List::stream)
+                .map(shard -> shard.getCatalog())
+                .toList();
     }
 
     SimulatedProcess getProcess(Member member) {
@@ -141,7 +150,7 @@ final class SimulatedCluster {
     Member findOwner(int pairId) {
         ClusterStatus status = callAdmin(AdminService::getStatus);
         ClusterStatus.PairStatus pair = status == null ? null : status.findPair(pairId);
-        return pair == null ? null : catalog.findMember(Role.PARTITION, pair.ownerPartitionId());
+        return pair == null ? null : findMember(Role.PARTITION, pair.ownerPartitionId());
     }
 
     /** Returns a description of a queue that is not empty or of memory that has not been returned, or null. */
@@ -164,6 +173,13 @@ final class SimulatedCluster {
         return null;
     }
 
+    /** Also finds a member that was added at run time. */
+    private @Nullable Member findMember(Role role, int index) {
+        return catalog.withMembers(List.copyOf(processes.keySet()))
+                .withMembersOf(catalog)
+                .findMember(role, index);
+    }
+
     private void startNode(Environment environment, Member member) {
         switch (member.role()) {
             case JOURNAL -> {
@@ -179,7 +195,14 @@ final class SimulatedCluster {
             }
             case COORDINATOR -> {
                 CoordinatorNode node = new CoordinatorNode(
-                        environment, catalog, member, apiKeys, ensemble.connect(environment), plan.coordinator());
+                        environment,
+                        // The traders derive their keys from the secret, so the registry does not list them.
+                        catalog.withKeys(
+                                KeyState.EMPTY.withSessionIdLimit(1_000).withUnregisteredRange(1)),
+                        member,
+                        apiKeys,
+                        ensemble.connect(environment),
+                        plan.coordinator());
                 coordinators.put(member, node);
                 node.start();
             }

@@ -42,6 +42,7 @@ public final class Simulation {
     final SimulatedCluster cluster;
     final Workload workload;
     final RevokedKeys revokedKeys = new RevokedKeys(this);
+    final CatalogChanges catalogChanges = new CatalogChanges(this);
     final FaultInjector injector;
 
     private final long seed;
@@ -104,7 +105,9 @@ public final class Simulation {
 
     /** Requires that all faults have stopped. */
     VerificationResult verifyRecovery() {
-        return new RecoveryCheck(this).verifyRecovery();
+        VerificationResult result = new RecoveryCheck(this).verifyRecovery();
+        catalogChanges.verifyChanges();
+        return result;
     }
 
     void waitUntilReady() {

@@ -59,11 +59,14 @@ class SimulationTest {
     @Test
     void shouldReportViolationWhenAllJournalDisksAreLost() {
         ScriptedRun run = new ScriptedRun(1);
+        run.world.runFor(500 * MILLISECOND); // The leader stores the epochs of the pairs.
         for (Member member : run.cluster.catalog.members()) {
             run.injectFault(member, NodeFault.KILL, MILLISECOND);
             run.cluster.getDisk(member).wipe();
         }
 
+        // The catalog's log is the first to restart its epochs.
+        assertThatThrownBy(run::verifyRecovery).hasMessageContaining("two owners in one epoch");
         assertThatThrownBy(run::verifyRecovery)
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("outcome changed");

@@ -172,6 +172,10 @@ public final class AdminClient {
         return transport.callLeader("POST", "/v1/keys", new CreateKeyRequest(accountId, privileged), CreatedKey.class);
     }
 
+    public Catalog getCatalog() {
+        return transport.callLeader("GET", "/v1/catalog", null, Catalog.class);
+    }
+
     public Acknowledgement revokeKey(int sessionId) {
         return transport.callLeader("POST", "/v1/keys/" + sessionId + "/revoke", null, Acknowledgement.class);
     }

@@ -1,0 +1,89 @@
+package io.beacon.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The difference between two versions of the catalog, as the catalog's log stores it and nodes receive it. A null
+ * component is unchanged. No change removes a pair or a revocation.
+ *
+ * @param pairs the added and the changed pairs
+ * @param feedIndexesByPairId the added and the changed assignments
+ * @param revokedSessionIds the added revocations
+ * @param keys is null if at most its sessionIdLimit has changed
+ */
+public record CatalogChange(
+        long baseVersion,
+        long version,
+        @Nullable List<Member> members,
+        List<PairDefinition> pairs,
+        int feedCopyCount,
+        Map<Integer, List<Integer>> feedIndexesByPairId,
+        List<Integer> revokedSessionIds,
+        List<Integer> disabledAccountIds,
+        List<Integer> enabledAccountIds,
+        int sessionIdLimit,
+        @Nullable KeyState keys) {
+
+    public static CatalogChange computeChange(Catalog base, Catalog target) {
+        Map<Integer, List<Integer>> assignments = new TreeMap<>(target.feedIndexesByPairId());
+        base.feedIndexesByPairId().forEach(assignments::remove);
+        int sessionIdLimit = target.keys().sessionIdLimit();
+        return new CatalogChange(
+                base.version(),
+                target.version(),
+                base.members().equals(target.members()) ? null : target.members(),
+                subtractList(target.pairs(), base.pairs()),
+                target.feedCopyCount(),
+                assignments,
+                subtractList(target.revokedSessionIds(), base.revokedSessionIds()),
+                subtractList(target.disabledAccountIds(), base.disabledAccountIds()),
+                subtractList(base.disabledAccountIds(), target.disabledAccountIds()),
+                sessionIdLimit,
+                base.keys().withSessionIdLimit(sessionIdLimit).equals(target.keys()) ? null : target.keys());
+    }
+
+    public Catalog applyTo(Catalog base) {
+        if (base.version() != baseVersion) {
+            throw new IllegalArgumentException("the change applies to another catalog: expectedVersion=" + baseVersion
+                    + ", actualVersion=" + base.version());
+        }
+        Map<Integer, PairDefinition> pairsById = new TreeMap<>();
+        Stream.concat(base.pairs().stream(), pairs.stream()).forEach(pair -> pairsById.put(pair.pairId(), pair));
+        Map<Integer, List<Integer>> assignments = new TreeMap<>(base.feedIndexesByPairId());
+        assignments.putAll(feedIndexesByPairId);
+        return new Catalog(
+                version,
+                requireNonNullElse(members, base.members()),
+                List.copyOf(pairsById.values()),
+                feedCopyCount,
+                assignments,
+                concatenateLists(base.revokedSessionIds(), revokedSessionIds),
+                concatenateLists(subtractList(base.disabledAccountIds(), enabledAccountIds), disabledAccountIds),
+                requireNonNullElse(keys, base.keys()).withSessionIdLimit(sessionIdLimit));
+    }
+
+    private static <T> List<T> subtractList(List<T> elements, List<T> excluded) {
+        if (elements.size() >= excluded.size()
+                && elements.subList(0, excluded.size()).equals(excluded)) {
+            return List.copyOf(elements.subList(excluded.size(), elements.size()));
+        }
+        Set<T> excludedSet = new HashSet<>(excluded);
+        return elements.stream()
+                .filter(element -> !excludedSet.contains(element))
+                .toList();
+    }
+
+    private static List<Integer> concatenateLists(List<Integer> first, List<Integer> second) {
+        return second.isEmpty()
+                ? first
+                : Stream.concat(first.stream(), second.stream()).toList();
+    }
+}

@@ -1,0 +1,70 @@
+package io.beacon.coordinator;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.coordinator.admin.AdminException;
+import io.beacon.coordinator.admin.AdminException.Kind;
+import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
+import io.beacon.coordinator.catalog.CatalogLog;
+import io.beacon.coordinator.catalog.KeyRegistry;
+import io.beacon.coordinator.catalog.KeyRegistry.IssuedKey;
+import java.util.random.RandomGenerator;
+
+/** Creates API keys and registers them. A new key is one append, and no message to any other node. */
+final class KeyIssuer {
+    private static final long LIMIT_UPDATE_INTERVAL_MILLIS = 1_000;
+
+    private final RunClock clock;
+    private final RandomGenerator nonceSource;
+    private final CatalogLog log;
+    private final CatalogKeeper catalogs;
+    private final ApiKeys apiKeys;
+    private long limitUpdateNanos = RunClock.NEVER;
+
+    KeyIssuer(CoordinatorContext context, CatalogLog log, CatalogKeeper catalogs, ApiKeys apiKeys) {
+        clock = context.clock;
+        nonceSource = context.keyNonceSource;
+        this.log = log;
+        this.catalogs = catalogs;
+        this.apiKeys = apiKeys;
+    }
+
+    /** Returns a key with the next session identifier, and changes nothing. Throws AdminException at a limit. */
+    CreatedKey createKey(int accountId, boolean privileged) {
+        int usedLimit = Math.max(
+                log.getKeys().getSessionIdLimit(), log.getCatalog().keys().sessionIdLimit());
+        int sessionId = Math.max(usedLimit, KeyRegistry.computeClockSessionId(clock.getEpochNanos()));
+        if (sessionId > KeyRegistry.MAX_ID) {
+            throw new AdminException(
+                    Kind.CONFLICT, "no session identifier is left: maxSessionId=" + KeyRegistry.MAX_ID);
+        }
+        CatalogAdditions.requireCapacity("keys", log.getKeys().getKeyCount(), KeyRegistry.MAX_KEY_COUNT);
+        String key = apiKeys.issueKey(new ApiKeys.Identity(sessionId, accountId, privileged), nonceSource);
+        return new CreatedKey(key, sessionId, accountId, privileged);
+    }
+
+    void registerKey(CreatedKey key, Runnable onCommitted) {
+        ApiKeys.Identity identity = new ApiKeys.Identity(key.sessionId(), key.accountId(), key.privileged());
+        log.appendKey(IssuedKey.describeKey(identity, key.key()), onCommitted);
+        updateSessionIdLimit();
+    }
+
+    /** Returns whether sessionId is registered, or lies in a range whose keys the registry does not list. */
+    boolean mayHaveKey(int sessionId) {
+        return log.getKeys().containsSession(sessionId)
+                || log.getCatalog().keys().unregisteredRanges().stream()
+                        .anyMatch(range -> range.containsSession(sessionId));
+    }
+
+    /** The nodes' copies of the limit keep keys revocable, and identifiers unique, after a restore of the journal. */
+    void updateSessionIdLimit() {
+        Catalog catalog = log.getCatalog();
+        int limit = log.getKeys().getSessionIdLimit();
+        if (log.getKeys().getKeyCount() > 0
+                && limit > catalog.keys().sessionIdLimit()
+                && clock.hasElapsed(limitUpdateNanos, LIMIT_UPDATE_INTERVAL_MILLIS)) {
+            limitUpdateNanos = clock.getNanos();
+            catalogs.storeCatalog(catalog.withKeys(catalog.keys().withSessionIdLimit(limit)), () -> {});
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package io.beacon.coordinator;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.coordinator.catalog.CatalogLog;
+import io.beacon.journal.JournalClient;
+import io.beacon.runtime.CoordinatorStore;
+import io.beacon.runtime.Environment;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts and ends this coordinator's terms as the {@link Leader}. A term starts once the store has elected the coordinator
+ * and it has fenced and replayed the catalog's log. Until then the {@link ActingLeader} may order takeovers.
+ */
+final class LeaderElection implements CoordinatorStore.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderElection.class);
+
+    /** After this long without a journal quorum, the elected coordinator resigns, because another may reach one. */
+    private static final long JOURNAL_TIMEOUT_MILLIS = 5_000;
+
+    private final Environment environment;
+    private final CoordinatorContext context;
+    private final CoordinatorStore store;
+    private final ApiKeys apiKeys;
+    private final Runnable distributeCatalog;
+    private final Runnable onTermStart;
+    private final JournalClient journal;
+    private @Nullable CatalogLog log;
+    private @Nullable Leader leader;
+    private long lastJournalContactNanos;
+
+    LeaderElection(
+            Environment environment,
+            CoordinatorContext context,
+            CoordinatorStore store,
+            ApiKeys apiKeys,
+            Runnable distributeCatalog,
+            Runnable onTermStart) {
+        this.environment = environment;
+        this.context = context;
+        this.store = store;
+        this.apiKeys = apiKeys;
+        this.distributeCatalog = distributeCatalog;
+        this.onTermStart = onTermStart;
+        journal = new JournalClient(environment, context.fileCatalog, CatalogLog.JOURNAL_GROUP);
+    }
+
+    @Nullable
+    Leader getLeader() {
+        return leader;
+    }
+
+    boolean isLeading() {
+        return leader != null;
+    }
+
+    /** Call in each round. */
+    void checkJournalContact() {
+        if (log == null || !log.isWaitingForJournal() || journal.isQuorumReachable()) {
+            lastJournalContactNanos = context.clock.getNanos();
+        } else if (context.clock.hasElapsed(lastJournalContactNanos, JOURNAL_TIMEOUT_MILLIS)) {
+            LOG.warn(
+                    "resigning because the catalog's journal group is unreachable: coordinator={}",
+                    context.member.getName());
+            lastJournalContactNanos = context.clock.getNanos();
+            store.resignLeadership();
+        }
+    }
+
+    @Override
+    public void onLeadershipAcquired(Map<String, String> records) {
+        context.openingCatalogLog = true;
+        log = new CatalogLog(
+                environment, journal, context.member.index(), opened -> startTerm(opened, records), this::onFenced);
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        context.openingCatalogLog = false;
+        if (log != null) {
+            LOG.warn("no longer the leader: coordinator={}", context.member.getName());
+            log.close();
+            log = null;
+        }
+        Leader previous = leader;
+        leader = null;
+        if (previous != null) {
+            previous.requests.failAllRequests();
+        }
+    }
+
+    private void startTerm(CatalogLog opened, Map<String, String> records) {
+        LOG.info("became the leader: coordinator={}", context.member.getName());
+        context.openingCatalogLog = false;
+        leader = new Leader(context, opened, store, records, apiKeys, distributeCatalog);
+        onTermStart.run();
+    }
+
+    private void onFenced() {
+        onLeadershipLost();
+        store.resignLeadership();
+    }
+}

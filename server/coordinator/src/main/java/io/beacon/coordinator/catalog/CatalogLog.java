@@ -1,0 +1,120 @@
+package io.beacon.coordinator.catalog;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CatalogChange;
+import io.beacon.cluster.Json;
+import io.beacon.coordinator.catalog.KeyRegistry.IssuedKey;
+import io.beacon.journal.JournalClient;
+import io.beacon.runtime.Environment;
+import io.beacon.runtime.RecordStore;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One leader's access to the log that holds the catalog, the key registry and the operators' settings. Its getters
+ * include the entries that are appended and not yet committed. A callback runs once its entry is committed, and never if
+ * the log is closed first.
+ */
+public final class CatalogLog implements RecordStore {
+    public static final int JOURNAL_GROUP = 0;
+
+    /** Above every pairId, and below the logs of FIX sessions. */
+    public static final int LOG_ID = (1 << 30) - 1;
+
+    /** The journal tells writers apart by a partitionId, which is negative for other roles. */
+    private static final int FIRST_WRITER_ID = -1_000_000;
+
+    /** Exactly one component is present. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    private record Document(
+            @Nullable CatalogChange change,
+            @Nullable IssuedKey key,
+            @Nullable Map<String, String> records) {}
+
+    private final KeyRegistry keys = new KeyRegistry();
+    private final Map<String, String> records = new TreeMap<>();
+    private final DocumentLog log;
+    private Catalog catalog = Catalog.EMPTY;
+
+    /** Fences the previous leader, replays the log, and then calls onOpened. */
+    public CatalogLog(
+            Environment environment,
+            JournalClient journal,
+            int coordinatorIndex,
+            Consumer<CatalogLog> onOpened,
+            Runnable onFenced) {
+        log = new DocumentLog(
+                environment, journal, LOG_ID, FIRST_WRITER_ID - coordinatorIndex, new DocumentLog.Listener() {
+                    @Override
+                    public void onDocument(String document) {
+                        applyDocument(Json.parseJson(document, Document.class));
+                    }
+
+                    @Override
+                    public void onReplayed() {
+                        onOpened.accept(CatalogLog.this);
+                    }
+
+                    @Override
+                    public void onFenced() {
+                        onFenced.run();
+                    }
+                });
+    }
+
+    /** Returns {@link Catalog#EMPTY} if the log has no catalog yet. */
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    public KeyRegistry getKeys() {
+        return keys;
+    }
+
+    public Map<String, String> getRecords() {
+        return Collections.unmodifiableMap(records);
+    }
+
+    public void appendCatalog(Catalog next, Consumer<Catalog> onCommitted) {
+        appendDocument(
+                new Document(CatalogChange.computeChange(catalog, next), null, null), () -> onCommitted.accept(next));
+    }
+
+    public void appendKey(IssuedKey key, Runnable onCommitted) {
+        appendDocument(new Document(null, key, null), onCommitted);
+    }
+
+    @Override
+    public void writeRecord(String key, String value, Runnable onWritten) {
+        appendDocument(new Document(null, null, Map.of(key, value)), onWritten);
+    }
+
+    public boolean isWaitingForJournal() {
+        return log.isWaitingForJournal();
+    }
+
+    public void close() {
+        log.close();
+    }
+
+    private void appendDocument(Document document, Runnable onCommitted) {
+        applyDocument(document);
+        log.appendDocument(Json.formatJson(document), onCommitted);
+    }
+
+    private void applyDocument(Document document) {
+        if (document.change() != null) {
+            catalog = document.change().applyTo(catalog);
+        }
+        if (document.key() != null) {
+            keys.addKey(document.key());
+        }
+        if (document.records() != null) {
+            records.putAll(document.records());
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package io.beacon.coordinator.catalog;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The stored catalog combined with the cluster file. The file decides the members and the home partitions, and can add
+ * pairs. It names a pair by its symbol, and cannot change, renumber or remove one, whose journal depends on the definition.
+ *
+ * @param catalog has the stored catalog's version
+ * @param conflicts the file's changes that were not applied
+ */
+public record CatalogMerge(Catalog catalog, List<String> conflicts) {
+    /** isInUse selects the stored members that stay although the file omits them. A journal group with a pair stays too. */
+    public static CatalogMerge mergeCatalogs(Catalog stored, Catalog file, Predicate<Member> isInUse) {
+        List<String> conflicts = new ArrayList<>();
+        List<PairDefinition> pairs = mergePairs(stored, file, conflicts);
+        IntStream runningGroups = stored.getMembers(Role.JOURNAL).stream()
+                .filter(isInUse)
+                .mapToInt(member -> member.index() / Catalog.JOURNAL_GROUP_SIZE);
+        int lastGroup = IntStream.concat(runningGroups, pairs.stream().mapToInt(PairDefinition::journalGroup))
+                .max()
+                .orElse(0);
+        List<Member> retained = stored.members().stream()
+                .filter(member -> member.role() == Role.JOURNAL
+                        ? member.index() / Catalog.JOURNAL_GROUP_SIZE <= lastGroup
+                        : isInUse.test(member))
+                .toList();
+        Catalog merged = stored.withMembers(retained).withMembersOf(file).withPairs(pairs);
+        return new CatalogMerge(assignFeeds(merged.withFeeds(file.feedCopyCount(), Map.of()), stored), conflicts);
+    }
+
+    private static List<PairDefinition> mergePairs(Catalog stored, Catalog file, List<String> conflicts) {
+        Map<String, PairDefinition> pairsBySymbol = new LinkedHashMap<>();
+        stored.pairs().forEach(pair -> pairsBySymbol.put(pair.symbol(), pair));
+        int nextPairId =
+                stored.pairs().stream().mapToInt(PairDefinition::pairId).max().orElse(-1) + 1;
+        int fileGroupCount = Math.max(1, file.getJournalGroupCount());
+        for (PairDefinition filePair : file.pairs()) {
+            PairDefinition storedPair = pairsBySymbol.get(filePair.symbol());
+            if (storedPair == null) {
+                storedPair = stored.pairs().stream()
+                        .filter(pair -> pair.symbol().equalsIgnoreCase(filePair.symbol()))
+                        .findAny()
+                        .orElse(null);
+            }
+            if (storedPair == null) {
+                pairsBySymbol.put(filePair.symbol(), filePair.withPlacement(nextPairId++, filePair.homePartitionId()));
+                continue;
+            }
+            // The default group depends on the number of groups and on the position, so it applies only to a new pair.
+            boolean defaultGroup = filePair.journalGroup() == (filePair.pairId() - 1) % fileGroupCount;
+            List<String> differences = findDifferences(storedPair, filePair, defaultGroup);
+            if (differences.isEmpty()) {
+                pairsBySymbol.put(
+                        storedPair.symbol(), storedPair.withPlacement(storedPair.pairId(), filePair.homePartitionId()));
+            } else {
+                conflicts.add("the cluster file conflicts with the stored catalog, which stays in effect: pairId="
+                        + storedPair.pairId() + ", " + String.join(", ", differences));
+            }
+        }
+        return List.copyOf(pairsBySymbol.values());
+    }
+
+    /** Returns target with an assignment for every pair. A pair keeps the feeds that it has in previous, if they remain. */
+    public static Catalog assignFeeds(Catalog target, Catalog previous) {
+        Set<Integer> previousPairIds =
+                previous.pairs().stream().map(PairDefinition::pairId).collect(Collectors.toSet());
+        Map<Integer, List<Integer>> assignments = new TreeMap<>();
+        for (PairDefinition pair : target.pairs()) {
+            List<Member> previousFeeds =
+                    previousPairIds.contains(pair.pairId()) ? previous.getFeeds(pair.pairId()) : List.of();
+            assignments.put(
+                    pair.pairId(),
+                    Stream.concat(previousFeeds.stream(), target.getFeeds(pair.pairId()).stream())
+                            .map(Member::index)
+                            .filter(index -> target.findMember(Role.FEED, index) != null)
+                            .distinct()
+                            .limit(target.feedCopyCount())
+                            .toList());
+        }
+        return target.withFeeds(target.feedCopyCount(), assignments);
+    }
+
+    private static List<String> findDifferences(PairDefinition stored, PairDefinition file, boolean defaultGroup) {
+        Map<String, String> storedValues = getFixedValues(stored);
+        List<String> differences = new ArrayList<>();
+        getFixedValues(file).forEach((key, value) -> {
+            if (!value.equals(storedValues.get(key)) && !(defaultGroup && key.equals("journal_group"))) {
+                differences.add(key + " is " + value + " in the file and " + storedValues.get(key) + " in the store");
+            }
+        });
+        return differences;
+    }
+
+    private static Map<String, String> getFixedValues(PairDefinition pair) {
+        Map<String, String> values = new LinkedHashMap<>();
+        values.put("symbol", pair.symbol());
+        values.put("journal_group", Integer.toString(pair.journalGroup()));
+        values.put("tick_size", formatDecimal(pair.tickSize()));
+        values.put("lot_size", formatDecimal(pair.lotSize()));
+        values.put("max_price", Long.toString(pair.maxPrice()));
+        values.put("min_quantity", Long.toString(pair.minQuantity()));
+        values.put("max_quantity", Long.toString(pair.maxQuantity()));
+        values.put("max_account_order_count", Integer.toString(pair.maxAccountOrderCount()));
+        values.put("max_resting_order_count", Integer.toString(pair.maxRestingOrderCount()));
+        return values;
+    }
+
+    private static String formatDecimal(BigDecimal value) {
+        return value.stripTrailingZeros().toPlainString();
+    }
+}

@@ -1,0 +1,141 @@
+package io.beacon.coordinator.catalog;
+
+import static io.beacon.protocol.Records.ENTRY_LENGTH;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.beacon.journal.JournalClient;
+import io.beacon.journal.LogReader;
+import io.beacon.journal.LogWriter;
+import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.runtime.Environment;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayDeque;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term as the writer of a journal log of text documents. Opening it fences the previous writer, and replays every
+ * complete document. docs/formats/catalog.md specifies how a document is split over entries.
+ */
+final class DocumentLog implements LogWriter.Listener {
+    interface Listener {
+        void onDocument(String document);
+
+        /** All documents of earlier terms have been delivered, and appends are allowed. */
+        void onReplayed();
+
+        /** Another writer has opened the log, and this one is closed. */
+        void onFenced();
+    }
+
+    private record PendingAppend(long lastSequence, Runnable onCommitted) {}
+
+    /** 0x3F plus the format version, which is no EntryType. */
+    private static final int MARKER = 0x40;
+
+    private static final int TIMESTAMP_OFFSET = EntryDecoder.timestampNanosEncodingOffset();
+    private static final int PAYLOAD_OFFSET = 2;
+    private static final int MAX_PAYLOAD_LENGTH = TIMESTAMP_OFFSET - PAYLOAD_OFFSET;
+    private static final int LAST_ENTRY_FLAG = 0x80;
+
+    private final Environment environment;
+    private final JournalClient journal;
+    private final int logId;
+    private final Listener listener;
+    private final LogWriter writer;
+    private final ArrayDeque<PendingAppend> pendingAppends = new ArrayDeque<>();
+    private @Nullable LogReader reader;
+
+    DocumentLog(Environment environment, JournalClient journal, int logId, int writerId, Listener listener) {
+        this.environment = environment;
+        this.journal = journal;
+        this.logId = logId;
+        this.listener = listener;
+        writer = journal.takeOver(logId, 0, writerId, environment.getRandom().nextLong(1, Long.MAX_VALUE), this);
+    }
+
+    /** onCommitted runs once the document is durable, and never if the log is closed first. */
+    void appendDocument(String document, Runnable onCommitted) {
+        byte[] bytes = document.getBytes(UTF_8);
+        int entryCount = (bytes.length + MAX_PAYLOAD_LENGTH - 1) / MAX_PAYLOAD_LENGTH;
+        UnsafeBuffer entries = new UnsafeBuffer(new byte[entryCount * ENTRY_LENGTH]);
+        long timestampNanos = environment.getEpochNanos();
+        for (int index = 0; index < entryCount; index++) {
+            int offset = index * ENTRY_LENGTH;
+            int length = Math.min(MAX_PAYLOAD_LENGTH, bytes.length - index * MAX_PAYLOAD_LENGTH);
+            entries.putByte(offset, (byte) MARKER);
+            entries.putByte(offset + 1, (byte) (index == entryCount - 1 ? length | LAST_ENTRY_FLAG : length));
+            entries.putLong(offset + TIMESTAMP_OFFSET, timestampNanos, LITTLE_ENDIAN);
+            entries.putBytes(offset + PAYLOAD_OFFSET, bytes, index * MAX_PAYLOAD_LENGTH, length);
+        }
+        pendingAppends.addLast(new PendingAppend(writer.getNextSequence() + entryCount - 1, onCommitted));
+        writer.appendEntries(entries, 0, entryCount);
+    }
+
+    /** Returns whether the takeover, the replay or an append is incomplete. */
+    boolean isWaitingForJournal() {
+        return reader != null || writer.getCommittedSequence() == 0 || !pendingAppends.isEmpty();
+    }
+
+    void close() {
+        pendingAppends.clear();
+        writer.close();
+        closeReader();
+    }
+
+    @Override
+    public void onStart(long epoch, long epochStartSequence, DirectBuffer entry, int entryOffset) {
+        ByteArrayOutputStream document = new ByteArrayOutputStream();
+        reader = journal.read(logId, 1, (firstSequence, entries, offset, entryCount) -> {
+            for (int index = 0; index < entryCount && firstSequence + index < epochStartSequence; index++) {
+                replayEntry(entries, offset + index * ENTRY_LENGTH, document);
+            }
+            if (firstSequence + entryCount > epochStartSequence) {
+                closeReader();
+                listener.onReplayed();
+            }
+        });
+    }
+
+    @Override
+    public void onCommit(long committedSequence) {
+        while (!pendingAppends.isEmpty() && pendingAppends.getFirst().lastSequence() <= committedSequence) {
+            pendingAppends.removeFirst().onCommitted().run();
+        }
+    }
+
+    @Override
+    public void onFenced(long higherEpoch, int ownerPartitionId) {
+        close();
+        listener.onFenced();
+    }
+
+    private void replayEntry(DirectBuffer entries, int offset, ByteArrayOutputStream document) {
+        int marker = Byte.toUnsignedInt(entries.getByte(offset));
+        if (marker > MARKER) {
+            throw new IllegalStateException("unsupported format of a log: logId=" + logId
+                    + ", expectedVersion=1, actualVersion=" + (marker - MARKER + 1));
+        }
+        if (marker < MARKER) {
+            document.reset(); // EPOCH_START: the previous writer may have stopped inside a document.
+            return;
+        }
+        int lengthAndFlag = Byte.toUnsignedInt(entries.getByte(offset + 1));
+        byte[] payload = new byte[lengthAndFlag & ~LAST_ENTRY_FLAG];
+        entries.getBytes(offset + PAYLOAD_OFFSET, payload);
+        document.writeBytes(payload);
+        if ((lengthAndFlag & LAST_ENTRY_FLAG) != 0) {
+            listener.onDocument(document.toString(UTF_8));
+            document.reset();
+        }
+    }
+
+    private void closeReader() {
+        if (reader != null) {
+            reader.close();
+            reader = null;
+        }
+    }
+}

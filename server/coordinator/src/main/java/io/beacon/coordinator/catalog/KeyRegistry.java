@@ -1,0 +1,79 @@
+package io.beacon.coordinator.catalog;
+
+import static io.beacon.cluster.KeyDigests.DIGEST_LENGTH;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.KeyDigests;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.IntArrayList;
+
+/** The session identifier and the digest of each issued key, in the order of the identifiers: 16 bytes per key. */
+public final class KeyRegistry {
+    /** Lower identifiers are for tools that derive their keys from the secret. */
+    public static final int FIRST_SESSION_ID = 500_000_000;
+
+    /** The highest identifier of a session or an account. */
+    public static final int MAX_ID = 999_999_999;
+
+    public static final int MAX_KEY_COUNT = 1_000_000;
+
+    private static final long SESSION_ID_ORIGIN_SECONDS =
+            Instant.parse("2026-01-01T00:00:00Z").getEpochSecond();
+    private static final long SECONDS_PER_SESSION_ID = 2;
+
+    /** What the log stores of a key. digest is in Base64. */
+    public record IssuedKey(int sessionId, int accountId, boolean privileged, String digest) {
+        public static IssuedKey describeKey(ApiKeys.Identity identity, String key) {
+            String digest = Base64.getEncoder().encodeToString(KeyDigests.computeDigest(key));
+            return new IssuedKey(identity.sessionId(), identity.accountId(), identity.privileged(), digest);
+        }
+    }
+
+    private final IntArrayList sessionIds = new IntArrayList();
+    private final ExpandableArrayBuffer digests = new ExpandableArrayBuffer();
+
+    /**
+     * Returns a lower bound of new session identifiers that follows the wall clock. It keeps them unique after every disk
+     * was restored from an old copy, unless the identifiers had run ahead of it.
+     */
+    public static int computeClockSessionId(long epochNanos) {
+        long sessionId =
+                FIRST_SESSION_ID + (epochNanos / 1_000_000_000 - SESSION_ID_ORIGIN_SECONDS) / SECONDS_PER_SESSION_ID;
+        return sessionId > MAX_ID ? FIRST_SESSION_ID : (int) sessionId;
+    }
+
+    public int getKeyCount() {
+        return sessionIds.size();
+    }
+
+    /** Returns an identifier above that of every registered key. */
+    public int getSessionIdLimit() {
+        return sessionIds.isEmpty() ? FIRST_SESSION_ID : sessionIds.getInt(sessionIds.size() - 1) + 1;
+    }
+
+    public boolean containsSession(int sessionId) {
+        return Collections.binarySearch(sessionIds, sessionId) >= 0;
+    }
+
+    public Stream<byte[]> streamDigests() {
+        return IntStream.range(0, sessionIds.size()).mapToObj(index -> {
+            byte[] digest = new byte[DIGEST_LENGTH];
+            digests.getBytes(index * DIGEST_LENGTH, digest);
+            return digest;
+        });
+    }
+
+    void addKey(IssuedKey key) {
+        if (key.sessionId() < getSessionIdLimit()) {
+            throw new IllegalStateException("session identifiers must increase: sessionId=" + key.sessionId()
+                    + ", minSessionId=" + getSessionIdLimit());
+        }
+        digests.putBytes(sessionIds.size() * DIGEST_LENGTH, Base64.getDecoder().decode(key.digest()));
+        sessionIds.addInt(key.sessionId());
+    }
+}

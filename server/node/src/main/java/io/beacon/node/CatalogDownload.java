@@ -1,0 +1,67 @@
+package io.beacon.node;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CoordinatorClient;
+import io.beacon.runtime.NettyEnvironment;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delays a role that serves clients until it has a committed catalog for its secret. The cluster file cannot replace one:
+ * it may give a symbol another pair's identifier, and it lists no keys.
+ */
+final class CatalogDownload implements CoordinatorClient.Listener {
+    private final String secretFingerprint;
+    private final CompletableFuture<Catalog> received = new CompletableFuture<>();
+    private volatile boolean roleStarted;
+
+    private CatalogDownload(String secretFingerprint) {
+        this.secretFingerprint = secretFingerprint;
+    }
+
+    /** Runs startRole at once if the stored catalog is usable, and otherwise later on another thread. */
+    static void runWithCatalog(NodeContext context, Runnable startRole) {
+        CatalogDownload download = new CatalogDownload(context.createApiKeys().computeClusterFingerprint());
+        if (download.isUsable(context.getCatalog())) {
+            startRole.run();
+        } else {
+            download.start(context, startRole);
+        }
+    }
+
+    @Override
+    public void onCatalog(Catalog catalog) {
+        if (isUsable(catalog)) {
+            received.complete(catalog);
+        }
+    }
+
+    @Override
+    public @Nullable String getNotReadyReason() {
+        return roleStarted ? null : "waiting for the catalog from a coordinator";
+    }
+
+    private void start(NodeContext context, Runnable startRole) {
+        context.getMonitor().addProbe(this);
+        NettyEnvironment environment = NettyEnvironment.start("catalog-download");
+        environment.setSecurity(context.getSecurity());
+        environment.execute(() -> {
+            var unused = new CoordinatorClient(environment, context.getCatalog(), context.getMember(), 0, this);
+        });
+        CompletableFuture<Void> failure = CompletableFuture.anyOf(received, environment.getTermination())
+                .thenComposeAsync(result -> {
+                    environment.close();
+                    context.getLiveCatalog().adoptCatalog(received.join());
+                    startRole.run();
+                    roleStarted = true;
+                    return new CompletableFuture<>();
+                });
+        context.supervise("catalog-download", failure);
+    }
+
+    /** A catalog of release 0.1.0 has no fingerprint. */
+    private boolean isUsable(Catalog catalog) {
+        String recorded = catalog.keys().secretFingerprint();
+        return catalog.isCommitted() && (recorded.isEmpty() || recorded.equals(secretFingerprint));
+    }
+}
