@@ -117,6 +117,10 @@ class MarketDataTest {
         venue.world.getNetwork().cut("feed-1", "journal-1");
         venue.world.getNetwork().cut("feed-1", "journal-2");
         venue.world.getNetwork().cut(withReplica ? "partition-0" : "feed-1", "journal-0");
+        if (withReplica) { // It would otherwise copy the entry from its peers.
+            venue.world.getNetwork().cut("journal-0", "journal-1");
+            venue.world.getNetwork().cut("journal-0", "journal-2");
+        }
         trader.sendOrder("BTC-USD", "sell", 1, "100", "1");
         venue.runForMillis(2200);
         assertThat(subscriber.messages).hasSize(1);
