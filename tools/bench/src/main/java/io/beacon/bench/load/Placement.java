@@ -1,5 +1,8 @@
 package io.beacon.bench.load;
 
+import io.beacon.bench.scenario.Event;
+import java.util.stream.Collectors;
+import java.util.ArrayList;
 import io.beacon.bench.scenario.LoadPlan;
 import io.beacon.bench.scenario.SessionPlan;
 import io.beacon.cluster.Role;
@@ -37,7 +40,18 @@ public record Placement(int processIndex, int processCount, boolean onGatewayMac
                     Math.max(maxThreadCount, batchedThreadCount),
                     Math.ceil(peakPerSecond / COMMANDS_PER_SECOND_PER_THREAD));
         }
-        return plan.divideSessions(sessions, Math.max(1, Math.min(threadCount, sessions.size())));
+        List<List<SessionPlan>> sessionsByThread = new ArrayList<>();
+        for (List<SessionPlan> subset : sessions.stream().collect(Collectors.partitioningBy(session -> needsSeparateThread(plan, session))).values()) {
+            sessionsByThread.addAll(plan.divideSessions(subset, Math.min(threadCount, subset.size())));
+        }
+        return sessions.isEmpty() ? List.of(sessions) : sessionsByThread;
+    }
+
+    /** The system calls of many simultaneous reconnects would delay the measured sessions of the same thread. */
+    private static boolean needsSeparateThread(LoadPlan plan, SessionPlan session) {
+        return plan.getScenario().generator.threadCount == 0
+                && !session.group().measured
+                && plan.getScenario().events.stream().anyMatch(event -> event.action == Event.Action.RECONNECT && event.appliesTo(session));
     }
 
     private int findProcessIndex(SessionPlan session, LoadTarget target) {
