@@ -9,33 +9,39 @@ import static io.beacon.matching.RecordPool.NO_RECORD;
 import java.nio.ByteBuffer;
 
 /**
- * The quantities of an indexed account by side and price, for {@link LiquidityCheck}. An account is indexed from the
- * first check that needs it, or from MIN_INDEXED_ORDER_COUNT orders, which bounds the time to build the index, until it
- * has no order. A level's first order is NO_RECORD while it is unknown. Parameters named account are addresses.
+ * The quantities of an account by side and price, for {@link LiquidityCheck}. An index triples the time of the account's
+ * commands, so a side has one only from the first check that needs it until it has no order. A level's first order is
+ * NO_RECORD while it is unknown. Parameters named account are addresses.
  */
 final class AccountLevels {
-    static final int MIN_INDEXED_ORDER_COUNT = 32_768;
+    /** Following one link of a list takes about as long as reading this many adjacent records. */
+    private static final int RECORDS_PER_LINK = 32;
 
-    private final RecordPool orders;
+    private final OrderBook orders;
     private final SessionExtensions extensions;
     private final RecordPool nodes;
     /** Shared by all accounts and sides. */
     private final PriceTree tree;
 
-    AccountLevels(PageStore store, RecordPool orders, SessionExtensions extensions) {
+    AccountLevels(PageStore store, OrderBook orders, SessionExtensions extensions) {
         this.orders = orders;
         this.extensions = extensions;
         nodes = new RecordPool(store, PriceTree.NODE_LENGTH);
         tree = new PriceTree(nodes);
     }
 
-    /** account must be writable, and not indexed. */
-    void indexAccount(long account) {
-        SessionTable.setIndexed(account, true);
-        for (int index = getInt(account + SessionTable.ACCOUNT_FIRST_ORDER); index != NO_RECORD; ) {
-            long order = orders.getAddress(index);
-            addToLevel(account, index, OrderRecord.getRemainingQuantity(order), 1);
-            index = getInt(order + OrderRecord.NEXT_IN_ACCOUNT);
+    /** account must be writable, and side not indexed. */
+    void indexSide(long account, int side) {
+        SessionTable.toggleIndexed(account, side);
+        if (getInt(account + SessionTable.ACCOUNT_ORDER_COUNT) > orders.getEndIndex() / RECORDS_PER_LINK) {
+            for (int index = 1; index < orders.getEndIndex(); index++) {
+                indexRecord(account, side, index);
+            }
+            return;
+        }
+        int index = getInt(account + SessionTable.ACCOUNT_FIRST_ORDER);
+        for (; index != NO_RECORD; index = getInt(orders.getAddress(index) + OrderRecord.NEXT_IN_ACCOUNT)) {
+            indexRecord(account, side, index);
         }
     }
 
@@ -45,13 +51,16 @@ final class AccountLevels {
         long key = OrderBook.getOrderKey(order);
         long root = loadTree(account, OrderRecord.getSide(order));
         long level = tree.findOrAddLevel(key);
-        tree.addToLevel(level, key, quantity, orderCount);
+        QuantitySum.addToStored(nodes.prepareWrite(level) + PriceTree.LEVEL_SUM, quantity, orderCount);
+        if (!PriceTree.isInStaleLeaf(level)) {
+            tree.markLeafStale(key);
+        }
         int levelOrderCount = QuantitySum.getOrderCount(level + PriceTree.LEVEL_SUM);
         if (levelOrderCount == 0) {
             tree.removeLevel(key);
-            SessionTable.setIndexed(account, getInt(account + SessionTable.ACCOUNT_ORDER_COUNT) > 0);
-        } else if (levelOrderCount == orderCount) {
-            putInt(level + PriceTree.LEVEL_FIRST_ORDER, index);
+            if (tree.findBestLevel() == PriceTree.NO_LEVEL) {
+                SessionTable.toggleIndexed(account, OrderRecord.getSide(order));
+            }
         } else if (orderCount < 0 && getInt(level + PriceTree.LEVEL_FIRST_ORDER) == index) {
             putInt(level + PriceTree.LEVEL_FIRST_ORDER, NO_RECORD);
         }
@@ -94,6 +103,15 @@ final class AccountLevels {
     void readFields(ByteBuffer fields) {
         nodes.readFields(fields);
         tree.readFields(fields);
+    }
+
+    private void indexRecord(long account, int side, int index) {
+        long order = orders.getAddress(index);
+        int difference =
+                (orders.getAccountId(order) ^ SessionTable.getAccountId(account)) | (OrderRecord.getSide(order) ^ side);
+        if (difference == 0 && OrderRecord.getSessionIndex(order) != NO_RECORD) {
+            addToLevel(account, index, OrderRecord.getRemainingQuantity(order), 1);
+        }
     }
 
     /** Returns the address of the tree's root descriptor. */

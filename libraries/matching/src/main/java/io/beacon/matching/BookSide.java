@@ -77,6 +77,14 @@ final class BookSide {
         return cache[index] == key ? cache[index + 1] : NO_LEVEL;
     }
 
+    /** Changes the sum of a writable level, whose key is key. */
+    void addToLevel(long level, long key, long quantity, int orderCount) {
+        QuantitySum.addToStored(level + PriceTree.LEVEL_SUM, quantity, orderCount);
+        if (!PriceTree.isInStaleLeaf(level)) {
+            tree.markLeafStale(key);
+        }
+    }
+
     PriceTree getTree() {
         return tree;
     }

@@ -29,8 +29,9 @@ abstract class CommandHandler {
      */
     abstract boolean applyCommand(long entry, int sessionIndex, long session, long locator);
 
-    final int findNamedOrder(long entry, long session, long locator) {
-        return book.findOrder(locator, SessionTable.getAccountId(session), EntryRecord.getClientOrderId(entry));
+    final int findNamedOrder(long entry, int sessionIndex, long session, long locator) {
+        return book.findOrder(
+                locator, sessionIndex, SessionTable.getAccountId(session), EntryRecord.getClientOrderId(entry));
     }
 
     /** Returns false, because the entry is complete. */

@@ -84,6 +84,11 @@ final class HashIndex extends PageTable {
 
     /** Returns the index of the record with the key, or NO_RECORD. */
     int findRecord(long locator, int intKey, long longKey) {
+        return findRecord(locator, intKey, longKey, keySessions == null ? intKey : NO_RECORD);
+    }
+
+    /** A record whose field at intKeyOffset is likelyField is known to have intKey, which saves reading its session. */
+    int findRecord(long locator, int intKey, long longKey, int likelyField) {
         if (getPageCount() == 0) {
             return NO_RECORD;
         }
@@ -91,7 +96,8 @@ final class HashIndex extends PageTable {
         long slots = findSlots(bucket, getTag(locator));
         if (slots != 0) {
             int index = getRecordIndex(bucket, getFirstSlot(slots));
-            if (hasKey(index, intKey, longKey)) {
+            long record = records.getAddress(index);
+            if (getLongKey(record) == longKey && getInt(record + intKeyOffset) == likelyField) {
                 return index;
             }
         } else if (getInt(bucket + BUCKET_OVERFLOW_COUNT) == 0) {
@@ -196,7 +202,7 @@ final class HashIndex extends PageTable {
 
     private boolean hasKey(int index, int intKey, long longKey) {
         long record = records.getAddress(index);
-        return getIntKey(record) == intKey && getLongKey(record) == longKey;
+        return getLongKey(record) == longKey && getIntKey(record) == intKey;
     }
 
     private int getIntKey(long record) {

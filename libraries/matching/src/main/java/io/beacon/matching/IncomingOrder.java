@@ -15,7 +15,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Matches one incoming order against the book, one resting order per step. */
 final class IncomingOrder {
     /** Most FILL_OR_KILL orders are decided by this many orders, which costs less than the sums. */
-    private static final int MAX_UNCHECKED_STEP_COUNT = 16;
+    private static final int MAX_UNCHECKED_STEP_COUNT = 512;
 
     private final OrderBook book;
     private final AccountScans scans;

@@ -29,8 +29,8 @@ final class LiquidityCheck {
         if (getInt(account + SessionTable.ACCOUNT_ORDER_COUNT) == 0) {
             return false;
         }
-        if (!SessionTable.isIndexed(account)) {
-            book.accountLevels.indexAccount(sessions.prepareWrite(account));
+        if (!SessionTable.isIndexed(account, makerSide)) {
+            book.accountLevels.indexSide(sessions.prepareWrite(account), makerSide);
         }
         if (OrderRecord.getSelfTradePrevention(taker) == EntryRecord.CANCEL_MAKER) {
             book.accountLevels.sumLevelsFrom(account, makerSide, limitKey, required);

@@ -20,7 +20,7 @@ final class ListOrdersHandler extends CommandHandler {
     @Override
     boolean applyCommand(long entry, int sessionIndex, long session, long locator) {
         boolean listsAll = EntryRecord.getClientOrderId(entry) == 0;
-        int index = findNamedOrder(entry, session, locator);
+        int index = findNamedOrder(entry, sessionIndex, session, locator);
         OutcomeReason reason = controls.checkConfigured();
         if (reason == NONE && !listsAll && index == NO_RECORD) {
             reason = OutcomeReason.UNKNOWN_ORDER;

@@ -31,7 +31,7 @@ final class NewOrderHandler extends CommandHandler {
         if (reason != NONE) {
             return rejectEntry(entry, session, reason);
         }
-        if (findNamedOrder(entry, session, locator) != NO_RECORD) {
+        if (findNamedOrder(entry, sessionIndex, session, locator) != NO_RECORD) {
             return rejectEntry(entry, session, OutcomeReason.DUPLICATE_CLIENT_ORDER_ID);
         }
         int orderType = EntryRecord.getOrderType(entry);

@@ -70,13 +70,13 @@ final class OrderBook extends RecordPool {
         return ordersByClientId.locateKey(accountId, clientOrderId);
     }
 
-    /** Returns the index of the open order, or NO_RECORD. */
-    int findOrder(long locator, int accountId, long clientOrderId) {
-        return ordersByClientId.findRecord(locator, accountId, clientOrderId);
+    /** Returns the index of the open order, or NO_RECORD. sessionIndex is a session of the account, or NO_RECORD. */
+    int findOrder(long locator, int sessionIndex, int accountId, long clientOrderId) {
+        return ordersByClientId.findRecord(locator, accountId, clientOrderId, sessionIndex);
     }
 
     int findOrder(int accountId, long clientOrderId) {
-        return findOrder(locateKey(accountId, clientOrderId), accountId, clientOrderId);
+        return findOrder(locateKey(accountId, clientOrderId), NO_RECORD, accountId, clientOrderId);
     }
 
     static int getOppositeSide(int side) {
@@ -155,6 +155,7 @@ final class OrderBook extends RecordPool {
         ordersByClientId.removeRecord(locator, index);
         unlinkOrder(index, order, account);
         freeRecord(index, order);
+        putInt(order + OrderRecord.SESSION_INDEX, NO_RECORD);
     }
 
     void removeOrder(int index) {
@@ -257,6 +258,7 @@ final class OrderBook extends RecordPool {
         int lastInLevel = getInt(level + LEVEL_LAST_ORDER);
         int lastInAccount = getInt(account + ACCOUNT_LAST_ORDER);
         if (store.hasOpenSnapshot()) {
+            treeNodes.prepareWrite(level);
             prepareListWrites(account, lastInLevel, NO_RECORD, lastInAccount, NO_RECORD);
         }
         long quantity = OrderRecord.getRemainingQuantity(order);
@@ -267,7 +269,7 @@ final class OrderBook extends RecordPool {
             segmentIndex = segments.addOrder(segmentIndex, quantity);
         }
         putInt(order + OrderRecord.SEGMENT_AND_PARITY, segmentIndex | SessionTable.getListingParity(account));
-        bookSide.getTree().addToLevel(level, key, quantity, 1);
+        bookSide.addToLevel(level, key, quantity, 1);
         putInt(order + PREVIOUS_IN_LEVEL, lastInLevel);
         putInt(order + NEXT_IN_LEVEL, NO_RECORD);
         putInt(getLinkAddress(lastInLevel, NEXT_IN_LEVEL, level + LEVEL_FIRST_ORDER), index);
@@ -278,39 +280,39 @@ final class OrderBook extends RecordPool {
         putInt(getLinkAddress(lastInAccount, NEXT_IN_ACCOUNT, account + ACCOUNT_FIRST_ORDER), index);
         putInt(account + ACCOUNT_LAST_ORDER, index);
         putInt(account + ACCOUNT_ORDER_COUNT, getInt(account + ACCOUNT_ORDER_COUNT) + 1);
-        if (SessionTable.isIndexed(account)) {
+        if (SessionTable.isIndexed(account, side)) {
             accountLevels.addToLevel(account, index, quantity, 1);
-        } else if (getInt(account + ACCOUNT_ORDER_COUNT) >= AccountLevels.MIN_INDEXED_ORDER_COUNT) {
-            accountLevels.indexAccount(account);
         }
     }
 
     private void reduceQuantity(int index, long account, long quantity) {
-        subtractFromSums(index, getAddress(index), account, quantity, 0);
+        long order = getAddress(index);
+        BookSide bookSide = getBookSide(getSide(order));
+        long key = getOrderKey(order);
+        bookSide.addToLevel(treeNodes.prepareWrite(bookSide.findOrAddLevel(key)), key, -quantity, 0);
+        subtractFromSegmentAndAccount(index, order, account, quantity, 0);
     }
 
-    /** Updates every sum that includes order, and returns the writable address of its level. */
-    private long subtractFromSums(int index, long order, long account, long quantity, int orderCount) {
+    private void subtractFromSegmentAndAccount(int index, long order, long account, long quantity, int orderCount) {
         if (OrderRecord.getSegmentIndex(order) != NO_RECORD) {
             segments.addToSegment(OrderRecord.getSegmentIndex(order), -quantity, -orderCount);
         }
-        if (SessionTable.isIndexed(account)) {
+        if (SessionTable.isIndexed(account, getSide(order))) {
             accountLevels.addToLevel(account, index, -quantity, -orderCount);
         }
-        BookSide bookSide = getBookSide(getSide(order));
-        long key = getOrderKey(order);
-        long level = bookSide.findOrAddLevel(key);
-        bookSide.getTree().addToLevel(level, key, -quantity, -orderCount);
-        return level;
     }
 
     /** Removes an order from the lists of its level and of its account. */
     private void unlinkOrder(int index, long order, long account) {
+        BookSide bookSide = getBookSide(getSide(order));
+        long key = getOrderKey(order);
+        long level = bookSide.findOrAddLevel(key);
         int previous = getInt(order + PREVIOUS_IN_LEVEL);
         int next = getInt(order + NEXT_IN_LEVEL);
         int previousInAccount = getInt(order + PREVIOUS_IN_ACCOUNT);
         int nextInAccount = getInt(order + NEXT_IN_ACCOUNT);
         if (store.hasOpenSnapshot()) {
+            treeNodes.prepareWrite(level);
             prepareListWrites(account, previous, next, previousInAccount, nextInAccount);
         }
         putInt(getLinkAddress(previousInAccount, NEXT_IN_ACCOUNT, account + ACCOUNT_FIRST_ORDER), nextInAccount);
@@ -320,9 +322,9 @@ final class OrderBook extends RecordPool {
             sessions.extensions.excludeFromScan(
                     SessionTable.getAccountIndex(account), index, previousInAccount, nextInAccount);
         }
-        BookSide bookSide = getBookSide(getSide(order));
-        long key = getOrderKey(order);
-        long level = subtractFromSums(index, order, account, OrderRecord.getRemainingQuantity(order), 1);
+        long quantity = OrderRecord.getRemainingQuantity(order);
+        subtractFromSegmentAndAccount(index, order, account, quantity, 1);
+        bookSide.addToLevel(level, key, -quantity, -1);
         putInt(getLinkAddress(previous, NEXT_IN_LEVEL, level + LEVEL_FIRST_ORDER), next);
         putInt(getLinkAddress(next, PREVIOUS_IN_LEVEL, level + LEVEL_LAST_ORDER), previous);
         bookSide.onOrderRemoved(level, key, ((previous | next) - 1) >>> 31);

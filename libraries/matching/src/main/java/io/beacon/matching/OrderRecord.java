@@ -12,6 +12,7 @@ final class OrderRecord {
     static final int NEXT_IN_LEVEL = 4;
     static final int PREVIOUS_IN_ACCOUNT = 8;
     static final int NEXT_IN_ACCOUNT = 12;
+    /** NO_RECORD in a free record. */
     static final int SESSION_INDEX = 16;
     /** The index in {@link LevelSegments}, and in the highest bit the listing parity of {@link AccountScans}. */
     static final int SEGMENT_AND_PARITY = 20;

@@ -12,13 +12,12 @@ import java.util.Arrays;
 /**
  * The price levels of one side, in a B+ tree. Keys are from 0 to MAX_KEY, and a better price has a higher key.
  *
- * <p>A node has 15 slots of 32 bytes in ascending key order, then one slot with the count and the sum of its subtree.
+ * <p>A node has 15 slots of 32 bytes in ascending key order, then one slot with the count and a stale flag.
  * Unused slots have the key Long.MAX_VALUE. A leaf slot is a level: key, first order, last order, {@link QuantitySum}.
- * An inner slot is a lower bound and a child; the bound of its slot 0 is ignored. No node is empty, except a leaf that is
- * the root.
+ * An inner slot is a lower bound, a child, a stale flag and the sum of the child; the bound of its slot 0 is ignored. No
+ * node is empty, except a leaf that is the root.
  *
- * <p>A change only marks the sums on its path as stale, which they usually are already. They are recomputed for a query,
- * or at MAX_STALE_LEAF_COUNT, which bounds the time of a query.
+ * <p>A change only marks the sums on its path as stale, which they usually are already. A query recomputes them.
  *
  * <p>A freed leaf has only unused slots, and is reused only as a leaf of the same tree. The key at a past address of a
  * level thus tells whether the level is still there.
@@ -36,8 +35,9 @@ final class PriceTree {
     private static final int MAX_SLOT_COUNT = NODE_LENGTH / SLOT_LENGTH - 1;
     private static final int NODE_SLOT_COUNT = MAX_SLOT_COUNT * SLOT_LENGTH + 8;
     private static final int NODE_STALE_FLAG = NODE_SLOT_COUNT + Integer.BYTES;
-    private static final int NODE_SUM = MAX_SLOT_COUNT * SLOT_LENGTH + LEVEL_SUM;
-    private static final int MAX_STALE_LEAF_COUNT = 1_024;
+    private static final int SLOT_STALE_FLAG = 12;
+    /** SLOT_STALE_FLAG in the word at SLOT_CHILD. */
+    private static final long STALE_CHILD = 1L << Integer.SIZE;
 
     private static final int MERGE_THRESHOLD = 3;
     private static final int MAX_MERGED_SLOT_COUNT = 11;
@@ -45,17 +45,18 @@ final class PriceTree {
     /** Each level multiplies the insertions needed to create it by at least 4. */
     private static final int MAX_HEIGHT = 32;
     /** Higher nodes are so few that they stay in the processor's cache. */
-    private static final int MAX_UNCACHED_HEIGHT = 1;
+    private static final int MAX_UNCACHED_HEIGHT = 2;
 
     private final RecordPool nodes;
     /** The inner slot at each height, from 1, through which the last findSlot passed. */
     private final long[] path = new long[MAX_HEIGHT + 1];
 
+    private final long[] staleChildren = new long[MAX_SLOT_COUNT];
+    private final LineLoader childLoader = new LineLoader(0);
     private int root;
     private int height;
     private int levelCount;
     private int firstFreeLeaf;
-    private int staleLeafCount;
 
     PriceTree(RecordPool nodes) {
         this.nodes = nodes;
@@ -163,12 +164,13 @@ final class PriceTree {
         return slotCount - keptCount;
     }
 
-    /** Changes the sum of level, whose key is key. level becomes writable. */
-    void addToLevel(long level, long key, long quantity, int orderCount) {
-        QuantitySum.addToStored(nodes.prepareWrite(level) + LEVEL_SUM, quantity, orderCount);
-        if (!isStale(getNode(level))) {
-            markLeafStale(key);
-        }
+    static boolean isInStaleLeaf(long level) {
+        return getInt(getNode(level) + NODE_STALE_FLAG) != 0;
+    }
+
+    /** Must follow a change of the sum of the level with key, unless that level is in a stale leaf. */
+    void markLeafStale(long key) {
+        markPathStale(getNode(findSlot(key)));
     }
 
     /** Adds the quantities of all levels whose key is at least minKey to sum. */
@@ -176,7 +178,9 @@ final class PriceTree {
         if (root == NO_RECORD || minKey > MAX_KEY) {
             return;
         }
-        recomputeSums();
+        if (height > 0) {
+            recomputeStaleSlots(nodes.getAddress(root), height);
+        }
         long firstLevel = findSlot(minKey);
         for (long level = firstLevel; level <= getLastSlot(getNode(firstLevel)); level += SLOT_LENGTH) {
             if (getLong(level) >= minKey) {
@@ -185,7 +189,7 @@ final class PriceTree {
         }
         for (int slotHeight = 1; slotHeight <= height; slotHeight++) {
             for (long slot = getLastSlot(getNode(path[slotHeight])); slot > path[slotHeight]; slot -= SLOT_LENGTH) {
-                sum.addStored(getChild(slot) + NODE_SUM);
+                sum.addStored(slot + LEVEL_SUM);
             }
         }
     }
@@ -197,21 +201,16 @@ final class PriceTree {
 
     /** Returns what distinguishes this tree from the others that share this object. That of an empty tree may be 0. */
     long getRootDescriptor() {
-        return (long) root << Integer.SIZE | (long) staleLeafCount << Byte.SIZE | height;
+        return (long) root << Integer.SIZE | height;
     }
 
     void setRootDescriptor(long descriptor) {
         root = (int) (descriptor >>> Integer.SIZE);
-        staleLeafCount = (int) descriptor >>> Byte.SIZE;
-        height = (int) descriptor & 0xFF;
+        height = (int) descriptor;
     }
 
     void writeFields(ByteBuffer fields) {
-        fields.putInt(root)
-                .putInt(height)
-                .putInt(levelCount)
-                .putInt(firstFreeLeaf)
-                .putInt(staleLeafCount);
+        fields.putInt(root).putInt(height).putInt(levelCount).putInt(firstFreeLeaf);
     }
 
     void readFields(ByteBuffer fields) {
@@ -219,49 +218,38 @@ final class PriceTree {
         height = fields.getInt();
         levelCount = fields.getInt();
         firstFreeLeaf = fields.getInt();
-        staleLeafCount = fields.getInt();
     }
 
-    private static boolean isStale(long node) {
-        return getInt(node + NODE_STALE_FLAG) != 0;
-    }
-
-    private void markLeafStale(long key) {
-        markPathStale(getNode(findSlot(key)));
-    }
-
-    /** The ancestors of a stale node are stale. */
+    /** The slots on the path to a stale leaf are stale. */
     private void markPathStale(long leaf) {
-        if (staleLeafCount >= MAX_STALE_LEAF_COUNT) {
-            recomputeSums();
-        }
-        if (isStale(leaf)) {
+        if (isInStaleLeaf(leaf)) {
             return;
         }
-        staleLeafCount++;
         prepareWriteFrom(leaf + NODE_STALE_FLAG);
         for (int slotHeight = 1; slotHeight <= height; slotHeight++) {
-            prepareWriteFrom(getNode(path[slotHeight]) + NODE_STALE_FLAG);
+            putInt(nodes.prepareWrite(path[slotHeight]) + SLOT_STALE_FLAG, 1);
         }
     }
 
-    private void recomputeSums() {
-        staleLeafCount = 0;
-        recomputeSum(nodes.getAddress(root), height);
-    }
-
-    /** Returns the address of the node's sum. */
-    private long recomputeSum(long node, int nodeHeight) {
-        long sum = node + NODE_SUM;
-        if (isStale(node)) {
-            QuantitySum.clearStored(nodes.prepareWrite(sum));
-            putInt(node + NODE_STALE_FLAG, 0);
-            for (long slot = getLastSlot(node); slot >= node; slot -= SLOT_LENGTH) {
-                QuantitySum.mergeStored(
-                        sum, nodeHeight == 0 ? slot + LEVEL_SUM : recomputeSum(getChild(slot), nodeHeight - 1));
+    private void recomputeStaleSlots(long node, int nodeHeight) {
+        int staleCount = 0;
+        for (long slot = getLastSlot(node); slot >= node; slot -= SLOT_LENGTH) {
+            staleChildren[staleCount] = getChild(slot);
+            staleCount += getInt(slot + SLOT_STALE_FLAG);
+        }
+        childLoader.loadNodes(staleChildren, staleCount);
+        for (long slot = getLastSlot(node); slot >= node; slot -= SLOT_LENGTH) {
+            if (getInt(slot + SLOT_STALE_FLAG) != 0) {
+                long child = getChild(slot);
+                if (nodeHeight > 1) {
+                    recomputeStaleSlots(child, nodeHeight - 1);
+                } else {
+                    putInt(nodes.prepareWrite(child + NODE_STALE_FLAG), 0);
+                }
+                putInt(nodes.prepareWrite(slot) + SLOT_STALE_FLAG, 0);
+                QuantitySum.storeTotal(slot + LEVEL_SUM, child + LEVEL_SUM, getSlotCount(child), SLOT_LENGTH);
             }
         }
-        return sum;
     }
 
     /** Returns the last slot of key's leaf whose key is not above key, or its slot 0. Sets path. */
@@ -311,7 +299,7 @@ final class PriceTree {
         return getSlot(node, getSlotCount(node) - 1);
     }
 
-    /** Also marks the sum of the node as stale. */
+    /** Also sets the stale flag of the node, which only matters in a leaf. */
     private void prepareWriteFrom(long slot) {
         nodes.prepareRangeWrite(slot, (int) (getNode(slot) + NODE_LENGTH - slot));
         putInt(getNode(slot) + NODE_STALE_FLAG, 1);
@@ -324,7 +312,6 @@ final class PriceTree {
     }
 
     private int allocateLeaf() {
-        staleLeafCount++;
         int index = firstFreeLeaf;
         if (index == NO_RECORD) {
             return nodes.appendRecord();
@@ -377,9 +364,9 @@ final class PriceTree {
             root = createNode(height + 1);
             height++;
             path[height] = nodes.getAddress(root);
-            insertSlot(height, path[height], 0, oldRoot);
+            insertSlot(height, path[height], 0, oldRoot | STALE_CHILD);
         }
-        insertSlot(slotHeight + 1, path[slotHeight + 1] + SLOT_LENGTH, getLong(right), rightIndex);
+        insertSlot(slotHeight + 1, path[slotHeight + 1] + SLOT_LENGTH, getLong(right), rightIndex | STALE_CHILD);
         return insertedSlot;
     }
 
@@ -437,6 +424,7 @@ final class PriceTree {
             // The ignored bound of slot 0 becomes significant in the merged node.
             putLong(nodes.prepareWrite(right), getLong(slot));
         }
+        putInt(nodes.prepareWrite(slot - SLOT_LENGTH) + SLOT_STALE_FLAG, 1);
         appendSlots(right, getSlotCount(right), getChild(slot - SLOT_LENGTH));
         removeChild(slot, slotHeight);
     }

@@ -17,11 +17,22 @@ final class QuantitySum {
 
     /** Adds quantity and orderCount, which may be negative, to the stored sum at the address sum. */
     static void addToStored(long sum, long quantity, int orderCount) {
-        addWords(sum, quantity, ((long) orderCount << Integer.SIZE) + (quantity >> 63));
+        long previous = getLong(sum);
+        long highWord = ((long) orderCount << Integer.SIZE) + (quantity >> 63) + computeCarry(previous, quantity);
+        putLong(sum, previous + quantity);
+        putLong(sum + HIGH_BITS, getLong(sum + HIGH_BITS) + highWord);
     }
 
-    static void mergeStored(long sum, long addedSum) {
-        addWords(sum, getLong(addedSum), getLong(addedSum + HIGH_BITS));
+    /** Stores at sum the total of sumCount stored sums, which start at firstSum and are stride bytes apart. */
+    static void storeTotal(long sum, long firstSum, int sumCount, int stride) {
+        long lowWord = 0;
+        long highWord = 0;
+        for (long added = firstSum; added < firstSum + (long) sumCount * stride; added += stride) {
+            highWord += getLong(added + HIGH_BITS) + computeCarry(lowWord, getLong(added));
+            lowWord += getLong(added);
+        }
+        putLong(sum, lowWord);
+        putLong(sum + HIGH_BITS, highWord);
     }
 
     static void clearStored(long sum) {
@@ -55,12 +66,6 @@ final class QuantitySum {
     private void addBits(long addedLowBits, long addedHighBits) {
         highBits += addedHighBits + computeCarry(lowBits, addedLowBits);
         lowBits += addedLowBits;
-    }
-
-    private static void addWords(long sum, long lowWord, long highWord) {
-        long previous = getLong(sum);
-        putLong(sum, previous + lowWord);
-        putLong(sum + HIGH_BITS, getLong(sum + HIGH_BITS) + highWord + computeCarry(previous, lowWord));
     }
 
     private static long computeCarry(long left, long right) {

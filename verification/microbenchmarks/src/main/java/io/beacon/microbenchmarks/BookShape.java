@@ -9,8 +9,10 @@ public enum BookShape {
     /** Nearly every order is alone in its level. */
     SPARSE(2_000_000, 1L << 48, 60_000),
     SINGLE_PRICE(2_000_000, 1, 60_000),
-    /** The only shape whose prices are not uniform. They follow the default of a scenario's flow. */
-    LOGNORMAL(5_000, 100_000, 1_000);
+    /** The prices of the last two shapes are not uniform. They follow the default of a scenario's flow. */
+    LOGNORMAL(5_000, 100_000, 1_000),
+    /** The hot pair of the scenario slice. */
+    DEEP_LOGNORMAL(2_000_000, 100_000, 2_000);
 
     final int restingOrderCount;
     final long priceCountPerSide;

@@ -147,7 +147,7 @@ public final class CommandStream {
     }
 
     private long createPassivePrice(Side side) {
-        long offset = shape == BookShape.LOGNORMAL
+        long offset = shape == BookShape.LOGNORMAL || shape == BookShape.DEEP_LOGNORMAL
                 ? (long) (200 * Math.exp(1.5 * random.nextGaussian()))
                 : random.nextLong(shape.priceCountPerSide);
         return getPrice(side, Math.min(1 + offset, shape.priceCountPerSide));

@@ -1,12 +1,12 @@
 package io.beacon.bench.load;
 
 import io.beacon.bench.scenario.Event;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
 import io.beacon.bench.scenario.LoadPlan;
 import io.beacon.bench.scenario.SessionPlan;
 import io.beacon.cluster.Role;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.agrona.collections.Hashing;
 
 /**
@@ -41,7 +41,9 @@ public record Placement(int processIndex, int processCount, boolean onGatewayMac
                     Math.ceil(peakPerSecond / COMMANDS_PER_SECOND_PER_THREAD));
         }
         List<List<SessionPlan>> sessionsByThread = new ArrayList<>();
-        for (List<SessionPlan> subset : sessions.stream().collect(Collectors.partitioningBy(session -> needsSeparateThread(plan, session))).values()) {
+        for (List<SessionPlan> subset : sessions.stream()
+                .collect(Collectors.partitioningBy(session -> needsSeparateThread(plan, session)))
+                .values()) {
             sessionsByThread.addAll(plan.divideSessions(subset, Math.min(threadCount, subset.size())));
         }
         return sessions.isEmpty() ? List.of(sessions) : sessionsByThread;
@@ -51,7 +53,8 @@ public record Placement(int processIndex, int processCount, boolean onGatewayMac
     private static boolean needsSeparateThread(LoadPlan plan, SessionPlan session) {
         return plan.getScenario().generator.threadCount == 0
                 && !session.group().measured
-                && plan.getScenario().events.stream().anyMatch(event -> event.action == Event.Action.RECONNECT && event.appliesTo(session));
+                && plan.getScenario().events.stream()
+                        .anyMatch(event -> event.action == Event.Action.RECONNECT && event.appliesTo(session));
     }
 
     private int findProcessIndex(SessionPlan session, LoadTarget target) {
