@@ -143,12 +143,13 @@ final class LoadReports {
                 partition.queueDelayNanos,
                 computeBackgroundDelayNanos(partition)));
         updateMarketBaseline();
+        long epochNanos = clock.getEpochNanos();
         for (PairCopy copy : partition.copies) {
             if (!copy.sampled || copy.role != PairRole.OWNER || copy != copy.pair.lastOwner) {
                 continue;
             }
             changed |= copy.pair.surge.addSample(new SurgeDetector.Sample(
-                    clock.getEpochNanos(),
+                    epochNanos,
                     intervalNanos,
                     copy.commandCount - copy.sampledCommandCount,
                     copy.getOfferedWorkCount(),
@@ -156,7 +157,7 @@ final class LoadReports {
                     partition.overload.isSaturated(),
                     marketBaselineRate));
             if (partition.member.spare() && copy.pair.surge.getState().isHot() && isOnlyHotPair(copy)) {
-                copy.pair.aloneOnSpareEpochNanos = clock.getEpochNanos();
+                copy.pair.aloneOnSpareEpochNanos = epochNanos;
             }
         }
         return changed;

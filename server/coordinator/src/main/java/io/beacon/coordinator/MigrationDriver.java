@@ -35,6 +35,7 @@ final class MigrationDriver {
     private final StandbyPlanner standbys;
     private final MigrationLog log;
     private final MigrationPolicy policy;
+    private final DutyCycle policyCycle;
     private final StoredRecord record;
     /** For each migration whose end this leader has not handled yet, when its source was last sent a message. */
     private final TreeMap<Long, Long> sentNanos = new TreeMap<>();
@@ -57,6 +58,7 @@ final class MigrationDriver {
         this.standbys = standbys;
         log = context.migrations;
         policy = new MigrationPolicy(context.settings.policy());
+        policyCycle = new DutyCycle(context.clock);
         record = new StoredRecord(store, KEY, () -> new MigrationRecord.History(log.getRecords()));
         MigrationRecord.History stored = StoredRecord.parseRecord(records, KEY, MigrationRecord.History.class);
         for (MigrationRecord migration : stored == null ? List.<MigrationRecord>of() : stored.migrations()) {
@@ -74,7 +76,7 @@ final class MigrationDriver {
         }
         sentNanos.keySet().removeIf(this::handleEnd);
         if (control.policyEnabled || !control.drainingPartitionIds.isEmpty()) {
-            applyPolicy();
+            policyCycle.runIfDue(this::applyPolicy);
         }
         if (storedChangeCount != log.getChangeCount()) {
             storedChangeCount = log.getChangeCount();

@@ -51,6 +51,7 @@ final class OwnershipReconciler {
     private final RunClock clock;
     private final Placements placements;
     private final CommitStalls stalls;
+    private final DutyCycle dutyCycle;
     private final Map<Integer, Recovery> recoveries = new HashMap<>();
     /** Created for the first takeover of a round. */
     private @Nullable PlacementPlan plan;
@@ -60,6 +61,7 @@ final class OwnershipReconciler {
         this.placements = placements;
         failures = context.failures;
         clock = context.clock;
+        dutyCycle = new DutyCycle(clock);
         stalls = new CommitStalls(context);
         placementInputs = new PlacementInputs(context, control, placements, this::isRecovering, this::findSuccessor);
     }
@@ -72,7 +74,7 @@ final class OwnershipReconciler {
         stalls.updateQuorums();
         plan = null;
         if (failures.isViewReliable()) {
-            context.view.pairs.stream().filter(filter).forEach(this::reconcilePair);
+            dutyCycle.runIfDue(() -> context.view.pairs.stream().filter(filter).forEach(this::reconcilePair));
         }
     }
 

@@ -91,6 +91,19 @@ class QuarantineTest {
     }
 
     @Test
+    void shouldBoundTheRecordsOfRepeatedFailuresWithLongCauses() {
+        for (int reportCount = 0; reportCount < 1_000; reportCount++) {
+            cluster.getProcess("partition-0")
+                    .execute(() -> cluster.getPartition(0).reportFailure(1, "x".repeat(100_000)));
+            cluster.runMillis(2);
+        }
+
+        assertThat(cluster.getStatus().findPair(1).unavailableReason())
+                .startsWith("quarantined")
+                .hasSizeLessThan(400);
+    }
+
+    @Test
     void shouldKeepAHealthyPairTradingWhileEachNewOwnerIsKilledAtOnce() {
         for (int killCount = 0; killCount < 4; killCount++) {
             cluster.getPartition(cluster.getOwnerId(1)).crashProcess();

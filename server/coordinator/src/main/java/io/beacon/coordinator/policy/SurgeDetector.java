@@ -84,8 +84,12 @@ public final class SurgeDetector {
         if (above && aboveThresholdNanos == 0 && !hot) {
             thresholdEpochNanos = sample.endEpochNanos() - intervalNanos;
         }
-        aboveThresholdNanos =
-                Math.max(0, Math.min(aboveThresholdNanos + (above ? stepNanos : -2 * stepNanos), confirmationNanos));
+        // A sample without any command during a high demand shows a stall, not the end of that demand.
+        boolean stalled = sample.offeredWorkCount() == 0 && demand.getValue() >= getThresholdRate();
+        if (!stalled) {
+            aboveThresholdNanos += above ? stepNanos : -2 * stepNanos;
+            aboveThresholdNanos = Math.max(0, Math.min(aboveThresholdNanos, confirmationNanos));
+        }
         if (hot) {
             advanceSurge(above ? -stepNanos : stepNanos);
             return false;

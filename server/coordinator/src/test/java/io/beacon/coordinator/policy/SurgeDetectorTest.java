@@ -70,6 +70,16 @@ class SurgeDetectorTest {
     }
 
     @Test
+    void shouldConfirmASurgeWhoseCommandsArriveInEverySecondReport() {
+        addSamples(3_000, 2_000);
+        for (int batch = 0; batch < 7; batch++) {
+            addSamples(400_000, INTERVAL_MILLIS);
+            addSamples(0, INTERVAL_MILLIS);
+        }
+        assertThat(detector.getState()).isEqualTo(State.SURGING);
+    }
+
+    @Test
     void shouldStayHotWhileFewOfTheOfferedCommandsAreSequenced() {
         addSamples(3_000, 2_000);
         addSamples(50_000, 1_000);
