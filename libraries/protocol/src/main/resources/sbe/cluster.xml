@@ -112,11 +112,16 @@
     <field name="subscriptionId" id="2" type="int32"/>
     <field name="epoch" id="3" type="int64"/>
     <field name="firstCommandNumber" id="4" type="int64"/>
+    <!-- The shard's refusable and other commands without a result on this pair, queued ones included. -->
+    <field name="orderCount" id="5" type="int32"/>
+    <field name="cancelCount" id="6" type="int32"/>
+    <!-- The commands that reached the shard since its last batch, refused ones included. -->
+    <field name="offeredCount" id="7" type="int32"/>
   </sbe:message>
 
   <!-- Partition or feed to consumer; the payload is the selected outcomes in (previousCursor, cursor]. creditLimit
-       is the number of unresolved commands that this gateway may have on the pair; delayed cancels may add twice as
-       many. -->
+       is the number of forwarded orders without a result that this shard may have on the pair; at 0 it refuses all.
+       cancelCreditLimit is the same for the commands that cannot be refused. -->
   <sbe:message name="OutcomeBatch" id="104">
     <field name="pairId" id="1" type="int32"/>
     <field name="subscriptionId" id="2" type="int32"/>
@@ -128,8 +133,10 @@
     <field name="entrySequence" id="70" type="int64"/>
     <field name="entryTimestampNanos" id="71" type="int64"/>
     <field name="creditLimit" id="7" type="int32"/>
-    <!-- How many of 1,000 new orders the gateway refuses on arrival. -->
     <field name="refusalPermille" id="8" type="int32"/>
+    <field name="cancelCreditLimit" id="21" type="int32"/>
+    <!-- From forwarding a command to its result while the pair is saturated or rate limited; otherwise 0. -->
+    <field name="expectedDelayMicros" id="20" type="int32"/>
   </sbe:message>
 
   <!-- Partition to consumer: the subscription has ended. partitionId and epoch are the newest route known to the

@@ -84,8 +84,9 @@ public final class PairSubscription {
     private long epoch = Epochs.NONE;
     private boolean commandStreamOpen;
     private long nextCommandNumber;
-    private int creditLimit = Records.DEFAULT_CREDIT_LIMIT;
-    private int refusalPermille;
+    private int orderCreditLimit = Records.MAX_CREDIT_LIMIT;
+    private int cancelCreditLimit = Records.MAX_CREDIT_LIMIT;
+    private int expectedDelayMicros;
     private Environment.@Nullable Cancellable retryTimer;
     private long retryNanos = MIN_RETRY_NANOS;
 
@@ -145,18 +146,21 @@ public final class PairSubscription {
         return commandStreamOpen;
     }
 
-    /** Returns the number of unresolved commands that the owner of the current epoch allows. */
-    public int getCreditLimit() {
-        return creditLimit;
+    /** This and the next two values are those of the last OutcomeBatch, so they carry across a change of owner. */
+    public int getOrderCreditLimit() {
+        return orderCreditLimit;
     }
 
-    /** Returns how many of 1,000 new orders the owner of the current epoch asks to have refused. */
-    public int getRefusalPermille() {
-        return refusalPermille;
+    public int getCancelCreditLimit() {
+        return cancelCreditLimit;
     }
 
-    /** Sends entries as one CommandBatch. Requires {@link #canSendCommands}. */
-    public void sendCommands(DirectBuffer entries, int offset, int entryCount) {
+    public int getExpectedDelayMicros() {
+        return expectedDelayMicros;
+    }
+
+    /** Sends entries as one CommandBatch, whose schema defines the counts. Requires {@link #canSendCommands}. */
+    public void sendCommands(DirectBuffer entries, int entryCount, int orderCount, int cancelCount, int offeredCount) {
         if (!commandStreamOpen || connection == null) {
             throw new IllegalStateException("command stream is closed: pairId=" + pairId + ", state=" + state);
         }
@@ -164,8 +168,11 @@ public final class PairSubscription {
                 .pairId(pairId)
                 .subscriptionId(subscriptionId)
                 .epoch(epoch)
-                .firstCommandNumber(nextCommandNumber);
-        links.sendCommandBatch(connection, entries, offset, entryCount * ENTRY_LENGTH);
+                .firstCommandNumber(nextCommandNumber)
+                .orderCount(orderCount)
+                .cancelCount(cancelCount)
+                .offeredCount(offeredCount);
+        links.sendCommandBatch(connection, entries, 0, entryCount * ENTRY_LENGTH);
         if (nextCommandNumber == 0) {
             connection.flush(); // Resent commands are late already, so they bypass write pacing.
         }
@@ -247,8 +254,9 @@ public final class PairSubscription {
         }
         state = State.ACTIVE;
         retryNanos = MIN_RETRY_NANOS;
-        creditLimit = batch.creditLimit();
-        refusalPermille = batch.refusalPermille();
+        orderCreditLimit = batch.creditLimit();
+        cancelCreditLimit = batch.cancelCreditLimit();
+        expectedDelayMicros = batch.expectedDelayMicros();
         deliverOutcomes(batch, buffer, offset, length);
         if (state == State.ACTIVE && !commandStreamOpen) {
             openCommandStream();
@@ -321,11 +329,7 @@ public final class PairSubscription {
         if (route == null || ownerConnection == null) {
             return;
         }
-        if (route.epoch() != epoch) {
-            epoch = route.epoch();
-            creditLimit = Records.DEFAULT_CREDIT_LIMIT;
-            refusalPermille = 0;
-        }
+        epoch = route.epoch();
         state = State.REQUESTED;
         connection = ownerConnection;
         subscriptionId = links.sendSubscribe(ownerConnection, pairId, epoch, cursor, cursorEntry);

@@ -20,8 +20,8 @@ public final class Records {
     /** The cursor of a subscription that starts at the newest outcome. */
     public static final long NEWEST_CURSOR = -1;
 
-    /** Unresolved commands that a gateway may have on a pair until the owner of an epoch names a limit. */
-    public static final int DEFAULT_CREDIT_LIMIT = 4096;
+    /** The orders, and likewise the cancels, that a gateway shard may have forwarded to a pair that is not saturated. */
+    public static final int MAX_CREDIT_LIMIT = 8192;
 
     private Records() {}
 }

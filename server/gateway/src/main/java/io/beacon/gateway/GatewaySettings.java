@@ -8,9 +8,7 @@ import static io.beacon.cluster.SettingChecks.requireRange;
  *
  * @param shardCount threads of one gateway process, each with its own sessions and partition links. A process whose
  *     cluster file does not set it derives it from its share of the cores.
- * @param maxQueueDelayMillis how long a new order may wait for a credit or a route before it is refused
- * @param overloadIntervalMillis a session whose queue on a pair has not been empty for this long is overloading it
- * @param overloadQueueDelayMillis replaces maxQueueDelayMillis while the session is overloading the pair
+ * @param maxQueueDelayMillis how long a new order may wait, here and at its pair's owner, before it is refused instead
  * @param maxUnresolvedCount commands without a result that one session may have
  * @param maxOrdersPerSecond rate limit of one session, with a burst of one second; cancels are exempt
  * @param maxSessionBufferBytes memory for the commands and undelivered reports of one session
@@ -23,8 +21,7 @@ import static io.beacon.cluster.SettingChecks.requireRange;
 public record GatewaySettings(
         int shardCount,
         int maxQueueDelayMillis,
-        int overloadIntervalMillis,
-        int overloadQueueDelayMillis,
+
         int maxUnresolvedCount,
         int maxOrdersPerSecond,
         long maxSessionBufferBytes,
@@ -38,8 +35,6 @@ public record GatewaySettings(
     public GatewaySettings {
         requireRange("shard_count", shardCount, 1, MAX_SHARD_COUNT);
         requirePositive("max_queue_delay_millis", maxQueueDelayMillis);
-        requirePositive("overload_interval_millis", overloadIntervalMillis);
-        requirePositive("overload_queue_delay_millis", overloadQueueDelayMillis);
         requirePositive("max_unresolved_count", maxUnresolvedCount);
         requirePositive("max_orders_per_second", maxOrdersPerSecond);
         requirePositive("max_session_buffer_bytes", maxSessionBufferBytes);
@@ -51,7 +46,6 @@ public record GatewaySettings(
     }
 
     public static GatewaySettings createDefault() {
-        return new GatewaySettings(
-                4, 50, 500, 10, 65_536, 2_000_000, 48L << 20, 96L << 20, 32_768, 10_000, 10_000, 200);
+        return new GatewaySettings(4, 50, 65_536, 2_000_000, 48L << 20, 96L << 20, 32_768, 10_000, 10_000, 200);
     }
 }

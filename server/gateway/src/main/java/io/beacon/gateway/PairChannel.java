@@ -3,7 +3,6 @@ package io.beacon.gateway;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.PairSubscription;
 import io.beacon.cluster.PartitionLinks;
@@ -14,8 +13,6 @@ import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
-import io.beacon.protocol.codec.RefusalReason;
-import java.util.ArrayDeque;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -24,13 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A shard's traffic on one pair. The window holds the forwarded entries that have no outcome yet, in the order in which
  * they were first sent; the owner's credit limit bounds it, and every new subscription resends it. Other entries wait
- * with their sessions, which get free credits in round-robin order. Delayed cancels may also use reserved credits.
+ * in the {@link AdmissionQueue}.
  */
 final class PairChannel implements PairSubscription.Listener {
     private static final int MAX_BATCH_ENTRY_COUNT = 16_384;
-
-    /** A saturated owner serves shards in proportion to their windows, and a shard's cancels can exceed an equal share. */
-    private static final int RESERVED_CREDITS_PER_CREDIT = 2;
 
     private final Router router;
     private final ShardResources resources;
@@ -38,9 +32,11 @@ final class PairChannel implements PairSubscription.Listener {
     private final PairSubscription subscription;
     private final OutcomeDecoder outcome = new OutcomeDecoder();
     private final SlotQueue window = new SlotQueue();
-    private final ArrayDeque<SessionPair> waitingSessions = new ArrayDeque<>();
-    private int usedReservedCreditCount;
-    private int owedRefusalPermille;
+    private final AdmissionQueue queue;
+
+    /** The entries that have arrived since the last batch, refused ones included. */
+    private int offeredCount;
+
     private @Nullable Slot firstUnsent;
     private @Nullable GapRecovery gapRecovery;
 
@@ -58,6 +54,7 @@ final class PairChannel implements PairSubscription.Listener {
         this.resources = resources;
         this.pairId = pairId;
         subscription = partitionLinks.subscribe(pairId, Records.NEWEST_CURSOR, this);
+        queue = new AdmissionQueue(subscription, resources, this::forwardEntry);
         ownerContact = new OwnerContact(
                 partitionLinks, subscription, resources.environment().getMonotonicNanos());
     }
@@ -77,84 +74,52 @@ final class PairChannel implements PairSubscription.Listener {
     }
 
     boolean hasWaitingSessions() {
-        return !waitingSessions.isEmpty();
+        return queue.hasWaitingSessions();
     }
 
-    /** Returns false for the share of new orders that the owner's throttle refuses, spread evenly over them. */
-    boolean tryAdmitOrder() {
-        owedRefusalPermille += subscription.getRefusalPermille();
-        if (owedRefusalPermille < 1000) {
-            return true;
-        }
-        owedRefusalPermille -= 1000;
-        return false;
+    /** Returns false if an order must be refused on arrival. */
+    boolean tryAdmitOrder(SessionPair sessionPair) {
+        boolean admitted = queue.tryAdmitOrder(sessionPair);
+        offeredCount += admitted ? 0 : 1;
+        return admitted;
     }
 
     /** Takes a slot that holds an entry. It is sent at the end of this round if a credit is free. */
     void submitEntry(SessionPair sessionPair, Slot slot, boolean refusable) {
-        if (waitingSessions.isEmpty() && hasCredit() && !isDeferred(sessionPair, slot)) {
-            forwardEntry(sessionPair, slot, false);
-            router.scheduleFlush(this);
-            return;
-        }
-        slot.state = Slot.State.QUEUED;
-        slot.queuedNanos = resources.clock().getNanos();
-        (refusable ? sessionPair.refusableCommands : sessionPair.unrefusableCommands).addLast(slot);
-        if (!sessionPair.scheduled) {
-            sessionPair.scheduled = true;
-            sessionPair.backlogStartNanos = slot.queuedNanos;
-            waitingSessions.addLast(sessionPair);
+        slot.refusable = refusable;
+        offeredCount++;
+        if (!queue.addEntry(sessionPair, slot)) {
             router.scheduleExpiry(this);
         }
-        if (hasCredit()) {
-            router.scheduleFlush(this);
+        router.scheduleFlush(this);
+    }
+
+    void removeQueuedCommands(SessionPair sessionPair) {
+        queue.removeCommands(sessionPair);
+    }
+
+    /** Tells the owner about the commands that have arrived while none could be sent. */
+    void reportOfferedCommands(DirectBuffer emptyBuffer) {
+        if (offeredCount > 0 && subscription.canSendCommands()) {
+            sendBatch(emptyBuffer, 0);
         }
+        offeredCount = 0; // A later owner would take the sum for a surge.
     }
 
     /** Gives free credits to waiting sessions, and sends the unsent part of the window through batchBuffer. */
     void flushEntries(MutableDirectBuffer batchBuffer) {
-        int deferredCount = 0;
-        while (deferredCount < waitingSessions.size() && hasCredit()) {
-            SessionPair sessionPair = waitingSessions.removeFirst();
-            if (!sessionPair.hasQueuedCommands()) {
-                deferredCount = 0;
-            } else if (isDeferred(sessionPair, sessionPair.peekOldestCommand())) {
-                deferredCount++;
-            } else {
-                deferredCount = 0;
-                forwardEntry(sessionPair, sessionPair.removeOldestCommand(), false);
-            }
-            rescheduleSession(sessionPair);
-        }
-        forwardDelayedCancels();
+        queue.forwardEntries();
         while (firstUnsent != null && subscription.canSendCommands()) {
             int entryCount = 0;
             for (; firstUnsent != null && entryCount < MAX_BATCH_ENTRY_COUNT; firstUnsent = firstUnsent.next) {
                 batchBuffer.putBytes(entryCount++ * ENTRY_LENGTH, firstUnsent.record, 0, ENTRY_LENGTH);
             }
-            subscription.sendCommands(batchBuffer, 0, entryCount);
+            sendBatch(batchBuffer, entryCount);
         }
     }
 
-    /** Refuses the queued orders that have waited longer than their session's bound. */
     void expireOrders() {
-        GatewaySettings settings = resources.settings();
-        long nowNanos = resources.clock().getNanos();
-        RefusalReason reason = subscription.isActive() ? RefusalReason.OVERLOADED : RefusalReason.PAIR_UNAVAILABLE;
-        long overloadIntervalNanos = MILLISECONDS.toNanos(settings.overloadIntervalMillis());
-        for (int remainingCount = waitingSessions.size(); remainingCount > 0; remainingCount--) {
-            SessionPair sessionPair = waitingSessions.removeFirst();
-            boolean overloading = nowNanos - sessionPair.backlogStartNanos > overloadIntervalNanos;
-            long maxDelayNanos = MILLISECONDS.toNanos(
-                    overloading ? settings.overloadQueueDelayMillis() : settings.maxQueueDelayMillis());
-            SlotQueue orders = sessionPair.refusableCommands;
-            Slot oldest = orders.peekFirst();
-            while (oldest != null && nowNanos - oldest.queuedNanos >= maxDelayNanos) {
-                sessionPair.session.refuseCommand(orders.removeFirst(), reason);
-                oldest = orders.peekFirst();
-            }
-            rescheduleSession(sessionPair);
-        }
+        queue.expireOrders();
         if (hasWaitingSessions()) {
             router.scheduleFlush(this); // A command behind a refused order may be able to leave now.
         }
@@ -163,6 +128,7 @@ final class PairChannel implements PairSubscription.Listener {
     @Override
     public void onCommandStreamStart() {
         dropEntries(Slot::isAbandoned);
+        queue.endOverload();
         firstUnsent = window.peekFirst();
         router.scheduleFlush(this);
     }
@@ -199,67 +165,22 @@ final class PairChannel implements PairSubscription.Listener {
                 default -> onOrderReport(partitionId, epoch);
             }
         }
-        if (!waitingSessions.isEmpty()) {
+        if (hasWaitingSessions()) {
             router.scheduleFlush(this);
         }
     }
 
-    private boolean hasCredit() {
-        return subscription.canSendCommands()
-                && window.getSlotCount() - usedReservedCreditCount < subscription.getCreditLimit();
+    private void sendBatch(DirectBuffer entries, int entryCount) {
+        subscription.sendCommands(entries, entryCount, queue.getOrderCount(), queue.getCancelCount(), offeredCount);
+        offeredCount = 0;
     }
 
-    /** Gives reserved credits, in round-robin order, to cancels that have waited longer than any order may. */
-    private void forwardDelayedCancels() {
-        if (waitingSessions.isEmpty()
-                || !subscription.canSendCommands()
-                || pairId == Records.SESSION_REGISTRY_PAIR_ID) {
-            return;
-        }
-        long latestQueuedNanos = resources.clock().getNanos()
-                - MILLISECONDS.toNanos(resources.settings().maxQueueDelayMillis());
-        int reservedCreditCount = RESERVED_CREDITS_PER_CREDIT * subscription.getCreditLimit();
-        int skippedCount = 0;
-        while (skippedCount < waitingSessions.size() && usedReservedCreditCount < reservedCreditCount) {
-            SessionPair sessionPair = waitingSessions.removeFirst();
-            Slot cancel = sessionPair.unrefusableCommands.peekFirst();
-            if (cancel != null
-                    && cancel.queuedNanos <= latestQueuedNanos
-                    && cancel == sessionPair.peekOldestCommand()) {
-                skippedCount = 0;
-                forwardEntry(sessionPair, sessionPair.removeOldestCommand(), true);
-            } else {
-                skippedCount += sessionPair.hasQueuedCommands() ? 1 : 0;
-            }
-            rescheduleSession(sessionPair);
-        }
-    }
-
-    /** While the owner reduces the credits, a session has one scan at a time, so others wait for at most that one. */
-    private boolean isDeferred(SessionPair sessionPair, Slot slot) {
-        return sessionPair.forwardedScanCount > 0 && hasReducedCredits() && slot.isScan();
-    }
-
-    private boolean hasReducedCredits() {
-        return subscription.getCreditLimit() < Records.DEFAULT_CREDIT_LIMIT;
-    }
-
-    private void forwardEntry(SessionPair sessionPair, Slot slot, boolean usesReservedCredit) {
-        slot.usesReservedCredit = usesReservedCredit;
-        usedReservedCreditCount += usesReservedCredit ? 1 : 0;
+    private void forwardEntry(Slot slot) {
         slot.state = Slot.State.FORWARDED;
-        sessionPair.forwarded = true;
-        sessionPair.forwardedScanCount += slot.isScan() ? 1 : 0;
+        slot.getSessionPair().forwarded = true;
         window.addLast(slot);
         if (firstUnsent == null) {
             firstUnsent = slot;
-        }
-    }
-
-    private void rescheduleSession(SessionPair sessionPair) {
-        sessionPair.scheduled = sessionPair.hasQueuedCommands();
-        if (sessionPair.scheduled) {
-            waitingSessions.addLast(sessionPair);
         }
     }
 
@@ -348,8 +269,7 @@ final class PairChannel implements PairSubscription.Listener {
             firstUnsent = candidate.next;
         }
         Slot slot = window.removeAfter(previous);
-        slot.getSessionPair().forwardedScanCount -= slot.isScan() ? 1 : 0;
-        usedReservedCreditCount -= slot.usesReservedCredit ? 1 : 0;
+        queue.returnCredit(slot);
         return slot;
     }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The channels of all pairs. A round visits only the channels that have work. */
 final class Router {
-    private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final ShardResources resources;
     private final PartitionLinks partitionLinks;
@@ -78,6 +78,10 @@ final class Router {
             }
         }
         return null;
+    }
+
+    void reportOfferedCommands() {
+        tradingChannels.forEach(channel -> channel.reportOfferedCommands(batchBuffer));
     }
 
     /** Runs at each tick. Returns true if contact with some pair's owner is lost. */

@@ -164,7 +164,7 @@ public final class Session {
             refuseCommand(command, RefusalReason.ACCOUNT_DISABLED);
         } else if (refusable && !rateLimiter.tryAcquirePermit(resources.clock().getNanos())) {
             refuseCommand(command, RefusalReason.RATE_LIMIT);
-        } else if (refusable && !sessionPair.channel.tryAdmitOrder()) {
+        } else if (refusable && !sessionPair.channel.tryAdmitOrder(sessionPair)) {
             refuseCommand(command, RefusalReason.OVERLOADED);
         } else {
             sessionPair.channel.submitEntry(sessionPair, command, refusable);
@@ -217,8 +217,7 @@ public final class Session {
         reorderBuffer.discardResults();
         long endRequestSequence = RequestSequences.createRequestSequence(generation, RequestSequences.MAX_COUNTER);
         for (SessionPair sessionPair : pairsById.values()) {
-            resources.slotPool().releaseSlots(sessionPair.refusableCommands);
-            resources.slotPool().releaseSlots(sessionPair.unrefusableCommands);
+            sessionPair.channel.removeQueuedCommands(sessionPair);
             int pairId = sessionPair.channel.getPairId();
             if (cancelOnDisconnect && sessionPair.forwarded && pairId != Records.SESSION_REGISTRY_PAIR_ID) {
                 CommandFields fields =

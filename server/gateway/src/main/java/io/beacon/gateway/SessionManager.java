@@ -79,6 +79,7 @@ final class SessionManager {
         if (router.checkOwnerContacts()) {
             resources.sessionTable().copySessions().forEach(Session::checkOwnerContact);
         }
+        router.reportOfferedCommands();
         sweep.startSweep();
         loginScheduler.removeAbandonedLogins();
     }

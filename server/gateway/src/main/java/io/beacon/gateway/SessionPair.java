@@ -16,20 +16,16 @@ final class SessionPair {
     final SlotQueue refusableCommands = new SlotQueue();
     final SlotQueue unrefusableCommands = new SlotQueue();
 
-    /** Whether the channel's round-robin queue contains this object. */
-    boolean scheduled;
+    /** Whether each lane of the {@link AdmissionQueue} contains this object. */
+    private boolean awaitingOrderCredit;
 
-    /** When the queues were last empty. */
-    long backlogStartNanos;
+    private boolean awaitingCancelCredit;
 
     /** Whether an entry of this login may have reached the pair. */
     boolean forwarded;
 
     /** Whether the pair has answered this login. Earlier reports belong to an earlier login, and are replayed. */
     boolean attached;
-
-    /** How many of its commands in the window are scans; see {@link Slot#isScan}. */
-    int forwardedScanCount;
 
     /** The newest outcome of this pair that the session's {@link ReorderBuffer} holds. */
     @Nullable
@@ -38,6 +34,17 @@ final class SessionPair {
     SessionPair(Session session, PairChannel channel) {
         this.session = session;
         this.channel = channel;
+    }
+
+    /** Returns true if it is a change. */
+    boolean setScheduled(boolean refusable, boolean scheduled) {
+        boolean previous = refusable ? awaitingOrderCredit : awaitingCancelCredit;
+        if (refusable) {
+            awaitingOrderCredit = scheduled;
+        } else {
+            awaitingCancelCredit = scheduled;
+        }
+        return previous != scheduled;
     }
 
     boolean hasQueuedCommands() {

@@ -4,9 +4,6 @@ import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
 import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
-import io.beacon.protocol.codec.EntryDecoder;
-import io.beacon.protocol.codec.EntryType;
-import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.RefusalReason;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
@@ -35,12 +32,12 @@ final class Slot {
     final UnsafeBuffer record = new UnsafeBuffer(new byte[OUTCOME_LENGTH]);
     State state = State.QUEUED;
 
-    /** While FORWARDED, whether the entry uses one of the credits that are reserved for cancels. */
-    boolean usesReservedCredit;
+    /** Whether the entry uses the credits for orders, and not those for cancels and session entries. */
+    boolean refusable;
 
     long requestSequence;
     long arrivalNanos;
-    long queuedNanos;
+
     int pairId;
     int partitionId;
     long epoch;
@@ -63,19 +60,6 @@ final class Slot {
 
     SessionPair getSessionPair() {
         return Objects.requireNonNull(sessionPair);
-    }
-
-    /**
-     * Returns whether the entry may visit the whole book and leave it unchanged, so that a session can repeat it without
-     * limit. The cost of any other command is bounded by the number of orders that it removes.
-     */
-    boolean isScan() {
-        short entryType = record.getByte(EntryDecoder.entryTypeEncodingOffset());
-        if (entryType == EntryType.NEW_ORDER.value()) {
-            return record.getByte(EntryDecoder.orderTypeEncodingOffset()) == OrderType.FILL_OR_KILL.value();
-        }
-        return entryType == EntryType.LIST_ORDERS.value()
-                && record.getLong(EntryDecoder.clientOrderIdEncodingOffset()) == 0;
     }
 
     /** Returns whether no client waits for this entry, and it is not a SESSION_END. */

@@ -4,8 +4,6 @@ import static io.beacon.gateway.ScriptedCluster.SPARE_PARTITION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.protocol.codec.EntryType;
-import io.beacon.protocol.codec.OrderType;
-import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -101,49 +99,49 @@ class AdmissionTest {
         assertThat(lightClient.waitForResults()).hasSize(350).allMatch(event -> event.startsWith("ACCEPTED"));
         assertThat(client.waitForResults()).hasSize(35_000).anyMatch(event -> event.startsWith("OVERLOADED"));
         assertThat(pair.getChain(1).size()).as("goodput").isGreaterThan(6000);
-        assertThat(unresolvedCounts.get(400)).isBetween(50 * 45, 50 * 60);
-        assertThat(unresolvedCounts.get(699)).isLessThan(50 * 20);
+        assertThat(unresolvedCounts.get(200)).isBetween(50 * 45, 50 * 60);
+        assertThat(unresolvedCounts.subList(400, 700)).allMatch(count -> count < 50 * 10);
     }
 
     @Test
-    void shouldForwardOneFillOrKillOrderOfASessionAtATimeWhileCreditsAreReduced() {
+    void shouldRefuseEarlierByDelayThatOwnerExpects() {
         startCluster(Map.of());
-        TestClient lightClient = TestClient.createLoggedIn(cluster, 2, 0);
-        limitCredits(64);
-        for (int count = 0; count < 100; count++) {
-            client.encodeOrder(1, Side.BUY, 100, 1).orderType(OrderType.FILL_OR_KILL);
-            client.sendMessage();
-        }
-        client.sendCancel(1, 1);
-        cluster.runForMillis(2);
-        lightClient.sendOrders(1, 5);
-        cluster.runForMillis(2);
-        assertThat(pair.uncommittedEntries).hasSize(1 + 5);
+        pair.expectedDelayMicros = 10_000;
+        limitCredits(1);
 
-        cluster.runForMillis(60);
-        assertThat(pair.uncommittedEntries)
-                .as("the cancel follows the refusals")
-                .hasSize(1 + 5 + 1);
+        client.sendOrders(1, 2);
+        cluster.runForMillis(35);
         pair.committing = true;
 
-        assertThat(lightClient.waitForResults()).hasSize(5).allMatch(event -> event.startsWith("ACCEPTED"));
-        assertThat(client.waitForResults())
-                .filteredOn(event -> event.startsWith("OVERLOADED"))
-                .hasSize(99);
+        assertThat(client.waitForResults()).containsExactly("ACCEPTED 1", "OVERLOADED 2 retryable");
     }
 
     @Test
-    void shouldGiveDelayedCancelsReservedCreditsWithoutStarvingAnotherSession() {
+    void shouldCarryCreditsAcrossHandoff() {
+        startCluster(Map.of());
+        limitCredits(8);
+        cluster.migratePair(1, SPARE_PARTITION_ID);
+        pair.committing = false;
+        pair.publishing = false;
+
+        client.sendOrders(1, 100);
+        cluster.runForMillis(10);
+
+        assertThat(pair.uncommittedEntries).hasSize(8);
+        cluster.activatePair(1);
+        assertThat(client.waitForResults()).hasSize(100).allMatch(event -> event.startsWith("ACCEPTED"));
+    }
+
+    @Test
+    void shouldGiveCancelsReservedCreditsWithoutStarvingAnotherSession() {
         startCluster(Map.of());
         TestClient lightClient = TestClient.createLoggedIn(cluster, 2, 0);
         limitCredits(10);
         for (int count = 0; count < 1000; count++) {
             client.sendCancel(1, 1);
         }
-        cluster.runForMillis(45);
+        cluster.runForMillis(60);
         assertThat(pair.uncommittedEntries).hasSize(10);
-        cluster.runForMillis(15);
-        assertThat(pair.uncommittedEntries).hasSize(30);
 
         lightClient.sendOrders(1, 1);
         for (int millis = 0; millis < 10; millis++) {
@@ -155,13 +153,14 @@ class AdmissionTest {
         pair.committing = true;
         assertThat(lightClient.waitForResults()).containsExactly("ACCEPTED 1");
         assertThat(client.waitForResults()).hasSize(1000);
-        assertThat(pair.maxUncommittedCount).isEqualTo(30);
+        assertThat(pair.maxUncommittedCount).isEqualTo(11);
     }
 
     @Test
     void shouldPassCancelsAboveTheirShardsEqualShareOfASaturatedPair() {
         startCluster(Map.of());
         TestClient otherShardClient = TestClient.createLoggedIn(cluster, 2, 1);
+        pair.extraCancelCreditCount = 40;
         limitCredits(20);
         for (int millis = 0; millis < 1000; millis++) {
             for (int count = 0; count < 7; count++) {

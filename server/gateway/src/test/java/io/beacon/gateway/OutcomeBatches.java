@@ -38,7 +38,8 @@ final class OutcomeBatches {
                 .previousCursor(previousCursor)
                 .cursor(cursor)
                 .creditLimit(pair.creditLimit)
-                .refusalPermille(pair.refusalPermille);
+                .cancelCreditLimit(pair.creditLimit + pair.extraCancelCreditCount)
+                .expectedDelayMicros(pair.expectedDelayMicros);
         connection.send(message.getBuffer(), message.getLength(), payload, 0, length);
     }
 }

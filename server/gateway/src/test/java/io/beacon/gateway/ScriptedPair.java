@@ -27,8 +27,9 @@ final class ScriptedPair {
 
     boolean committing = true;
     boolean publishing = true;
-    int creditLimit = Records.DEFAULT_CREDIT_LIMIT;
-    int refusalPermille;
+    int creditLimit = Records.MAX_CREDIT_LIMIT;
+    int extraCancelCreditCount;
+    int expectedDelayMicros;
     long firstRetainedSequence = 1;
     int maxUncommittedCount;
 

@@ -59,8 +59,7 @@ final class LoadReporter {
                     .sizeBytes(replica == null ? 0 : replica.getSizeBytes())
                     .requiredBytes(MemoryBudget.computeRequiredBytes(pair.getChargedBytes()))
                     .workUnitCount(replica == null ? 0 : replica.getWorkUnitCount())
-                    .offeredCommandCount(
-                            owned == null ? 0 : owned.getSequencer().getCommandCount())
+                    .offeredCommandCount(owned == null ? 0 : owned.getOfferedCommandCount())
                     .migrationId(pair.getMigrationId())
                     .entrySequence(lastEntry.sequence())
                     .entryTimestampNanos(lastEntry.timestampNanos());

@@ -20,8 +20,7 @@ import static io.beacon.cluster.SettingChecks.requireRange;
  * @param gatewayLossMillis how long a gateway stays absent before cancel-on-disconnect applies to its sessions
  * @param snapshotBytesPerSecond a cap on a migration's snapshot transfer, or 0 for flow control alone
  * @param cutoverBudgetMicros the target's lag at which cutover starts, beyond the commit latency; it grows by 2% of the time spent in catch-up
- * @param catchUpMillis the time in which a throttled catch-up should converge; intake is throttled only if catch-up
- *     would otherwise take over four times as long
+ * @param catchUpMillis intake is throttled if catch-up would otherwise take over four times this long
  * @param progressTimeoutMillis how long a target may make no progress before the migration is aborted
  * @param handoffTimeoutMillis how long the source waits for the target after the seal before it takes the pair back
  * @param warmUpMillis how long the process runs synthetic load and migrations before it joins the cluster

@@ -61,7 +61,7 @@ record ClusterPlan(
                 JournalSettings.createSmall(),
                 JournalClientSettings.createSmall(),
                 new CheckpointSettings(2, 256 << 10, 0, 0),
-                new GatewaySettings(1, 50, 500, 10, 65_536, 1_000_000, 1 << 24, 1 << 24, 1024, 10_000, 10_000, 200),
+                new GatewaySettings(1, 50, 65_536, 1_000_000, 1 << 24, 1 << 24, 1024, 10_000, 10_000, 200),
                 new FeedSettings(16, 1000, 64, 64, 1 << 20, 64, 0, 1 << 16, 4, 1024, 64),
                 CoordinatorSettings.createDefault());
     }
@@ -142,8 +142,6 @@ record ClusterPlan(
         return new GatewaySettings(
                 choices.pickInt(1, 1, 2),
                 choices.pickInt(5, 50, 1000),
-                500,
-                choices.pickInt(2, 10),
                 choices.pickInt(16, 256, 65_536),
                 choices.pickInt(100, 1_000_000, 1_000_000, 1_000_000),
                 choices.pickInt(64 << 10, 1 << 24),

@@ -81,7 +81,7 @@ class StaleSubscriptionTest {
                     .clientOrderId(1);
             process.execute(() -> {
                 if (subscription.canSendCommands()) {
-                    subscription.sendCommands(entry, 0, 1);
+                    subscription.sendCommands(entry, 1, 1, 0, 1);
                 }
             });
         }

@@ -22,7 +22,7 @@ class ThrottleTest {
     private static final int ROUND_ENTRY_COUNT = 16;
     private static final int WORK_UNITS_PER_ORDER = 2;
 
-    private static final int SNAPSHOT_BYTES_PER_SECOND = 20_000;
+    private static final int SNAPSHOT_BYTES_PER_SECOND = 9_000;
 
     /** Leaves the book, and so the duration of a snapshot, unchanged. */
     private static final Trader.Command UNFILLED_ORDER = new Trader.Command(

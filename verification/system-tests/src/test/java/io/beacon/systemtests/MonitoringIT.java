@@ -46,7 +46,7 @@ class MonitoringIT {
                 {gateways: 1, partitions: 1, spares: 1, journals: 3, feeds: 1, coordinators: 2, zookeepers: 1,
                  pairs: [{symbol: BTC-USD}, {symbol: ETH-USD}],
                  settings: {partition: {warm_up_millis: 500, snapshot_bytes_per_second: 50000, progress_timeout_millis: 30000},
-                            gateway: {max_queue_delay_millis: 30000, overload_queue_delay_millis: 30000}}}
+                            gateway: {max_queue_delay_millis: 30000}}}
                 """, directory);
         cluster.start();
         cluster.admin.setPolicyEnabled(false);

@@ -54,7 +54,7 @@ final class WarmUpTraffic implements PairSubscription.Listener {
     @Override
     public void onCommandStreamStart() {
         if (batchCount > 0) {
-            subscription.sendCommands(batch, 0, batchCount);
+            subscription.sendCommands(batch, batchCount, batchCount, 0, batchCount);
         } else {
             sendBatch();
         }
@@ -91,7 +91,7 @@ final class WarmUpTraffic implements PairSubscription.Listener {
             entry.wrap(batch, index * Records.ENTRY_LENGTH);
             encodeCommand(index == batchCount - 1);
         }
-        subscription.sendCommands(batch, 0, batchCount);
+        subscription.sendCommands(batch, batchCount, batchCount, 0, batchCount);
     }
 
     /** An order's identifier determines its session and side, so cancels and replaces can find it. */

@@ -1,5 +1,6 @@
 package io.beacon.partition.ingress;
 
+import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.partition.publisher.Publisher;
@@ -20,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * keys.
  */
 public final class Ingress {
+    private final PartitionContext context;
     private final Sequencer sequencer;
+    private final PairAdmission admission;
     private final Publisher publisher;
     private final CursorVerifier cursors;
     private final GatewayLossDetector gatewayLossDetector;
@@ -34,7 +37,10 @@ public final class Ingress {
             RouteAnnouncer routes,
             Publisher publisher,
             Sequencer sequencer,
+            PairAdmission admission,
             Int2IntHashMap disconnectedTickCounts) {
+        this.context = context;
+        this.admission = admission;
         this.sequencer = sequencer;
         this.publisher = publisher;
         cursors = new CursorVerifier(context.getJournal(replica.getDefinition()), context.getLosses(), replica);
@@ -88,6 +94,12 @@ public final class Ingress {
         int entryCount = Sequencer.getEntryCount(length);
         subscription.recordCommands(entryCount);
         sequencer.enqueueEntries(buffer, offset, entryCount);
+        admission.recordDemand(
+                context.getNanos(),
+                subscription.getDemand(),
+                batch.orderCount(),
+                batch.cancelCount(),
+                batch.offeredCount());
     }
 
     /** serving is false before the epoch is active and after its seal. */

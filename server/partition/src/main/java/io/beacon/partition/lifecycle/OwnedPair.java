@@ -2,9 +2,7 @@ package io.beacon.partition.lifecycle;
 
 import io.beacon.journal.LogWriter;
 import io.beacon.matching.Snapshot;
-import io.beacon.partition.admission.AdmissionController;
-import io.beacon.partition.admission.CreditController;
-import io.beacon.partition.admission.IntakeMeter;
+import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.checkpoint.CheckpointSchedule;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.ingress.Ingress;
@@ -69,13 +67,11 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
     private final Sequencer sequencer;
     private final PairReplica replica;
     private final Publisher publisher;
-    private final AdmissionController admission;
+    private final PairAdmission admission;
     private final OutcomeRegeneration regeneration;
     private final LogWriter writer;
     private final ScanContinuation scanContinuation;
 
-    private final IntakeMeter intake;
-    private final CreditController credits;
     private final GrowthLimit growthLimit;
     private final long epoch;
     private final long epochStartSequence;
@@ -86,6 +82,7 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
     private boolean sealed;
     private boolean retainsCopy;
     private long tickCount;
+    private long previousCommittedSequence;
     private long sizeLimitBytes = Long.MAX_VALUE;
     private long sampledSequence = NO_SAMPLE;
     private long sampledCommitNanos;
@@ -104,17 +101,13 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
         epoch = events.getEpoch();
         epochStartSequence = events.getEpochStartSequence();
         startNanos = context.getNanos();
-        intake = new IntakeMeter(startNanos);
-        sequencer = new Sequencer(context, replica, writer);
-        scanContinuation = new ScanContinuation(replica, sequencer);
-        publisher = new Publisher(context, services.publishing(), replica, epoch);
-        admission = new AdmissionController(startNanos);
-        credits = new CreditController(
-                publisher::countSenders,
-                sequencer.getCommitLatency(),
+        admission = new PairAdmission(
                 startNanos,
-                replica.getWorkUnitCount(),
-                replica.getAppliedSequence());
+                replica.getAppliedSequence(),
+                context.getEnvironment().getBusyNanos());
+        sequencer = new Sequencer(context, replica, writer, admission);
+        scanContinuation = new ScanContinuation(replica, sequencer);
+        publisher = new Publisher(context, services.publishing(), replica, epoch, admission);
         growthLimit = new GrowthLimit(getPairId(), replica.getSizeBytes());
         checkpoints.postponeStore();
 
@@ -125,6 +118,7 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
                 services.publishing().getRoutes(),
                 publisher,
                 sequencer,
+                admission,
                 start.disconnectedTickCounts());
 
         events.setReceiver(this);
@@ -223,8 +217,7 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
         if (!active || sealed) {
             return;
         }
-        admission.recordIntake(context.getNanos(), sequencer.getCommandCount());
-        intake.addSample(context.getNanos(), sequencer.getCommandCount());
+
         publisher.publishOutcomes(++tickCount % IDLE_CURSOR_TICK_COUNT == 0);
         // An owner that the journal does not answer may have been replaced.
         if (tickCount % FEED_HEARTBEAT_TICK_COUNT == 0
@@ -397,7 +390,11 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
 
     @Override
     public long getIntakePerSecond() {
-        return intake.getRatePerSecond(context.getNanos(), sequencer.getCommandCount());
+        return admission.getThroughputPerSecond();
+    }
+
+    public long getOfferedCommandCount() {
+        return admission.getOfferedCommandCount();
     }
 
     /** Returns how long an entry has waited for the journal, or how long one would have. */
@@ -413,15 +410,19 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
     }
 
     private void updateCreditLimit() {
-        long appliedSequence = replica.getAppliedSequence();
-        credits.recordRound(
+        // The matcher's thread has had no time yet for the entries that committed in this round.
+        boolean matcherIdle = replica.getAppliedSequence() >= previousCommittedSequence;
+        previousCommittedSequence = replica.getCommittedSequence();
+        admission.recordRound(
                 context.getNanos(),
-                replica.getWorkUnitCount(),
-                appliedSequence,
-                replica.getCommittedSequence() - appliedSequence);
-        publisher.setCreditLimit(credits.computeCreditLimit());
+                replica.getAppliedSequence(),
+                matcherIdle,
+                context.getEnvironment().getBusyNanos(),
+                sequencer.getCommitLatency().getAverageNanos());
         growthLimit.recordSize(replica.getSizeBytes(), replica.getRestingOrderCount(), sizeLimitBytes);
-        publisher.setRefusalPermille(growthLimit.isReached() ? 1000 : admission.getRefusalPermille());
+        if (admission.setRefusingOrders(growthLimit.isReached())) {
+            publisher.requestBatches();
+        }
     }
 
     private void activate() {

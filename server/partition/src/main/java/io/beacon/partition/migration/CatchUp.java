@@ -1,6 +1,6 @@
 package io.beacon.partition.migration;
 
-import io.beacon.partition.admission.CatchUpThrottle;
+import io.beacon.partition.admission.CatchUpRate;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.protocol.codec.MigrationProbeEncoder;
@@ -34,13 +34,16 @@ final class CatchUp {
     /** From a commit to the target's report: the commit notice, a read and the report, with a margin. */
     private static final int TRANSIT_ROUND_TRIP_COUNT = 3;
 
+    /** Waiting refuses no order, so a target that gains on the source gets this multiple of catchUpMillis. */
+    private static final int UNTHROTTLED_TIME_FACTOR = 4;
+
     private static final long LARGE_ENTRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final PartitionContext context;
     private final MigrationSource pair;
     private final MigrationReport report;
     private final Connection connection;
-    private final CatchUpThrottle throttle;
+    private final CatchUpRate throttle;
     private final MigrationProbeEncoder probeEncoder = new MigrationProbeEncoder();
     private long targetSequence;
     private long transitCount;
@@ -69,9 +72,10 @@ final class CatchUp {
         this.targetSequence = targetSequence;
         progressNanos = context.getNanos();
         targetEntryStartNanos = progressNanos;
-        throttle = new CatchUpThrottle(
+        throttle = new CatchUpRate(
                 progressNanos,
-                TimeUnit.MILLISECONDS.toNanos(context.getSettings().catchUpMillis()),
+                UNTHROTTLED_TIME_FACTOR
+                        * TimeUnit.MILLISECONDS.toNanos(context.getSettings().catchUpMillis()),
                 pair.getSequencer().getLastSequence(),
                 targetSequence);
         sendProbe();
@@ -161,7 +165,7 @@ final class CatchUp {
                         report.replayPerSecond,
                         report.lagEntryCount);
             }
-            if (report.throttlePerSecond == 0) {
+            if (!report.throttled) {
                 smallestLag = Long.MAX_VALUE; // The lag grew until now; progress counts from here.
             }
             report.throttlePerSecond = limitPerSecond;

@@ -1,5 +1,6 @@
 package io.beacon.partition.publisher;
 
+import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.protocol.EntryMark;
@@ -41,13 +42,23 @@ public final class Publisher {
     private final Int2ObjectHashMap<Subscription> passGateways = new Int2ObjectHashMap<>();
     private final Runnable feedFlush = this::flushFeeds;
     private final OutcomeBatchEncoder batchEncoder = new OutcomeBatchEncoder();
-    private int creditLimit = Records.DEFAULT_CREDIT_LIMIT;
-    private int refusalPermille;
+    private final PairAdmission admission;
     private boolean feedFlushScheduled;
     /** Every gateway subscription has been answered and has scanned this far, or -1. */
     private long publishedSequence = -1;
 
-    public Publisher(PartitionContext context, PublisherResources resources, PairReplica replica, long epoch) {
+    /** Creates a publisher of past outcomes, whose credits no gateway uses. */
+    Publisher(PartitionContext context, PublisherResources resources, PairReplica replica, long epoch) {
+        this(context, resources, replica, epoch, new PairAdmission(0, 0, 0));
+    }
+
+    public Publisher(
+            PartitionContext context,
+            PublisherResources resources,
+            PairReplica replica,
+            long epoch,
+            PairAdmission admission) {
+        this.admission = admission;
         this.context = context;
         this.resources = resources;
         this.epoch = epoch;
@@ -130,32 +141,8 @@ public final class Publisher {
         return findGatewaySubscription(gatewayId) != null;
     }
 
-    /** Returns the number of gateway shards that have sent a command in this epoch. */
-    public int countSenders() {
-        int senderCount = 0;
-        for (int index = 0; index < subscriptions.size(); index++) {
-            senderCount += subscriptions.get(index).nextCommandNumber > 0 ? 1 : 0;
-        }
-        return senderCount;
-    }
-
-    /** A shard learns the limit with its next batch. A first reduction is sent at once: a scan yields no outcomes. */
-    public void setCreditLimit(int limit) {
-        if (limit < Records.DEFAULT_CREDIT_LIMIT && creditLimit >= Records.DEFAULT_CREDIT_LIMIT) {
-            requestBatches();
-        }
-        creditLimit = limit;
-    }
-
-    /** A gateway that refuses most orders gets few batches, so a change is sent even without an outcome. */
-    public void setRefusalPermille(int permille) {
-        if (permille != refusalPermille) {
-            refusalPermille = permille;
-            requestBatches();
-        }
-    }
-
-    private void requestBatches() {
+    /** Sends every subscriber the current credits, also if it has no outcome. */
+    public void requestBatches() {
         publishedSequence = -1;
         for (int index = 0; index < subscriptions.size(); index++) {
             subscriptions.get(index).answered = false;
@@ -341,8 +328,9 @@ public final class Publisher {
                 .cursor(subscription.scannedCursor)
                 .entrySequence(entry.sequence())
                 .entryTimestampNanos(entry.timestampNanos())
-                .creditLimit(creditLimit)
-                .refusalPermille(refusalPermille);
+                .creditLimit(admission.getOrderCreditLimit())
+                .cancelCreditLimit(admission.getCancelCreditLimit())
+                .expectedDelayMicros(admission.getExpectedDelayMicros());
         context.sendMessage(subscription.connection, payload, offset, length);
         subscription.sentCursor = subscription.scannedCursor;
         subscription.answered = true;

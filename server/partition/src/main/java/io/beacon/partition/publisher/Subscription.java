@@ -1,5 +1,6 @@
 package io.beacon.partition.publisher;
 
+import io.beacon.partition.admission.ShardDemand;
 import io.beacon.runtime.Connection;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -8,7 +9,8 @@ public final class Subscription {
     final Connection connection;
     final int subscriptionId;
     final int gatewayId;
-    long nextCommandNumber;
+    private final ShardDemand demand = new ShardDemand();
+    private long nextCommandNumber;
     long sentCursor;
     long scannedCursor;
     boolean answered;
@@ -24,6 +26,10 @@ public final class Subscription {
         this.gatewayId = gatewayId;
         sentCursor = cursor;
         scannedCursor = cursor;
+    }
+
+    public ShardDemand getDemand() {
+        return demand;
     }
 
     public int getSubscriptionId() {

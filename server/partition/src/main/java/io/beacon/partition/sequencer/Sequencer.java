@@ -2,6 +2,7 @@ package io.beacon.partition.sequencer;
 
 import io.beacon.journal.LogWriter;
 import io.beacon.partition.admission.CommitLatencyMeter;
+import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.protocol.RecordQueue;
@@ -19,6 +20,7 @@ public final class Sequencer {
     private final PairReplica replica;
     private final RecordQueue entries;
     private final LogWriter writer;
+    private final PairAdmission admission;
     private final ControlEntries controlEntries = new ControlEntries();
     private long commandCount;
     private long commitWaitStartNanos;
@@ -27,7 +29,8 @@ public final class Sequencer {
 
     private long timedAppendNanos;
 
-    public Sequencer(PartitionContext context, PairReplica replica, LogWriter writer) {
+    public Sequencer(PartitionContext context, PairReplica replica, LogWriter writer, PairAdmission admission) {
+        this.admission = admission;
         this.context = context;
         this.replica = replica;
         this.writer = writer;
@@ -75,11 +78,14 @@ public final class Sequencer {
         }
     }
 
-    /** Returns how many waiting entries the matcher's backlog admits now. */
+    /** Returns how many waiting entries the matcher's backlog and the rate limit admit now. */
     public long getSequenceableCount() {
         long lastAllowedSequence =
                 replica.getAppliedSequence() + context.getSettings().maxUnappliedEntryCount();
-        return Math.min(entries.getNextSequence() - 1, lastAllowedSequence) - getLastSequence();
+        return Math.min(
+                        admission.paceSequence(context.getNanos(), getLastSequence(), entries.getNextSequence() - 1),
+                        lastAllowedSequence)
+                - getLastSequence();
     }
 
     /** Drops the waiting entries, which their gateways resend to the next owner, and appends seal. */

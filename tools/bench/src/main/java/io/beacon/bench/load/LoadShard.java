@@ -20,7 +20,7 @@ final class LoadShard {
     /** Over the shardCount shards of a process. The first stays below a listen backlog, and the second below a gateway's credits. */
     private static final int MAX_PENDING_LOGIN_COUNT = 512;
 
-    private static final int MAX_PENDING_PRELOAD_COUNT = Records.DEFAULT_CREDIT_LIMIT;
+    private static final int MAX_PENDING_PRELOAD_COUNT = Records.MAX_CREDIT_LIMIT / 2;
 
     /** Retries wait for the next poll, so this is their resolution while the load is idle. */
     private static final long MAX_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);

@@ -1,0 +1,54 @@
+package io.beacon.partition.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs the limit against a fluid model of a source and a target. */
+class CatchUpRateTest {
+    private static final long STEP_NANOS = 1_000_000;
+    private static final long MAX_DURATION_NANOS = 12_000_000_000L;
+
+    @ParameterizedTest
+    @CsvSource({
+        "1000000, 600000, 0, 1",
+        "250000, 300000, 0, 6.1",
+        "200000, 150000, 120000, 4",
+        "150000, 600000, 90000, 12",
+        "10000, 600000, 0, 60"
+    })
+    void shouldLimitOnlyTargetThatNeedsItAndCanCatchUp(
+            long replayPerSecond, long initialLag, long expectedLimit, double maxSeconds) {
+        long sourceSequence = initialLag;
+        long targetSequence = 0;
+        CatchUpRate rate = new CatchUpRate(0, MAX_DURATION_NANOS, sourceSequence, targetSequence);
+        long highestLimit = 0;
+        long nowNanos = 0;
+
+        while (targetSequence < sourceSequence && nowNanos < 5 * MAX_DURATION_NANOS) {
+            nowNanos += STEP_NANOS;
+            long limit = rate.updateLimit(nowNanos, sourceSequence, targetSequence, 0);
+            assertThat(limit).isGreaterThanOrEqualTo(highestLimit);
+            highestLimit = limit;
+            sourceSequence += (limit > 0 ? limit : 200_000) / 1000;
+            targetSequence = Math.min(sourceSequence, targetSequence + replayPerSecond / 1000);
+        }
+
+        assertThat(highestLimit).isEqualTo(expectedLimit);
+        assertThat(nowNanos / 1e9).isLessThanOrEqualTo(maxSeconds);
+    }
+
+    @Test
+    void shouldLimitForShortBacklogOnlyAfterItHasPersisted() {
+        CatchUpRate rate = new CatchUpRate(0, MAX_DURATION_NANOS, 100, 0);
+
+        for (long millis = 1; millis < 1200; millis++) {
+            assertThat(rate.updateLimit(millis * STEP_NANOS, 100 + millis, millis, 0))
+                    .isZero();
+        }
+
+        assertThat(rate.updateLimit(1200 * STEP_NANOS, 1300, 1200, 0)).isEqualTo(600);
+    }
+}
