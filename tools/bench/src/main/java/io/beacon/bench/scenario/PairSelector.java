@@ -44,6 +44,11 @@ public final class PairSelector {
                 }
             }
             Checks.requireCondition(found, "pairs: \"" + term + "\" matches none of the " + pairs.size() + " pairs");
+            Matcher range = RANGE.matcher(term);
+            String lastTerm = range.matches() && range.group(2) != null ? range.group(2) : term;
+            Checks.requireCondition(
+                    pairs.stream().anyMatch(pair -> matchesPair(lastTerm, pair)),
+                    "pairs: \"" + term + "\" ends after the last of the " + pairs.size() + " pairs");
         }
         return List.copyOf(selected);
     }
