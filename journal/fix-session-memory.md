@@ -46,3 +46,12 @@ QuickFIX/J 2.3.1 removes every number from 1 to `NewSeqNo` from its queue, also 
 after verifying the message and before that loop, so the session sets the number there and the loop is skipped. Messages that
 the reset skips stay in the queue, and stay charged to its 2 MiB. Limiting the size of the jump would not have helped, since
 the loop starts at 1.
+
+## A reserve against logouts: tried and dropped
+
+With two sessions at seven eighths of the budget, three small ones that then filled their own shares exceeded it, and the
+largest was logged out. Rejecting every new order above fifteen sixteenths avoided that logout in a budget of 8 MiB, but a
+later small session could then place no order at all. The logout stays: the session that uses the memory pays for it.
+
+In a budget of 2 MiB the two large sessions and one order of a third also caused it. The suspected cause is the buffer of a
+large session's periodic checkpoint, which is charged; writing checkpoints in parts would remove it.

@@ -116,6 +116,10 @@ final class RawClient implements ConnectionHandler {
         return closed;
     }
 
+    void setReadPaused(boolean paused) {
+        venue.clientProcess.execute(() -> connection.setReadPaused(paused));
+    }
+
     void disconnect() {
         venue.clientProcess.execute(connection::close);
         venue.runForMillis(50);

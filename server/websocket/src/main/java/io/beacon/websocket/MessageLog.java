@@ -35,6 +35,8 @@ final class MessageLog {
         }
     }
 
+    private static final int MAX_SLOTS_PER_MESSAGE = 8;
+
     private final Retention retention;
     private final Long2ObjectHashMap<Message> messagesByIndex = new Long2ObjectHashMap<>();
     private long firstIndex;
@@ -54,6 +56,10 @@ final class MessageLog {
 
     long getLastSequence() {
         return lastSequence;
+    }
+
+    int getSlotCount() {
+        return messagesByIndex.capacity();
     }
 
     long getNextIndex() {
@@ -94,6 +100,10 @@ final class MessageLog {
     private Message removeOldestMessage() {
         Message message = messagesByIndex.remove(firstIndex++);
         startSequence = message.sequence;
+        // Otherwise each log would keep a table for the whole retention once it has been the busiest.
+        if (messagesByIndex.capacity() > MAX_SLOTS_PER_MESSAGE * (messagesByIndex.size() + 1)) {
+            messagesByIndex.compact();
+        }
         return message;
     }
 }

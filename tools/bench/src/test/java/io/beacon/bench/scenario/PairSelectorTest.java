@@ -12,7 +12,8 @@ class PairSelectorTest {
     @Test
     void shouldRejectARangeThatEndsAfterTheLastPair() {
         assertThat(selectIndexes("3-4")).containsExactly(2, 3);
-        assertThatThrownBy(() -> selectIndexes("3-5")).hasMessageContaining("\"3-5\" ends after the last of the 4 pairs");
+        assertThatThrownBy(() -> selectIndexes("3-5"))
+                .hasMessageContaining("\"3-5\" ends after the last of the 4 pairs");
     }
 
     private static List<Integer> selectIndexes(String term) {

@@ -1,0 +1,95 @@
+package io.beacon.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Each test offers ten times a memory budget of a FIX thread. */
+class TenfoldLoadTest extends VenueTest {
+    private static final int BUDGET_BYTES = 2 << 20;
+    private static final int OPEN_ORDER_BYTES = 512;
+    private static final int WINDOW_ORDER_COUNT = 16;
+    private static final int BUDGET_ORDER_COUNT = BUDGET_BYTES / OPEN_ORDER_BYTES;
+
+    TenfoldLoadTest() {
+        super(new FixSettings(1, "BEACON", 4096, 10_000, 8, 100_000, 2000, 16_384, BUDGET_BYTES));
+    }
+
+    @Test
+    void shouldAcceptOnlyTheOpenOrdersThatFitAndServeASmallSession() {
+        List<RawClient> clients =
+                IntStream.rangeClosed(1, 2).mapToObj(this::logOn).toList();
+
+        int acceptedCount = 0;
+        for (RawClient client : clients) {
+            acceptedCount += offerOrders(client, 5 * BUDGET_ORDER_COUNT);
+            clients.forEach(idleClient -> idleClient.sendMessage("0", ""));
+        }
+
+        assertThat(acceptedCount).isBetween(BUDGET_ORDER_COUNT / 2, BUDGET_ORDER_COUNT);
+        placeOrder(logOn(3), "small", BUY + "|44=1|38=1");
+        // On a full thread, the next checkpoint may log a large session out, so each continues on its own gateway.
+        clients.forEach(RawClient::disconnect);
+        cancelFirstOrder(0, 1);
+        cancelFirstOrder(1, 2);
+    }
+
+    @Test
+    void shouldReloadTheDiscardedStateOfDisconnectedSessions() {
+        int orderCount = BUDGET_ORDER_COUNT / 4;
+        for (int sessionId = 1; sessionId <= 40; sessionId++) {
+            RawClient client = logOn(sessionId);
+            assertThat(offerOrders(client, orderCount)).isEqualTo(orderCount);
+            client.disconnect();
+        }
+
+        cancelFirstOrder(0, 1);
+    }
+
+    @Test
+    void shouldResendALongRangeToAClientThatPausesReading() {
+        // A resend pauses at 1 MiB of unsent messages. Each order has two reports of over 256 bytes.
+        int orderCount = (10 << 20) / (2 * 256);
+        RawClient client = logOn(1);
+        sendClosedOrders(client, 0, orderCount);
+
+        client.setReadPaused(true);
+        client.sendMessage("2", "7=2|16=0");
+        venue.runForMillis(2000);
+        client.setReadPaused(false);
+
+        for (int index = 0; index < 2 * orderCount; index++) {
+            assertThat(client.readMessage()).contains("|43=Y|", "|11=" + formatUuid(index / 2) + "|");
+        }
+    }
+
+    /** Returns the number of accepted orders. The window is small, so that unsent reports do not use the budget. */
+    private static int offerOrders(RawClient client, int orderCount) {
+        int acceptedCount = 0;
+        int sentCount = 0;
+        for (int responseCount = 0; responseCount < orderCount; responseCount++) {
+            for (; sentCount < Math.min(orderCount, responseCount + WINDOW_ORDER_COUNT); sentCount++) {
+                client.sendMessage("D", "11=" + sentCount + "|40=2|44=1|38=1|" + BUY);
+            }
+            String response = readReport(client);
+            assertThat(response).contains("|35=8|").containsAnyOf("|150=0|", "|58=SESSION_MEMORY_LIMIT retryable=true");
+            acceptedCount += response.contains("|150=0|") ? 1 : 0;
+        }
+        return acceptedCount;
+    }
+
+    /** Skips heartbeats. */
+    private static String readReport(RawClient client) {
+        String message = client.readMessage();
+        return message.contains("|35=0|") ? readReport(client) : message;
+    }
+
+    private void cancelFirstOrder(int gatewayIndex, int sessionId) {
+        RawClient client = sendLogon(gatewayIndex, venue.createKey(sessionId, sessionId), 1, "|141=Y");
+        client.expectMessage("35=A");
+        client.sendMessage("F", "11=cancel|41=0|" + BUY);
+        assertThat(readReport(client)).contains("|150=4|");
+    }
+}
