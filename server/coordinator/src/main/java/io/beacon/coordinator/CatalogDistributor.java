@@ -5,6 +5,7 @@ import io.beacon.cluster.CatalogChange;
 import io.beacon.cluster.CatalogFrames;
 import io.beacon.runtime.Connection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,8 @@ final class CatalogDistributor {
         }
         if (previous.isCommitted() && nodeVersion == previous.version()) {
             if (changeFrames == null) {
-                changeFrames = new CatalogFrames(CatalogChange.computeChange(previous, current));
+                // Copies of one version differ in the members that each node's cluster file adds.
+                changeFrames = new CatalogFrames(CatalogChange.computeChange(previous.withMembers(List.of()), current));
             }
             return changeFrames;
         }

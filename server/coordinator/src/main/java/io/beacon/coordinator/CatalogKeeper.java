@@ -4,12 +4,16 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.LegacyCatalog;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.catalog.CatalogMerge;
 import io.beacon.coordinator.catalog.KeyRegistry;
+import io.beacon.coordinator.catalog.UnlistedPairScan;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +33,7 @@ final class CatalogKeeper {
     private final boolean hasLegacyRecord;
 
     private List<String> problems = List.of();
+    private @Nullable UnlistedPairScan scan;
     private boolean merged;
     private boolean synchronizedOnce;
 
@@ -73,10 +78,17 @@ final class CatalogKeeper {
         if ((merged && !recovering) || !haveNodesReported() || (recovering && isWaitingForLegacyCopies())) {
             return;
         }
+        List<PairDefinition> unlistedPairs = recovering && !getLatest().isCommitted() ? pollUnlistedPairs() : List.of();
+        if (unlistedPairs == null) {
+            problems = List.of(
+                    "importing the catalog of an earlier release, which needs 2 replicas of every journal group");
+            return;
+        }
+        closeScan();
         merged = true;
         Catalog stored = getLatest().isCommitted() ? getLatest() : context.fileCatalog;
         CatalogMerge merge = CatalogMerge.mergeCatalogs(
-                recovering ? recoverCatalog() : stored, context.fileCatalog, this::isMemberInUse);
+                recovering ? recoverCatalog(unlistedPairs) : stored, context.fileCatalog, this::isMemberInUse);
         problems = merge.conflicts();
         problems.forEach(LOG::error);
         Catalog next = applySecret(merge.catalog());
@@ -101,8 +113,23 @@ final class CatalogKeeper {
                 });
     }
 
+    void closeScan() {
+        if (scan != null) {
+            scan.close();
+            scan = null;
+        }
+    }
+
+    private @Nullable List<PairDefinition> pollUnlistedPairs() {
+        if (scan == null) {
+            scan = new UnlistedPairScan(
+                    context.fileCatalog.withPairs(context.view.getCatalog().pairs()), context.journalSource);
+        }
+        return scan.pollPairs();
+    }
+
     /** Returns the view's catalog, in which the keys that the log lacks are an unregistered range. */
-    private Catalog recoverCatalog() {
+    private Catalog recoverCatalog(List<PairDefinition> unlistedPairs) {
         Catalog copy = context.view.getCatalog();
         LOG.warn(
                 "a copy of the catalog is newer than the journal's: copyVersion={}, journalVersion={}",
@@ -117,7 +144,10 @@ final class CatalogKeeper {
         }
         int firstSessionId =
                 Math.max(log.getKeys().getSessionIdLimit(), getLatest().keys().sessionIdLimit());
-        return copy.withKeys(keys.withUnregisteredRange(firstSessionId));
+        Stream<PairDefinition> missingPairs =
+                unlistedPairs.stream().filter(pair -> copy.findPair(pair.pairId()) == null);
+        return copy.withPairs(Stream.concat(copy.pairs().stream(), missingPairs).toList())
+                .withKeys(keys.withUnregisteredRange(firstSessionId));
     }
 
     private Catalog applySecret(Catalog catalog) {

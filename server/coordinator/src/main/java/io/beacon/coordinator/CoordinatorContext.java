@@ -2,8 +2,12 @@ package io.beacon.coordinator;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.journal.JournalClient;
 import io.beacon.runtime.Environment;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.LongHashSet;
@@ -36,6 +40,9 @@ final class CoordinatorContext {
 
     RandomGenerator keyNonceSource;
 
+    /** Returns the client of a journal group, which the first call connects. */
+    final IntFunction<JournalClient> journalSource;
+
     CoordinatorContext(Environment environment, Catalog fileCatalog, Member member, CoordinatorSettings settings) {
         this.member = member;
         keyNonceSource = environment.getRandom();
@@ -50,6 +57,9 @@ final class CoordinatorContext {
         loadReports = new LoadReports(view, clock, losses);
         migrations = new MigrationLog(view, clock, settings.migrationHistoryCount());
         traffic = new TrafficLog(this);
+        Map<Integer, JournalClient> journals = new HashMap<>();
+        journalSource = group -> journals.computeIfAbsent(
+                group, key -> new JournalClient(environment, view.getCatalog().withMembersOf(fileCatalog), group));
     }
 
     /** Replaces the view's catalog by a newer one, which some leader has stored. */

@@ -44,7 +44,7 @@ final class LeaderElection implements CoordinatorStore.Listener {
         this.apiKeys = apiKeys;
         this.distributeCatalog = distributeCatalog;
         this.onTermStart = onTermStart;
-        journal = new JournalClient(environment, context.fileCatalog, CatalogLog.JOURNAL_GROUP);
+        journal = context.journalSource.apply(CatalogLog.JOURNAL_GROUP);
     }
 
     @Nullable
@@ -87,6 +87,7 @@ final class LeaderElection implements CoordinatorStore.Listener {
         Leader previous = leader;
         leader = null;
         if (previous != null) {
+            previous.catalogs.closeScan();
             previous.requests.failAllRequests();
         }
     }

@@ -10,6 +10,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.ConfigurationException;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.YamlFiles;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminMessages;
@@ -104,6 +105,7 @@ final class BenchCluster implements AutoCloseable {
         }
         AdminClient client = new AdminClient(file);
         processes.awaitReady(client::getNotReadyReason, isAttached() ? ATTACH_TIMEOUT : READY_TIMEOUT);
+        requireSamePairIds(client.getCatalog());
         synchronized (this) {
             policyEnabledBefore = client.getStatus().policyEnabled();
             admin = client;
@@ -133,9 +135,10 @@ final class BenchCluster implements AutoCloseable {
 
     /** On an attached cluster the sessions get a random block of identifiers, so that they have no earlier orders. */
     LoadTarget createLoadTarget() {
+        Catalog live = isAttached() ? new AdminClient(file).getCatalog() : getCatalog();
         int block = isAttached() ? ThreadLocalRandom.current().nextInt(1, SESSION_ID_BLOCK_COUNT) : 0;
         return new LoadTarget(
-                getCatalog(),
+                getCatalog().withFeeds(live.feedCopyCount(), live.feedIndexesByPairId()),
                 new ApiKeys(file.readSecret()),
                 FIRST_SESSION_ID + block * Scenario.MAX_SESSION_COUNT,
                 file.createClientSecurity());
@@ -148,6 +151,20 @@ final class BenchCluster implements AutoCloseable {
             Runtime.getRuntime().removeShutdownHook(shutdownHook);
         } catch (IllegalStateException shuttingDown) {
             // The hook is running, and finds the cluster released.
+        }
+    }
+
+    /** The load addresses a pair by its position in the cluster file. */
+    private void requireSamePairIds(Catalog live) {
+        for (PairDefinition pair : getCatalog().pairs()) {
+            PairDefinition livePair = live.findPair(pair.pairId());
+            if (livePair == null || !livePair.symbol().equals(pair.symbol())) {
+                throw new ConfigurationException(
+                        file.getPath().toString(),
+                        "pairs",
+                        pair.symbol() + " is not pair " + pair.pairId()
+                                + " of the running cluster; list the pairs in the order of 'beacon pair list'");
+            }
         }
     }
 
