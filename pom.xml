@@ -13,6 +13,7 @@
     <module>libraries/fix-protocol</module>
     <module>libraries/matching</module>
     <module>libraries/protocol</module>
+    <module>libraries/replay</module>
     <module>libraries/runtime</module>
     <module>libraries/snapshot</module>
     <module>libraries/websocket-protocol</module>
@@ -166,6 +167,11 @@
       <dependency>
         <groupId>io.beacon</groupId>
         <artifactId>beacon-journal</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.beacon</groupId>
+        <artifactId>beacon-replay</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.beacon</groupId>
-      <artifactId>beacon-cluster</artifactId>
+      <artifactId>beacon-replay</artifactId>
     </dependency>
     <dependency>
       <groupId>at.yawk.lz4</groupId>

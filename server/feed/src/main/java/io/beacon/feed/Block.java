@@ -2,6 +2,7 @@ package io.beacon.feed;
 
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -21,6 +22,17 @@ final class Block {
 
     Block(int capacity) {
         outcomes = new UnsafeBuffer(new byte[capacity * OUTCOME_LENGTH]);
+    }
+
+    /** Returns a block outside the store, with only the outcome at offset. */
+    static Block copyOutcome(int partitionId, long epoch, long sequence, DirectBuffer source, int offset) {
+        Block block = new Block(1);
+        block.outcomes.putBytes(0, source, offset, OUTCOME_LENGTH);
+        block.partitionId = partitionId;
+        block.epoch = epoch;
+        block.firstSequence = sequence;
+        block.outcomeCount = 1;
+        return block;
     }
 
     /** Returns the sequence after the last outcome. */

@@ -12,7 +12,9 @@ import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.Placement;
 import io.beacon.protocol.codec.Side;
-import io.beacon.runtime.Environment;
+import io.beacon.replay.CheckpointReplay;
+import io.beacon.replay.JournalReplayer;
+import io.beacon.replay.OutcomeSink;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,7 @@ public final class BookFollower {
     private static final int SLICE_WORK_BUDGET = 256;
 
     private final Listener listener;
-    private final Environment.Cancellable download;
+    private final CheckpointReplay checkpointReplay;
     private final EntryDecoder entry = new EntryDecoder();
     private final OutcomeDecoder outcome = new OutcomeDecoder();
     private @Nullable Replay replay;
@@ -42,16 +44,16 @@ public final class BookFollower {
     private long replacedPrice;
     private long replacedQuantity;
 
-    public BookFollower(ReplayResources resources, PairDefinition pair, Listener listener) {
+    public BookFollower(FeedResources resources, PairDefinition pair, Listener listener) {
         this.listener = listener;
 
-        download = resources.checkpoints.loadCheckpoint(
-                pair, Long.MAX_VALUE, state -> replay = new Replay(resources, pair, state));
+        checkpointReplay =
+                resources.replays.startInlineReplay(pair, Long.MAX_VALUE, replayer -> replay = new Replay(replayer));
     }
 
     /** Reports about 1,000 changes at most. Returns false if there was nothing to do. */
     public boolean applySlice() {
-        if (replay == null) {
+        if (replay == null || getFailure() != null) {
             return false;
         }
         if (!scanned) {
@@ -59,7 +61,9 @@ public final class BookFollower {
             return true;
         }
 
-        return replay.replayer.replaySlice(Long.MAX_VALUE, SLICE_WORK_BUDGET, replay);
+        boolean applied = replay.replayer.submitEntries(Long.MAX_VALUE, SLICE_WORK_BUDGET, replay);
+        replay.replayer.emitOutcomes(replay);
+        return applied;
     }
 
     /** Returns whether every order of the checkpoint has been reported. */
@@ -72,9 +76,9 @@ public final class BookFollower {
         return replay == null || !scanned ? Long.MAX_VALUE : replay.replayer.computeStalenessNanos();
     }
 
-    /** Returns whether the book derives from lost entries, whose loss an operator has accepted. The caller closes it. */
-    public boolean isObsolete() {
-        return replay != null && replay.replayer.isObsolete();
+    /** Returns why the book can no longer be followed, or null. */
+    public @Nullable String getFailure() {
+        return checkpointReplay.getFailure();
     }
 
     public boolean isBetweenEntries() {
@@ -87,11 +91,7 @@ public final class BookFollower {
     }
 
     public void close() {
-        if (replay == null) {
-            download.cancel();
-        } else {
-            replay.replayer.close();
-        }
+        checkpointReplay.close();
     }
 
     private void applyOutcome() {
@@ -137,16 +137,15 @@ public final class BookFollower {
         listener.onQuantityChange(outcome.side() == Side.BUY, price, quantityChange);
     }
 
-    private final class Replay
-            implements JournalReplayer.OutcomeSink, JournalReplayer.SliceLimiter, BookReader.OrderVisitor {
+    private final class Replay implements OutcomeSink, JournalReplayer.SliceLimiter, BookReader.OrderVisitor {
         private final PairState state;
         private final BookReader reader;
         private final JournalReplayer replayer;
 
-        Replay(ReplayResources resources, PairDefinition pair, PairState state) {
-            this.state = state;
+        Replay(JournalReplayer replayer) {
+            this.replayer = replayer;
+            state = replayer.getState();
             reader = new BookReader(state);
-            replayer = new JournalReplayer(resources, pair, state, this);
         }
 
         /** No outcome has the price that a replaced order had, so a replace starts a slice and it is read first. */

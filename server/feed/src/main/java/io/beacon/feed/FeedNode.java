@@ -8,11 +8,10 @@ import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Metric;
 import io.beacon.runtime.MetricSink;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class FeedNode {
     private static final Metric SUBSCRIBERS =
             Metric.createGauge("feed_subscribers", "Open connections to the outcome stream.");
+
+    private static final Metric RECOVERY_READS =
+            Metric.createGauge("feed_recovery_reads", "Open reads of missed outcomes for gateways.");
 
     private final Environment environment;
     private final Catalog initialCatalog;
@@ -48,7 +50,7 @@ public final class FeedNode {
         events.coordinators = coordinators;
         OutcomeStore store = new OutcomeStore(environment, settings);
         store.getLog().openSegments(apiKeys.computeClusterFingerprint(), () -> {
-            services = new Services(store, coordinators.getCatalog());
+            services = new Services(store, coordinators::getCatalog);
             coordinators.sendHeartbeat();
         });
     }
@@ -64,44 +66,48 @@ public final class FeedNode {
         return stream == null ? 0 : stream.getLastSequence();
     }
 
+    public int getRecoveryReadCount() {
+        return services == null ? 0 : services.gateways.getReadCount();
+    }
+
     private final class Services {
         private final OutcomeStore store;
         private final Regenerator regenerator;
         private final Predicate<Block> isPinned;
         private final PairStreams streams;
         private final SubscriberServer subscribers;
-        private final List<RecoveryConnection> gateways = new ArrayList<>();
+        private final ChainRegenerator chainRegenerator;
+        private final RecoveryServer gateways;
 
-        private Services(OutcomeStore store, Catalog catalog) {
+        private Services(OutcomeStore store, Supplier<Catalog> catalogSource) {
             this.store = store;
-            ReplayResources resources = new ReplayResources(environment, catalog, member);
-            regenerator = new Regenerator(environment, resources, settings, store);
+            FeedResources resources = new FeedResources(environment, catalogSource, member);
+            regenerator = new Regenerator(environment, resources.replays, settings, store);
             isPinned = regenerator::isPinned;
-            streams = new PairStreams(
-                    environment, catalog, member, store, regenerator, resources, this::disconnectReaders);
+            chainRegenerator = new ChainRegenerator(environment, resources.replays, settings, store);
+            StreamServices shared = new StreamServices(
+                    environment, store, resources, regenerator, chainRegenerator, this::disconnectReaders);
+            streams = new PairStreams(environment, catalogSource.get(), member, shared);
+            gateways = new RecoveryServer(streams);
             subscribers = new SubscriberServer(environment, streams, apiKeys, settings.maxSubscriberCount());
             environment.addPoller(this::poll);
             environment.scheduleRepeating(
                     TimeUnit.MILLISECONDS.toNanos(settings.flushIntervalMillis()), streams::flushBlocks);
             environment.listen(
-                    member.getInternalAddress(),
-                    ConnectionKind.INTERNAL,
-                    () -> new RecoveryConnection(streams, gateways));
+                    member.getInternalAddress(), ConnectionKind.INTERNAL, () -> new RecoveryConnection(gateways));
             environment.listen(member.getClientAddress(), ConnectionKind.CLIENT, subscribers::createHandler);
         }
 
-        /** A gateway's reads may hold lost outcomes; it repeats them on its next connection. */
         private void disconnectReaders(int pairId) {
             subscribers.disconnectAfterLoss(pairId);
-            List.copyOf(gateways).forEach(RecoveryConnection::close);
+            gateways.closeConnections();
         }
 
         /** Readers run between the producers and the eviction, so that they see each new block at least once. */
         private boolean poll() {
             boolean hasMore = regenerator.poll();
-            for (int i = 0; i < gateways.size(); i++) {
-                hasMore |= gateways.get(i).poll();
-            }
+            hasMore |= gateways.poll();
+            hasMore |= chainRegenerator.poll();
             hasMore |= subscribers.poll();
             store.getLog().submitBatches();
             store.trimCache(isPinned);
@@ -130,7 +136,13 @@ public final class FeedNode {
 
         @Override
         public void collectMetrics(MetricSink sink) {
+            sink.addValue(RECOVERY_READS, getRecoveryReadCount());
             sink.addValue(SUBSCRIBERS, services == null ? 0 : services.subscribers.getConnectionCount());
+        }
+
+        @Override
+        public @Nullable String getDegradedReason() {
+            return services == null ? null : services.streams.getDegradedReason();
         }
 
         @Override

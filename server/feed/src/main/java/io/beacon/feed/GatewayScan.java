@@ -2,11 +2,9 @@ package io.beacon.feed;
 
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
-import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
-import io.beacon.runtime.Connection;
 import org.agrona.ExpandableArrayBuffer;
 
 /**
@@ -15,18 +13,18 @@ import org.agrona.ExpandableArrayBuffer;
  */
 final class GatewayScan extends RecoveryRead {
     private static final int MAX_SCANNED_COUNT = 1 << 18;
-    private static final int MAX_BATCH_LENGTH = 1 << 20;
+    private static final int MAX_BATCH_LENGTH = 512 << 10;
 
     private final int gatewayId;
     private final OutcomeDecoder outcome = new OutcomeDecoder();
-    private final ExpandableArrayBuffer selected = new ExpandableArrayBuffer();
+    private ExpandableArrayBuffer selected = new ExpandableArrayBuffer();
     private int selectedLength;
     private long nextSequence;
     private int partitionId;
     private long epoch;
 
-    GatewayScan(Connection connection, MessageBuffer message, ReadGatewayOutcomesDecoder request) {
-        super(connection, message, request.pairId(), request.requestId(), request.cursor());
+    GatewayScan(RecoveryConnection gateway, ReadGatewayOutcomesDecoder request) {
+        super(gateway, request.pairId(), request.requestId(), request.cursor());
         gatewayId = request.gatewayId();
         nextSequence = cursor + 1;
     }
@@ -51,8 +49,15 @@ final class GatewayScan extends RecoveryRead {
                 return Progress.RUNNING;
             }
         }
-        sendBatch(partitionId, epoch, nextSequence - 1, selected, 0, selectedLength);
+        sendBatch(stream, partitionId, epoch, nextSequence - 1, selected, selectedLength / OUTCOME_LENGTH);
         return Progress.FINISHED;
+    }
+
+    @Override
+    void releaseOutcomes() {
+        selected = new ExpandableArrayBuffer();
+        selectedLength = 0;
+        nextSequence = cursor + 1;
     }
 
     @Override

@@ -1,63 +1,49 @@
 package io.beacon.feed;
 
 import io.beacon.cluster.PairDefinition;
-import io.beacon.cluster.PairSubscription;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.journal.JournalClient;
 import io.beacon.protocol.EntryMark;
-import io.beacon.protocol.Records;
-import java.util.Objects;
-import java.util.function.IntConsumer;
-import org.agrona.DirectBuffer;
+import io.beacon.runtime.Environment;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One pair's outcome stream. It appends what the owner publishes, and gives readers any outcome up to the last one, from
- * memory, from disk or by regeneration. It never waits for a gap: it continues with the outcomes that the owner has.
+ * One pair's outcome stream. It appends what its {@link LiveSource} delivers, and gives readers any outcome up to the
+ * last one, from memory, from disk or by regeneration.
  */
-final class PairStream implements PairSubscription.Listener, StreamVerifier.Listener {
+final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(PairStream.class);
     private static final int READ_AHEAD_BLOCK_COUNT = 8;
 
-    private static final int MAX_SILENT_SECONDS = 2;
-
     private final PairDefinition pair;
+    private final StreamServices services;
     private final OutcomeStore store;
-    private final Regenerator regenerator;
     private final PartitionLinks links;
     private final StreamIndex index;
     private final BlockAppender appender;
     private final StreamVerifier verifier;
-    private final IntConsumer lossListener;
 
     /** null while the stored outcomes are not known to agree with the journal. */
-    private @Nullable PairSubscription subscription;
+    private @Nullable LiveSource source;
 
-    private boolean cursorRejected;
-    private long silentSeconds;
-
-    /** lossListener receives the pairId when outcomes that may have been served turn out to be lost. */
-    PairStream(
-            PairDefinition pair,
-            OutcomeStore store,
-            Regenerator regenerator,
-            PartitionLinks links,
-            ReplayResources resources,
-            IntConsumer lossListener) {
-        this.lossListener = lossListener;
+    PairStream(PairDefinition pair, StreamServices services, PartitionLinks links) {
         this.pair = pair;
-        this.store = store;
-        this.regenerator = regenerator;
+        this.services = services;
         this.links = links;
+        store = services.store();
         index = store.getIndex(pair.pairId());
         appender = new BlockAppender(store, pair.pairId());
-        JournalClient journal = resources.getJournal(pair);
-        verifier = new StreamVerifier(pair.pairId(), store, journal, resources.losses, this);
+        JournalClient journal = services.resources().getJournal(pair);
+        verifier = new StreamVerifier(pair.pairId(), store, journal, services.resources().losses, this);
         // A replica can lose entries only by a restart.
         journal.addReconnectListener(() -> verifier.repeatVerification(getLastEntry()));
         verifier.verifyStoredOutcomes();
+    }
+
+    PairDefinition getPair() {
+        return pair;
     }
 
     StreamVerifier getVerifier() {
@@ -66,34 +52,22 @@ final class PairStream implements PairSubscription.Listener, StreamVerifier.List
 
     /** Returns the last outcome that may be served, or 0. */
     long getLastSequence() {
-        return subscription == null ? 0 : index.getLastSequence();
+        return source == null ? 0 : index.getLastSequence();
     }
 
-    /** Returns the entry that caused the last outcome, or NONE. */
+    /** Returns the entry that caused the last outcome, or a later one, or NONE. */
     EntryMark getLastEntry() {
-        return subscription == null ? EntryMark.NONE : subscription.getCursorEntry();
+        return source == null ? EntryMark.NONE : source.getLastEntry();
     }
 
-    @Override
-    public void onVerified(EntryMark lastEntry) {
-        subscription = links.subscribe(pair.pairId(), index.getLastSequence(), this);
-        subscription.setCursorEntry(lastEntry);
+    /** Returns whether the pair may have had later outcomes for seconds. */
+    boolean isStale() {
+        return source == null || source.isStale();
     }
 
-    @Override
-    public void onContradicted() {
-        appender.flushBlock();
-        regenerator.cancelRegenerations(pair.pairId());
-        if (subscription != null) {
-            subscription.close();
-            subscription = null;
-            lossListener.accept(pair.pairId());
-        }
-    }
-
-    @Override
-    public void onCursorLost() {
-        verifier.discardLostOutcomes();
+    /** Returns how far the stream may trail the pair while no owner is heard, or -1 while one is. */
+    long getLagNanos() {
+        return source != null && source.isOwnerSilent() ? source.getStalenessNanos() : -1;
     }
 
     /**
@@ -103,10 +77,23 @@ final class PairStream implements PairSubscription.Listener, StreamVerifier.List
     @Nullable
     Block requestBlock(long sequence, ReadPattern pattern) {
         Block block = store.findBlock(index, sequence);
-        if (block == null && !store.loadBlocks(index, sequence, pattern.isForward() ? READ_AHEAD_BLOCK_COUNT : 1)) {
-            regenerator.requestOutcome(pair, sequence, pattern);
-        } else if (block != null && pattern.isForward()) {
-            regenerator.recordForwardRead(block);
+        if (block != null) {
+            services.regenerator().recordForwardRead(block);
+        } else if (!store.loadBlocks(index, sequence, READ_AHEAD_BLOCK_COUNT)) {
+            services.regenerator().requestOutcome(pair, sequence, pattern);
+        }
+        return block;
+    }
+
+    /** Like {@link #requestBlock}, but it neither reads ahead nor starts a regeneration. */
+    @Nullable
+    Block requestChainBlock(long sequence) {
+        Block block = store.findBlock(index, sequence);
+        if (block == null) {
+            block = services.chainRegenerator().findOutcome(pair.pairId(), sequence);
+        }
+        if (block == null) {
+            store.loadBlocks(index, sequence, 1);
         }
         return block;
     }
@@ -115,18 +102,15 @@ final class PairStream implements PairSubscription.Listener, StreamVerifier.List
         return index.isMissing(sequence);
     }
 
-    /** See {@link Regenerator#requestScanStart}. */
-    long requestScanStart(long firstSequence, long lastSequence) {
-        return regenerator.requestScanStart(pair, firstSequence, lastSequence);
+    /** See {@link ChainRegenerator#requestRange}. */
+    Environment.Cancellable regenerateChain(ChainRegenerator.Range range, Runnable onDone) {
+        return services.chainRegenerator().requestRange(pair, range, onDone);
     }
 
-    void onSecond() {
-        silentSeconds++;
-    }
-
-    /** Returns whether the owner's heartbeats have stopped, so that the pair may have later outcomes. */
-    boolean isStale() {
-        return silentSeconds > MAX_SILENT_SECONDS;
+    void onTick() {
+        if (source != null) {
+            source.onTick();
+        }
     }
 
     void flushBlock() {
@@ -134,33 +118,44 @@ final class PairStream implements PairSubscription.Listener, StreamVerifier.List
     }
 
     @Override
-    public void onOutcomes(int partitionId, long epoch, DirectBuffer buffer, int offset, int outcomeCount) {
-        cursorRejected = false;
-        silentSeconds = 0;
-        long firstSequence = Objects.requireNonNull(subscription).getCursor() - outcomeCount + 1;
-        if (firstSequence - 1 > index.getLastSequence()) {
-            LOG.info(
-                    "owner does not retain outcomes: pairId={}, firstSequence={}, lastSequence={}",
-                    pair.pairId(),
-                    index.getLastSequence() + 1,
-                    firstSequence - 1);
-            index.advanceLastSequence(firstSequence - 1);
-            regenerator.scheduleBackfill(pair, firstSequence - 1);
-        }
-        appender.appendOutcomes(partitionId, epoch, firstSequence, buffer, offset, outcomeCount);
+    public void onVerified(EntryMark lastEntry) {
+        source = new LiveSource(pair, services, links, index.getLastSequence(), lastEntry, this);
     }
 
     @Override
-    public void onCursorNotRetained(long firstRetainedSequence) {
-        PairSubscription rejected = Objects.requireNonNull(subscription);
-        if (cursorRejected) {
-            // The oldest retained outcome of a busy pair changes within one round trip.
-            rejected.close();
-            subscription = links.subscribe(pair.pairId(), Records.NEWEST_CURSOR, this);
-            subscription.setCursorEntry(rejected.getCursorEntry());
-        } else {
-            cursorRejected = true;
-            rejected.advanceCursor(firstRetainedSequence - 1);
+    public void onContradicted() {
+        appender.flushBlock();
+        services.regenerator().cancelRegenerations(pair.pairId());
+        services.chainRegenerator().discardOutcomes(pair.pairId());
+        if (source != null) {
+            source.close();
+            source = null;
+            services.lossListener().accept(pair.pairId());
         }
+    }
+
+    @Override
+    public void onCursorLost() {
+        verifier.discardLostOutcomes();
+    }
+
+    @Override
+    public void onBatch(StreamBatch batch) {
+        if (batch.previousCursor() > index.getLastSequence()) {
+            LOG.info(
+                    "continuing after a gap: pairId={}, firstSequence={}, lastSequence={}",
+                    pair.pairId(),
+                    index.getLastSequence() + 1,
+                    batch.previousCursor());
+            index.advanceLastSequence(batch.previousCursor());
+            services.regenerator().scheduleBackfill(pair, batch.previousCursor());
+        }
+        appender.appendOutcomes(
+                batch.partitionId(),
+                batch.epoch(),
+                batch.previousCursor() + 1,
+                batch.outcomes(),
+                batch.offset(),
+                batch.outcomeCount());
     }
 }

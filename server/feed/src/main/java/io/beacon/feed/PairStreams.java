@@ -10,37 +10,30 @@ import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.CommittedEntryEncoder;
 import io.beacon.runtime.Environment;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
-import java.util.function.IntConsumer;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The streams of the pairs that the catalog assigns to this feed. */
 final class PairStreams {
     private final Member member;
-    private final OutcomeStore store;
-    private final Regenerator regenerator;
+    private final StreamServices services;
     private final PartitionLinks links;
-    private final ReplayResources resources;
-    private final IntConsumer lossListener;
+
     private final MessageBuffer message = new MessageBuffer();
     private final Int2ObjectHashMap<PairStream> streamsByPairId = new Int2ObjectHashMap<>();
     private Catalog catalog;
 
-    PairStreams(
-            Environment environment,
-            Catalog catalog,
-            Member member,
-            OutcomeStore store,
-            Regenerator regenerator,
-            ReplayResources resources,
-            IntConsumer lossListener) {
-        this.resources = resources;
-        this.lossListener = lossListener;
+    PairStreams(Environment environment, Catalog catalog, Member member, StreamServices services) {
         this.catalog = catalog;
         this.member = member;
-        this.store = store;
-        this.regenerator = regenerator;
+        this.services = services;
+        environment.scheduleRepeating(
+                LiveSource.TICK_NANOS, () -> streamsByPairId.values().forEach(PairStream::onTick));
         links = new PartitionLinks(environment, catalog, Records.NO_GATEWAY_ID);
         updateCatalog(catalog);
     }
@@ -49,8 +42,20 @@ final class PairStreams {
         return links;
     }
 
-    void onSecond() {
-        streamsByPairId.values().forEach(PairStream::onSecond);
+    /** Names the stream with the greatest lag among those that hear no owner, or returns null. */
+    @Nullable
+    String getDegradedReason() {
+        List<PairStream> lagging = streamsByPairId.values().stream()
+                .filter(stream -> stream.getLagNanos() >= 0)
+                .toList();
+        if (lagging.isEmpty()) {
+            return null;
+        }
+        PairStream slowest = Collections.max(lagging, Comparator.comparingLong(PairStream::getLagNanos));
+        return "hears no owner of " + slowest.getPair().symbol()
+                + (lagging.size() > 1 ? " and " + (lagging.size() - 1) + " more" : "")
+                + ", and replays the journal instead: lagMillis="
+                + TimeUnit.NANOSECONDS.toMillis(slowest.getLagNanos());
     }
 
     Catalog getCatalog() {
@@ -63,8 +68,7 @@ final class PairStreams {
         for (PairDefinition pair : catalog.pairs()) {
             if (!streamsByPairId.containsKey(pair.pairId())
                     && catalog.getFeeds(pair.pairId()).stream().anyMatch(feed -> feed.index() == member.index())) {
-                streamsByPairId.put(
-                        pair.pairId(), new PairStream(pair, store, regenerator, links, resources, lossListener));
+                streamsByPairId.put(pair.pairId(), new PairStream(pair, services, links));
             }
         }
     }

@@ -6,8 +6,7 @@ enum ReadPattern {
     SUBSCRIPTION(true, false),
     /** A gateway reads forward, and its sessions wait for the result. */
     GATEWAY_SCAN(true, true),
-    /** A gateway follows a session chain backward, and that session's login waits for the result. */
-    SESSION_CHAIN(false, true),
+
     /** The feed fills the newest part of a gap before anyone asks for it. */
     BACKFILL(false, false);
 

@@ -1,9 +1,5 @@
 package io.beacon.feed;
 
-import io.beacon.protocol.EntryMark;
-import io.beacon.protocol.MessageBuffer;
-import io.beacon.protocol.codec.OutcomeBatchEncoder;
-import io.beacon.runtime.Connection;
 import org.agrona.DirectBuffer;
 
 /** A gateway's request for outcomes that the owner of a pair no longer retains. It advances in bounded steps. */
@@ -11,25 +7,22 @@ abstract class RecoveryRead {
     enum Progress {
         /** Needs a block that is being loaded or regenerated. */
         WAITING,
+        /** Needs an outcome from the {@link ChainRegenerator}. */
+        MISSING,
         /** Did work, and has more. */
         RUNNING,
         FINISHED
     }
 
+    final RecoveryConnection gateway;
     final int pairId;
     final int requestId;
+
     /** The gateway has the selected outcomes up to this sequence. */
     long cursor;
 
-    /** An entry at or after that of every outcome that can be sent. */
-    EntryMark lastEntry = EntryMark.NONE;
-
-    private final Connection connection;
-    private final MessageBuffer message;
-
-    RecoveryRead(Connection connection, MessageBuffer message, int pairId, int requestId, long cursor) {
-        this.connection = connection;
-        this.message = message;
+    RecoveryRead(RecoveryConnection gateway, int pairId, int requestId, long cursor) {
+        this.gateway = gateway;
         this.pairId = pairId;
         this.requestId = requestId;
         this.cursor = Math.max(0, cursor);
@@ -40,23 +33,27 @@ abstract class RecoveryRead {
 
     abstract Progress runStep(PairStream stream);
 
-    /** Returns whether other asks for what this read has still to send. If so, this read answers it. */
+    /** Drops the outcomes that are not sent yet. A later step reads them again. */
+    abstract void releaseOutcomes();
+
+    /** Returns whether other asks for what this read has still to send. If so, this read responds to it. */
     abstract boolean mergeRepeat(RecoveryRead other);
 
     /** Sends the selected outcomes in (cursor, newCursor], and advances the cursor. */
-    final void sendBatch(int partitionId, long epoch, long newCursor, DirectBuffer outcomes, int offset, int length) {
-        message.beginMessage(new OutcomeBatchEncoder())
-                .pairId(pairId)
-                .subscriptionId(requestId)
-                .partitionId(partitionId)
-                .epoch(epoch)
-                .previousCursor(cursor)
-                .cursor(newCursor)
-                .entrySequence(lastEntry.sequence())
-                .entryTimestampNanos(lastEntry.timestampNanos())
-                .creditLimit(0)
-                .refusalPermille(0);
-        connection.send(message.getBuffer(), message.getLength(), outcomes, offset, length);
+    final void sendBatch(
+            PairStream stream, int partitionId, long epoch, long newCursor, DirectBuffer outcomes, int outcomeCount) {
+        gateway.sendBatch(
+                requestId,
+                new StreamBatch(
+                        pairId,
+                        partitionId,
+                        epoch,
+                        cursor,
+                        newCursor,
+                        stream.getLastEntry(),
+                        outcomes,
+                        0,
+                        outcomeCount));
         cursor = newCursor;
     }
 }

@@ -3,7 +3,9 @@ package io.beacon.feed;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
 import io.beacon.cluster.PairDefinition;
-import io.beacon.matching.PairState;
+import io.beacon.replay.CheckpointReplay;
+import io.beacon.replay.JournalReplayer;
+import io.beacon.replay.ReplayResources;
 import io.beacon.runtime.Environment;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
@@ -20,13 +22,15 @@ final class Regeneration {
     /** A shorter pause between two slices is the feed's own polling, and not a slow reader. */
     private static final long MIN_IDLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    private static final int SLICE_WORK_BUDGET = 512;
+
     private final Environment environment;
     private final int pairId;
     private final StreamIndex index;
     private final BlockAppender appender;
     private final int readAheadCount;
     private final long startNanos;
-    private Environment.@Nullable Cancellable download;
+    private @Nullable CheckpointReplay replay;
     private @Nullable JournalReplayer replayer;
     private long checkpointSequence;
     /** The last outcome that the state includes. */
@@ -61,18 +65,18 @@ final class Regeneration {
     /** Loads the newest checkpoint before outcome sequence. */
     void start(PairDefinition pair, long sequence, ReplayResources resources) {
         horizonSequence = sequence;
-        download = resources.checkpoints.loadCheckpoint(pair, sequence - 1, (PairState state) -> {
+        replay = resources.startInlineReplay(pair, sequence - 1, loaded -> {
             LOG.info(
                     "regenerating outcomes: pairId={}, neededSequence={}, checkpointOutcomeSequence={}",
                     pairId,
                     sequence,
-                    state.getOutcomeSequence());
-            checkpointSequence = state.getOutcomeSequence();
+                    loaded.getOutcomeSequence());
+            checkpointSequence = loaded.getOutcomeSequence();
             replayedSequence = checkpointSequence;
             firstPinnedSequence = checkpointSequence + 1;
             lastSliceSequence = firstPinnedSequence;
             neededSequence = Math.max(neededSequence, checkpointSequence + 1);
-            replayer = new JournalReplayer(resources, pair, state, this::storeOutcomes);
+            replayer = loaded;
             progressNanos = environment.getMonotonicNanos();
         });
     }
@@ -85,13 +89,8 @@ final class Regeneration {
         return replayedSequence;
     }
 
-    /** Returns the lowest sequence from which every outcome is pinned or still to be replayed. */
-    long getFirstReadableSequence() {
-        return Math.min(Math.max(firstPinnedSequence, firstStoredSequence), replayedSequence + 1);
-    }
-
-    boolean isObsolete() {
-        return replayer != null && replayer.isObsolete();
+    boolean hasFailed() {
+        return replay != null && replay.getFailure() != null;
     }
 
     boolean isLoading() {
@@ -162,14 +161,15 @@ final class Regeneration {
         if (postponed) {
             return true;
         }
-        if (!replayer.replaySlice(Long.MAX_VALUE, maxWorkBudget)) {
+        if (!replayer.submitEntries(Long.MAX_VALUE, (int) Math.min(SLICE_WORK_BUDGET, maxWorkBudget))) {
             return false;
         }
+        replayer.emitOutcomes(this::storeOutcomes);
         progressNanos = environment.getMonotonicNanos();
-        if (replayer.getState().getOutcomeSequence() > replayedSequence) {
+        if (replayer.getOutcomeSequence() > replayedSequence) {
             firstPinnedSequence = lastSliceSequence;
             lastSliceSequence = replayedSequence + 1;
-            replayedSequence = replayer.getState().getOutcomeSequence();
+            replayedSequence = replayer.getOutcomeSequence();
         }
         if (isIdle() && !expectsRequest()) {
             appender.flushBlock();
@@ -182,10 +182,8 @@ final class Regeneration {
 
     void close() {
         appender.flushBlock();
-        if (replayer != null) {
-            replayer.close();
-        } else if (download != null) {
-            download.cancel();
+        if (replay != null) {
+            replay.close();
         }
     }
 

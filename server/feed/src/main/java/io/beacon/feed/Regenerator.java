@@ -1,6 +1,7 @@
 package io.beacon.feed;
 
 import io.beacon.cluster.PairDefinition;
+import io.beacon.replay.ReplayResources;
 import io.beacon.runtime.Environment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * repeats its request in every poll until its outcome is present, so no request needs to be remembered.
  */
 final class Regenerator {
-    static final long NO_SEQUENCE = 0;
 
     private static final long UNUSED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
     /** Longer than the time for which a subscriber may read nothing. */
@@ -48,24 +48,11 @@ final class Regenerator {
     void requestOutcome(PairDefinition pair, long sequence, ReadPattern pattern) {
         Regeneration regeneration = findNearestRegeneration(pair, sequence);
         if (regeneration == null) {
-            startRegeneration(pair, sequence, sequence, pattern);
+            startRegeneration(pair, sequence, pattern);
         } else {
             hasNewRequest |= regeneration.isIdle();
             regeneration.extendTarget(sequence, pattern);
         }
-    }
-
-    /**
-     * Returns the lowest sequence from firstSequence on that a replay up to the missing outcome lastSequence makes
-     * readable. Returns NO_SEQUENCE until the checkpoint of such a replay is loaded.
-     */
-    long requestScanStart(PairDefinition pair, long firstSequence, long lastSequence) {
-        Regeneration regeneration = findNearestRegeneration(pair, lastSequence);
-        if (regeneration == null) {
-            startRegeneration(pair, firstSequence, lastSequence, ReadPattern.GATEWAY_SCAN);
-            return NO_SEQUENCE;
-        }
-        return Math.max(firstSequence, regeneration.getFirstReadableSequence());
     }
 
     /** Returns whether block must stay in memory, because a reader that lost it would restart a replay. */
@@ -117,7 +104,7 @@ final class Regenerator {
         for (int i = 0; i < regenerations.size(); i++) {
             nextIndex = (nextIndex + 1) % regenerations.size();
             Regeneration regeneration = regenerations.get(nextIndex);
-            if (regeneration.isObsolete()) {
+            if (regeneration.hasFailed()) {
                 regenerations.remove(nextIndex).close();
                 return true;
             }
@@ -149,8 +136,11 @@ final class Regenerator {
         return nearest;
     }
 
-    /** Starts a replay from the newest checkpoint before lastSequence, which first pauses at neededSequence. */
-    private void startRegeneration(PairDefinition pair, long neededSequence, long lastSequence, ReadPattern pattern) {
+    /** Starts a replay from the newest checkpoint before sequence. */
+    private void startRegeneration(PairDefinition pair, long sequence, ReadPattern pattern) {
+        if (!resources.canStartReplay(pair.pairId())) {
+            return;
+        }
         for (int i = 0; i < regenerations.size(); i++) {
             // A checkpoint that is being loaded may be early enough for this request too.
             if (regenerations.get(i).getPairId() == pair.pairId()
@@ -163,8 +153,8 @@ final class Regenerator {
 
             Regeneration regeneration =
                     new Regeneration(environment, store, pair.pairId(), settings.regenerationReadAheadCount());
-            regeneration.extendTarget(neededSequence, pattern);
-            regeneration.start(pair, lastSequence, resources);
+            regeneration.extendTarget(sequence, pattern);
+            regeneration.start(pair, sequence, resources);
             regenerations.add(regeneration);
         } else if (!slotRetryScheduled) {
             // No event marks the end of a reservation. The timer causes a poll, in which the reader asks again.

@@ -5,13 +5,16 @@ import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.journal.JournalClient;
+import io.beacon.matching.PageAllocator;
 import io.beacon.matching.PairState;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Placement;
+import io.beacon.replay.JournalReplayer;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.Worker;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,11 +32,18 @@ public final class ReplayCheck {
     /** One replica's commit position can lag behind acks, so the end is read this long after its first answer. */
     private static final long END_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** A state of this size keeps RESERVED_BYTES free, in large slabs, because only large allocations get huge pages. */
+    private static final long LARGE_STATE_BYTES = 1 << 20;
+
+    private static final long RESERVED_BYTES = 32 << 20;
+
     private final Environment environment;
     private final PairDefinition pair;
     private final Consumer<ReplayResult> onResult;
     private final int timeoutSeconds;
-    private final ReplayPipeline replay;
+    private final PageAllocator allocator;
+    private final Worker memoryWorker;
+    private final JournalReplayer replay;
     private final PublishedOutcomes published;
     private final List<Environment.Cancellable> callbacks = new ArrayList<>();
     private final long startNanos;
@@ -42,6 +52,7 @@ public final class ReplayCheck {
     private @Nullable String failure;
     private long lastEntrySequence = Long.MAX_VALUE;
     private boolean endScheduled;
+    private boolean reserving;
     private long tradeCount;
     private long epochCount;
     private long checkedEntrySequence;
@@ -63,8 +74,15 @@ public final class ReplayCheck {
         this.timeoutSeconds = timeoutSeconds;
         this.onResult = onResult;
         startNanos = environment.getMonotonicNanos();
-        replay = new ReplayPipeline(
-                environment, new JournalClient(environment, catalog, pair.journalGroup()), pair.pairId());
+        allocator = new PageAllocator(environment.getRandom().nextLong());
+        memoryWorker = environment.createWorker("replay-memory");
+        replay = new JournalReplayer(
+                new JournalClient(environment, catalog, pair.journalGroup()),
+                new PairState(pair.pairId(), allocator),
+                new JournalReplayer.Pools(),
+                environment.createWorker("replay-matcher"),
+                entry -> failure =
+                        "the journal has lost entry sequence=" + entry.sequence() + ": pairId=" + pair.pairId());
         published = new PublishedOutcomes(environment, catalog, pair.pairId(), apiKey);
     }
 
@@ -89,15 +107,22 @@ public final class ReplayCheck {
             replayed = replay.findOutcomes();
         }
         if (failure != null || (replay.getAppliedSequence() >= lastEntrySequence && replayed == null)) {
-            PairState state = replay.findIdleState();
-            if (state != null) {
-                finishCheck(state);
+            if (replay.isIdle()) {
+                finishCheck(replay.getState());
             }
         } else {
-            replay.submitEntries(lastEntrySequence);
+            replay.submitEntries(lastEntrySequence, JournalReplayer.MAX_WORK_BUDGET);
+            reserveMemory();
             published.updateSubscription(replayed == null ? comparedCount : replayed.getNextSequence() - 1);
         }
         return false;
+    }
+
+    private void reserveMemory() {
+        if (!reserving && allocator.getUsedBytes() >= LARGE_STATE_BYTES && allocator.getFreeBytes() < RESERVED_BYTES) {
+            reserving = true;
+            memoryWorker.submit(allocator::addLargeSlab, unused -> reserving = false);
+        }
     }
 
     /** Compares and removes the first outcomes that are adjacent in both queues, up to the first difference. */

@@ -2,51 +2,34 @@ package io.beacon.feed;
 
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
-import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
-import io.beacon.runtime.Connection;
-import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
-import org.agrona.collections.IntArrayList;
-import org.agrona.collections.LongArrayList;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import org.agrona.MutableDirectBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers ReadSessionOutcomes. A chain is linked backward and is sent forward. To bound memory, the walk keeps only one
- * interval of outcomes and the last sequence of each later interval, which it walks again when that interval is due.
- *
- * <p>Each missing outcome on that walk costs a replay from a checkpoint, so after MAX_MISS_COUNT of them a {@link
- * SessionScan} answers instead. The walk comes first because it reads only the session's own outcomes.
+ * Responds to ReadSessionOutcomes. A chain is linked backward and is sent forward. To bound memory, the walk keeps only one
+ * interval of outcomes, and the {@link SessionChain} the end of each later interval, which is walked again when it is due.
  */
 final class SessionChainRead extends RecoveryRead {
     private static final Logger LOG = LoggerFactory.getLogger(SessionChainRead.class);
     private static final int INTERVAL_OUTCOME_COUNT = 256;
-    private static final int MAX_MISS_COUNT = 2;
 
     private final SessionChain chain;
     private final OutcomeDecoder outcome = new OutcomeDecoder();
 
-    /** The outcomes of the current interval, and their emitters, in descending order. */
-    private final ExpandableArrayBuffer collected = new ExpandableArrayBuffer();
+    /** The outcomes of the current interval, one per block, in ascending order. */
+    private final ArrayDeque<Block> collected = new ArrayDeque<>();
 
-    private final IntArrayList partitionIds = new IntArrayList();
-    private final LongArrayList epochs = new LongArrayList();
-    private final ExpandableArrayBuffer batch = new ExpandableArrayBuffer();
     private int remainingCount;
-    private int intervalIndex;
     private long nextSequence;
-    private long missedSequence;
-    private @Nullable SessionScan scan;
 
-    SessionChainRead(
-            Connection connection, MessageBuffer message, ReadSessionOutcomesDecoder request, SessionChain chain) {
-        super(connection, message, request.pairId(), request.requestId(), request.cursor());
+    SessionChainRead(RecoveryConnection gateway, ReadSessionOutcomesDecoder request, SessionChain chain) {
+        super(gateway, request.pairId(), request.requestId(), request.cursor());
         this.chain = chain;
         remainingCount = Math.max(1, request.maxOutcomeCount());
-        startInterval(chain.findIntervalIndex(cursor));
     }
 
     @Override
@@ -57,13 +40,41 @@ final class SessionChainRead extends RecoveryRead {
     @Override
     Progress runStep(PairStream stream) {
         if (chain.lastSequence <= cursor) {
-            sendBatch(0, 0, chain.lastSequence, batch, 0, 0);
+            sendBatch(stream, 0, 0, chain.lastSequence, gateway.getBatchBuffer(), 0);
             return Progress.FINISHED;
         }
-        if (scan == null && chain.missCount > MAX_MISS_COUNT) {
-            scan = new SessionScan(this, chain, nextSequence);
+        if (collected.isEmpty()) {
+            nextSequence = chain.findSequenceAfter(cursor);
         }
-        return scan == null ? walkInterval(stream) : scan.runStep(stream);
+        while (nextSequence > cursor && collected.size() < INTERVAL_OUTCOME_COUNT) {
+            Block block = stream.requestChainBlock(nextSequence);
+            if (block == null && stream.isMissing(nextSequence)) {
+                chain.addSequence(nextSequence);
+                return Progress.MISSING;
+            } else if (block == null) {
+                return Progress.WAITING;
+            } else if (!collectOutcome(block)) {
+                return Progress.FINISHED;
+            }
+        }
+        if (nextSequence > cursor) {
+            chain.addSequence(nextSequence);
+        } else {
+            sendInterval(stream);
+        }
+        releaseOutcomes();
+        return cursor == chain.lastSequence || remainingCount == 0 ? Progress.FINISHED : Progress.RUNNING;
+    }
+
+    /** Returns what to regenerate after a step that returned MISSING. */
+    ChainRegenerator.Range getMissingRange() {
+        long lastSequence = chain.isWalkedPast(nextSequence) ? chain.lastSequence : nextSequence;
+        return new ChainRegenerator.Range(chain.sessionId, cursor, nextSequence, lastSequence);
+    }
+
+    @Override
+    void releaseOutcomes() {
+        collected.clear();
     }
 
     @Override
@@ -79,62 +90,11 @@ final class SessionChainRead extends RecoveryRead {
         return false;
     }
 
-    /** Returns how many more outcomes the gateway can buffer. */
-    int getRemainingCount() {
-        return remainingCount;
-    }
-
-    /** Sends the first outcomeCount outcomes of the buffer, of which the last has lastSequence. */
-    void sendOutcomes(int partitionId, long epoch, long lastSequence, DirectBuffer outcomes, int outcomeCount) {
-        sendBatch(partitionId, epoch, lastSequence, outcomes, 0, outcomeCount * OUTCOME_LENGTH);
-        remainingCount -= outcomeCount;
-    }
-
-    private Progress walkInterval(PairStream stream) {
-        Block block = null;
-        while (nextSequence > cursor && epochs.size() < INTERVAL_OUTCOME_COUNT) {
-            if (block == null || nextSequence < block.firstSequence) {
-                if (nextSequence != missedSequence && stream.isMissing(nextSequence)) {
-                    missedSequence = nextSequence;
-                    if (++chain.missCount > MAX_MISS_COUNT) {
-                        return Progress.RUNNING;
-                    }
-                }
-                block = stream.requestBlock(nextSequence, ReadPattern.SESSION_CHAIN);
-            }
-            if (block == null) {
-                return Progress.WAITING;
-            }
-            if (!collectOutcome(block)) {
-                return Progress.FINISHED;
-            }
-        }
-        if (nextSequence > cursor) {
-            if (intervalIndex + 1 == chain.intervalEnds.size()) {
-                chain.intervalEnds.addLong(nextSequence);
-            }
-            startInterval(intervalIndex + 1);
-            return Progress.RUNNING;
-        }
-        sendInterval();
-        if (intervalIndex == 0 || remainingCount == 0) {
-            return Progress.FINISHED;
-        }
-        startInterval(intervalIndex - 1);
-        return Progress.RUNNING;
-    }
-
-    private void startInterval(int index) {
-        intervalIndex = index;
-        nextSequence = chain.intervalEnds.getLong(index);
-        partitionIds.clear();
-        epochs.clear();
-    }
-
-    /** Returns false if the outcome belongs to another session; such a request gets no answer. */
+    /** Returns false if the outcome belongs to another session; such a request gets no response. */
     private boolean collectOutcome(Block block) {
-        int offset = block.getOffset(nextSequence);
-        if (outcome.wrap(block.outcomes, offset).sessionId() != chain.sessionId) {
+        Block copy = Block.copyOutcome(
+                block.partitionId, block.epoch, nextSequence, block.outcomes, block.getOffset(nextSequence));
+        if (outcome.wrap(copy.outcomes, 0).sessionId() != chain.sessionId) {
             LOG.error(
                     "outcome is not in the session's chain: pairId={}, sequence={}, expectedSessionId={}, sessionId={}",
                     pairId,
@@ -143,24 +103,22 @@ final class SessionChainRead extends RecoveryRead {
                     outcome.sessionId());
             return false;
         }
-        collected.putBytes(epochs.size() * OUTCOME_LENGTH, block.outcomes, offset, OUTCOME_LENGTH);
-        partitionIds.addInt(block.partitionId);
-        epochs.addLong(block.epoch);
+        collected.addFirst(copy);
         nextSequence = outcome.previousSessionSequence();
         return true;
     }
 
-    /** Sends the collected outcomes that the gateway can buffer, in ascending order, one batch per emitter. */
-    private void sendInterval() {
-        int lastIndex = Math.max(0, epochs.size() - remainingCount);
+    /** Sends the collected outcomes that the gateway can buffer, one batch per emitter. */
+    private void sendInterval(PairStream stream) {
+        MutableDirectBuffer batch = gateway.getBatchBuffer();
         int count = 0;
-        for (int i = epochs.size() - 1; i >= lastIndex; i--) {
-            batch.putBytes(count++ * OUTCOME_LENGTH, collected, i * OUTCOME_LENGTH, OUTCOME_LENGTH);
-            if (i == lastIndex
-                    || epochs.getLong(i - 1) != epochs.getLong(i)
-                    || partitionIds.getInt(i - 1) != partitionIds.getInt(i)) {
-                long sequence = outcome.wrap(collected, i * OUTCOME_LENGTH).sequence();
-                sendOutcomes(partitionIds.getInt(i), epochs.getLong(i), sequence, batch, count);
+        while (!collected.isEmpty() && remainingCount > 0) {
+            Block block = collected.removeFirst();
+            batch.putBytes(count++ * OUTCOME_LENGTH, block.outcomes, 0, OUTCOME_LENGTH);
+            if (--remainingCount == 0
+                    || collected.isEmpty()
+                    || !collected.getFirst().hasEmitter(block.partitionId, block.epoch)) {
+                sendBatch(stream, block.partitionId, block.epoch, block.firstSequence, batch, count);
                 count = 0;
             }
         }

@@ -29,10 +29,8 @@ final class SubscriberServer {
         this.apiKeys = apiKeys;
         this.maxConnectionCount = maxConnectionCount;
         streams.getLinks().setAccessListener(this::disconnectRevokedKeys);
-        environment.scheduleRepeating(TimeUnit.SECONDS.toNanos(1), () -> {
-            streams.onSecond();
-            connections.forEach(SubscriberConnection::onSecond);
-        });
+        environment.scheduleRepeating(
+                TimeUnit.SECONDS.toNanos(1), () -> connections.forEach(SubscriberConnection::onSecond));
     }
 
     ConnectionHandler createHandler() {

@@ -17,7 +17,10 @@ import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.CatalogUpdateEncoder;
+import io.beacon.protocol.codec.EntryEncoder;
+import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.simulatedruntime.SimulatedDisk;
@@ -64,13 +67,18 @@ final class FeedFixture {
     private final SimulatedProcess partitionProcess;
 
     FeedFixture(long seed) {
+        this(seed, 3);
+    }
+
+    FeedFixture(long seed, int retainedCheckpointCount) {
         world = new SimulatedWorld(seed);
         flow = new OrderFlow(seed, SESSION_COUNT);
         feedHost = world.getHost(FEED.host());
         for (Member member : CATALOG.getMembers(Role.JOURNAL)) {
             journals.add(world.startProcess(member.host(), environment -> {
                 new JournalNode(environment, CATALOG, member, JournalSettings.createSmall()).start();
-                new CheckpointServer(environment, member, new CheckpointSettings(3, 4096, 0, 0)).start();
+                new CheckpointServer(environment, member, new CheckpointSettings(retainedCheckpointCount, 4096, 0, 0))
+                        .start();
             }));
         }
         partitionProcess = world.startProcess(
@@ -140,6 +148,20 @@ final class FeedFixture {
     /** Sequences and applies a fence, whose outcome names the session but is not in its chain. */
     void addFence(int sessionId) {
         applyEntries(flow.createFence(sessionId), 0, 1);
+    }
+
+    /** Sequences and applies a command of a session outside the order flow, and returns its only outcome. */
+    Emitted addSessionOutcome(int sessionId) {
+        UnsafeBuffer entry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
+        new EntryEncoder()
+                .wrap(entry, 0)
+                .entryType(EntryType.CANCEL)
+                .sessionId(sessionId)
+                .accountId(sessionId)
+                .requestSequence(RequestSequences.createRequestSequence(1, partition.outcomes.size()))
+                .clientOrderId(1);
+        applyEntries(entry, 0, 1);
+        return partition.outcomes.get(partition.outcomes.size() - 1);
     }
 
     private void applyEntries(DirectBuffer entries, int firstIndex, int count) {

@@ -12,6 +12,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Seeded entries: a configuration, then orders, some of which trade, and cancels of recent ones. */
 final class OrderFlow {
+    /** Under these rules, one mass cancel entry yields all of its reports. */
+    private static final short UNDEFERRED_RULES_VERSION = 1;
+
     private final SplittableRandom random;
     private final long[] requestCounts;
     private final long[] lastOrderIds;
@@ -69,7 +72,7 @@ final class OrderFlow {
 
     private static void encodeConfiguration(ConfigurationEntryEncoder entry) {
         entry.entryType(EntryType.PAIR_CONFIGURATION)
-                .rulesVersion(Records.RULES_VERSION)
+                .rulesVersion(UNDEFERRED_RULES_VERSION)
                 .maxPrice(1_000_000)
                 .minQuantity(1)
                 .maxQuantity(1_000_000)

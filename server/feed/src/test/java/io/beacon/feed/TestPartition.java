@@ -20,6 +20,8 @@ import io.beacon.protocol.codec.RouteEncoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejectedEncoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
+import io.beacon.replay.JournalReplayer;
+import io.beacon.replay.OutcomeSink;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
@@ -46,6 +48,7 @@ final class TestPartition implements LogWriter.Listener {
     private final JournalClient journal;
     private final CheckpointClient checkpoints;
     private final JournalReplayer replayer;
+    private final OutcomeSink sink;
     private final MessageBuffer message = new MessageBuffer();
     private LogWriter writer;
     private long epoch;
@@ -60,15 +63,12 @@ final class TestPartition implements LogWriter.Listener {
         checkpoints = new CheckpointClient(environment, catalog, new PageAllocator());
         PairState state = new PairState(pair.pairId(), new PageAllocator());
         // The labels are this owner's own, so that the tests compare them with those that a replay derives.
-        replayer = new JournalReplayer(
-                new ReplayResources(environment, catalog, member),
-                pair,
-                state,
-                (unusedPartitionId, unusedEpoch, firstSequence, buffer, offset, count) -> {
-                    for (int i = 0; i < count; i++) {
-                        outcomes.add(Emitted.copyOutcome(member.index(), epoch, buffer, offset + i * OUTCOME_LENGTH));
-                    }
-                });
+        sink = (unusedPartitionId, unusedEpoch, firstSequence, buffer, offset, count) -> {
+            for (int i = 0; i < count; i++) {
+                outcomes.add(Emitted.copyOutcome(member.index(), epoch, buffer, offset + i * OUTCOME_LENGTH));
+            }
+        };
+        replayer = new JournalReplayer(journal, state, new JournalReplayer.Pools(), null, entry -> {});
         environment.addPoller(this::poll);
         environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(500), () -> {
             if (subscriptionId != 0) {
@@ -116,7 +116,8 @@ final class TestPartition implements LogWriter.Listener {
     }
 
     private boolean poll() {
-        boolean replayed = epoch != 0 && replayer.replaySlice(Long.MAX_VALUE, Long.MAX_VALUE);
+        boolean replayed = epoch != 0 && replayer.submitEntries(Long.MAX_VALUE, 512);
+        replayer.emitOutcomes(sink);
         while (subscriptionId != 0 && cursor < outcomes.size()) {
             sendBatch((int) Math.min(37, outcomes.size() - cursor));
         }
@@ -183,8 +184,7 @@ final class TestPartition implements LogWriter.Listener {
                 .cursor(cursor + count)
                 .entrySequence(entry.sequence())
                 .entryTimestampNanos(entry.timestampNanos())
-                .creditLimit(0)
-                .refusalPermille(0);
+                .creditLimit(0);
         feed.send(message.getBuffer(), message.getLength(), payload, 0, count * OUTCOME_LENGTH);
         cursor += count;
     }

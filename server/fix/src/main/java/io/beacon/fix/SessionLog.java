@@ -5,8 +5,8 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.Objects.requireNonNull;
 
 import io.beacon.journal.JournalClient;
-import io.beacon.journal.LogReader;
 import io.beacon.journal.LogWriter;
+import io.beacon.replay.LogReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,6 +6,7 @@ import io.beacon.journal.JournalFiles.DamageException;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.JournalCommitNoticeEncoder;
+import io.beacon.replay.LogReader;
 import io.beacon.runtime.Environment;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -4,6 +4,7 @@ import static io.beacon.cluster.Catalog.JOURNAL_GROUP_SIZE;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
 import io.beacon.protocol.EntryMark;
+import io.beacon.replay.LogReader;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;

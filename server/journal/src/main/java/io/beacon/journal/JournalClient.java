@@ -7,6 +7,8 @@ import io.beacon.protocol.Epochs;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
+import io.beacon.replay.EntrySource;
+import io.beacon.replay.LogReader;
 import io.beacon.runtime.Environment;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,7 +19,7 @@ import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /** Writes and reads the logs of one journal group. Create one per environment and group; it keeps its links open. */
-public final class JournalClient {
+public final class JournalClient implements EntrySource {
     /** The logs from this identifier on belong to sessions, and a replica limits their number. */
     public static final int FIRST_SESSION_LOG_ID = 1 << 30;
 
@@ -124,7 +126,7 @@ public final class JournalClient {
         return readers.openReader(pairId, firstSequence, listener);
     }
 
-    /** Delivers the entries after predecessor, which is committed or NONE, unless the journal has lost it. */
+    @Override
     public LogReader read(int pairId, EntryMark predecessor, LogReader.Listener listener) {
         return readers.openReader(pairId, predecessor.sequence() + 1, predecessor, Integer.MAX_VALUE, listener);
     }

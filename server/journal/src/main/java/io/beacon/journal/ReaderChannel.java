@@ -7,6 +7,7 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.JournalReadEncoder;
 import io.beacon.protocol.codec.JournalReadResultDecoder;
+import io.beacon.replay.LogReader;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
 import java.util.ArrayList;

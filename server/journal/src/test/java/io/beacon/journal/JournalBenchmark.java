@@ -7,6 +7,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.replay.LogReader;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.FreePorts;
 import io.beacon.runtime.NettyEnvironment;

@@ -1,6 +1,7 @@
 package io.beacon.journal;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.replay.LogReader;
 import io.beacon.runtime.FreePorts;
 import io.beacon.runtime.NettyEnvironment;
 import java.nio.file.Files;

@@ -8,6 +8,7 @@ import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryEncoder;
+import io.beacon.replay.LogReader;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.Map;
 import java.util.TreeMap;

@@ -5,7 +5,7 @@ import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairIndex;
-import io.beacon.feed.ReplayResources;
+import io.beacon.feed.FeedResources;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.websocketprotocol.ErrorCode;
@@ -37,7 +37,7 @@ public final class MarketDataServer {
     final PairIndex pairs;
     int subscriptionCount;
     final MessageLog.Retention retention;
-    final ReplayResources followerResources;
+    final FeedResources followerResources;
 
     private final Supplier<Catalog> catalogSource;
     private final Member member;
@@ -56,7 +56,7 @@ public final class MarketDataServer {
         this.settings = settings;
         pairs = new PairIndex(catalogSource);
         retention = new MessageLog.Retention(settings.retainedBytes());
-        followerResources = new ReplayResources(environment, catalogSource.get(), member);
+        followerResources = new FeedResources(environment, catalogSource, member);
     }
 
     public void start() {
@@ -95,6 +95,9 @@ public final class MarketDataServer {
             throw MessageException.createForField(
                     ErrorCode.PAIR_ON_OTHER_FEED, Field.SYMBOL, "is served by other feeds");
         }
+        if (!followerResources.canStartReplay(pair.getPairId())) {
+            throw new MessageException(ErrorCode.UNAVAILABLE, null, "the book does not fit in the memory of this feed");
+        }
         LOG.info("loading a book for market data: pairId={}", pair.getPairId());
         PublishedBook book = new PublishedBook(this, pair);
         books.add(book);
@@ -125,10 +128,12 @@ public final class MarketDataServer {
             PublishedBook book = books.get(index);
             hasMore |= book.poll();
             levelCount += book.getLevelCount();
-            if (book.isObsolete()) {
+            String failure = book.getFailure();
+            if (failure != null) {
+                levelCount -= book.getLevelCount();
                 book.close();
                 books.remove(index--);
-                endSubscriptions(book, "the journal has lost entries of this book");
+                endSubscriptions(book, failure);
             } else if (book.checkStale() && book.subscriberCount > 0) {
                 endSubscriptions(
                         book,

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The level-2 book of one pair, and the logs of its updates and trades. An update has the new total of every level that
@@ -74,9 +75,10 @@ final class PublishedBook implements BookFollower.Listener {
         return !current && nowNanos - loadDeadlineNanos >= 0;
     }
 
-    /** See {@link BookFollower#isObsolete}. */
-    boolean isObsolete() {
-        return follower.isObsolete();
+    /** See {@link BookFollower#getFailure}. */
+    @Nullable
+    String getFailure() {
+        return follower.getFailure();
     }
 
     boolean isClosed() {

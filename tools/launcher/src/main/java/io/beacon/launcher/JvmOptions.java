@@ -112,7 +112,7 @@ public final class JvmOptions {
             // Group 0 has a log for every FIX session.
             case JOURNAL -> member.index() < Catalog.JOURNAL_GROUP_SIZE ? 512 : 256;
             case COORDINATOR, PARTITION -> 256;
-            case FEED -> 512;
+            case FEED -> 1024;
             case GATEWAY ->
                 256 + 192L * GatewayShards.chooseShardCount(file, member, machine) + computeFixHeapMebibytes(file);
         };

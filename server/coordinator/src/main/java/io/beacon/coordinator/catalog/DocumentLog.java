@@ -5,9 +5,9 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.beacon.journal.JournalClient;
-import io.beacon.journal.LogReader;
 import io.beacon.journal.LogWriter;
 import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.replay.LogReader;
 import io.beacon.runtime.Environment;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;

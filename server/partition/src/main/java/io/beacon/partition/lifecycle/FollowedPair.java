@@ -1,7 +1,6 @@
 package io.beacon.partition.lifecycle;
 
 import io.beacon.cluster.PairDefinition;
-import io.beacon.journal.LogReader;
 import io.beacon.journal.LogWriter;
 import io.beacon.matching.PairState;
 import io.beacon.partition.checkpoint.CheckpointSchedule;
@@ -17,6 +16,7 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.protocol.codec.MigrationOfferDecoder;
 import io.beacon.protocol.codec.PairRole;
+import io.beacon.replay.LogReader;
 import io.beacon.runtime.Environment;
 import io.beacon.snapshot.CheckpointLoad;
 import org.agrona.DirectBuffer;

@@ -1,12 +1,12 @@
 package io.beacon.partition.publisher;
 
-import io.beacon.journal.LogReader;
 import io.beacon.matching.PairState;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.MatcherStage;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
+import io.beacon.replay.LogReader;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
 import java.util.LinkedHashMap;

@@ -1,4 +1,4 @@
-package io.beacon.journal;
+package io.beacon.replay;
 
 import io.beacon.protocol.EntryMark;
 import org.agrona.DirectBuffer;

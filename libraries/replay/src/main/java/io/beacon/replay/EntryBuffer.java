@@ -1,14 +1,12 @@
-package io.beacon.feed;
+package io.beacon.replay;
 
-import io.beacon.journal.JournalClient;
-import io.beacon.journal.LogReader;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.RecordQueue;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /** Reads a pair's committed entries into a queue, and stops reading while it is full. */
-final class EntryBuffer implements LogReader.Listener {
+public final class EntryBuffer implements LogReader.Listener {
     private final RecordQueue entries;
     private final int maxEntryCount;
     private final Consumer<EntryMark> onLost;
@@ -16,8 +14,8 @@ final class EntryBuffer implements LogReader.Listener {
     private boolean paused;
 
     /** entries is empty, and its next sequence follows predecessor. onLost receives an entry that the journal denies. */
-    EntryBuffer(
-            JournalClient journal,
+    public EntryBuffer(
+            EntrySource source,
             int pairId,
             EntryMark predecessor,
             RecordQueue entries,
@@ -26,27 +24,27 @@ final class EntryBuffer implements LogReader.Listener {
         this.entries = entries;
         this.maxEntryCount = maxEntryCount;
         this.onLost = onLost;
-        reader = journal.read(pairId, predecessor, this);
+        reader = source.read(pairId, predecessor, this);
     }
 
     /** Returns the end of the log as far as a replica has reported it, or -1. */
-    long getKnownCommittedSequence() {
+    public long getKnownCommittedSequence() {
         return reader.getKnownCommittedSequence();
     }
 
     /** See {@link LogReader#computeStalenessNanos}. */
-    long computeStalenessNanos(long appliedSequence) {
+    public long computeStalenessNanos(long appliedSequence) {
         return reader.computeStalenessNanos(appliedSequence);
     }
 
-    void removeEntries(int entryCount) {
+    public void removeEntries(int entryCount) {
         entries.removeBefore(entries.getFirstSequence() + entryCount);
         updateFlowControl();
     }
 
-    void close() {
+    /** Stops reading. The queue keeps its entries. */
+    public void close() {
         reader.close();
-        entries.reset(1);
     }
 
     @Override

@@ -1,0 +1,48 @@
+package io.beacon.feed;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.LossReporter;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.journal.JournalClient;
+import io.beacon.matching.PageAllocator;
+import io.beacon.replay.ReplayResources;
+import io.beacon.runtime.Environment;
+import io.beacon.snapshot.CheckpointClient;
+import java.util.function.Supplier;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** The journal links and the replays of one thread of a feed process. */
+public final class FeedResources {
+    /** The outcome streams and market data each replay books, and sockets need direct memory too. */
+    private static final int REPLAY_MEMORY_PERCENT = 25;
+
+    final LossReporter losses;
+    final ReplayResources replays;
+    private final Environment environment;
+    private final Supplier<Catalog> catalogSource;
+    private final Int2ObjectHashMap<JournalClient> journalsByGroup = new Int2ObjectHashMap<>();
+
+    public FeedResources(Environment environment, Supplier<Catalog> catalogSource, Member member) {
+        this.environment = environment;
+        this.catalogSource = catalogSource;
+        PageAllocator allocator = new PageAllocator(environment.getRandom().nextLong());
+        losses = new LossReporter(environment, catalogSource.get(), member);
+        replays = new ReplayResources(
+                environment,
+                new CheckpointClient(environment, catalogSource, allocator),
+                this::getJournal,
+                losses,
+                environment.getDirectMemoryLimitBytes() / 100 * REPLAY_MEMORY_PERCENT);
+    }
+
+    /** See {@link ReplayResources#canStartReplay}. */
+    public boolean canStartReplay(int pairId) {
+        return replays.canStartReplay(pairId);
+    }
+
+    JournalClient getJournal(PairDefinition pair) {
+        return journalsByGroup.computeIfAbsent(
+                pair.journalGroup(), group -> new JournalClient(environment, catalogSource.get(), group));
+    }
+}

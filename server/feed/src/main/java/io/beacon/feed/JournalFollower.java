@@ -1,0 +1,106 @@
+package io.beacon.feed;
+
+import static io.beacon.protocol.Records.OUTCOME_LENGTH;
+
+import io.beacon.cluster.PairDefinition;
+import io.beacon.matching.PairState;
+import io.beacon.protocol.EntryMark;
+import io.beacon.replay.CheckpointReplay;
+import io.beacon.replay.JournalReplayer;
+import io.beacon.replay.LogReader;
+import io.beacon.replay.OutcomeSink;
+import io.beacon.runtime.Environment;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Continues a stream from the journal while its feed hears no owner. It loads the book only once the journal has an entry
+ * after the stream's last one, so a pair without an owner costs no memory. Used on the environment's thread.
+ */
+final class JournalFollower implements OutcomeSink {
+    private final PairDefinition pair;
+    private final FeedResources resources;
+    private final long startSequence;
+    private final Consumer<StreamBatch> listener;
+    private final LogReader probe;
+    private final Environment.Cancellable poller;
+    private @Nullable CheckpointReplay replay;
+    private @Nullable JournalReplayer replayer;
+
+    /** The first batches for listener may repeat outcomes of the stream, or leave a gap after lastEntry. */
+    JournalFollower(PairDefinition pair, StreamServices services, EntryMark lastEntry, Consumer<StreamBatch> listener) {
+        this.pair = pair;
+        this.listener = listener;
+        resources = services.resources();
+        startSequence = lastEntry.sequence();
+        probe = resources
+                .getJournal(pair)
+                .read(pair.pairId(), lastEntry, (sequence, entries, offset, count) -> startReplay());
+        poller = services.environment().addPoller(this::poll);
+    }
+
+    /** Returns an age such that every outcome that was committed longer ago has been passed on, or Long.MAX_VALUE. */
+    long computeStalenessNanos() {
+        return replayer == null ? probe.computeStalenessNanos(startSequence) : replayer.computeStalenessNanos();
+    }
+
+    boolean hasFailed() {
+        return replay != null && replay.getFailure() != null;
+    }
+
+    void close() {
+        probe.close();
+        poller.cancel();
+        if (replay != null) {
+            replay.close();
+        }
+    }
+
+    @Override
+    public void onOutcomes(
+            int partitionId, long epoch, long firstSequence, DirectBuffer buffer, int offset, int outcomeCount) {
+        EntryMark entry = EntryMark.readOutcomeMark(buffer, offset + (outcomeCount - 1) * OUTCOME_LENGTH);
+        listener.accept(new StreamBatch(
+                pair.pairId(),
+                partitionId,
+                epoch,
+                firstSequence - 1,
+                firstSequence - 1 + outcomeCount,
+                entry,
+                buffer,
+                offset,
+                outcomeCount));
+    }
+
+    private void startReplay() {
+        probe.close();
+        replay = resources.replays.startWorkerReplay(pair, Long.MAX_VALUE, loaded -> {
+            replayer = loaded;
+            PairState state = loaded.getState();
+            long cursor = state.getOutcomeSequence();
+            listener.accept(new StreamBatch(
+                    pair.pairId(),
+                    state.getOwnerPartitionId(),
+                    state.getEpoch(),
+                    cursor,
+                    cursor,
+                    state.getLastEntryMark(),
+                    new UnsafeBuffer(),
+                    0,
+                    0));
+        });
+    }
+
+    /** Returns true after new outcomes, so that their readers are polled. */
+    private boolean poll() {
+        if (replayer == null || hasFailed()) {
+            return false;
+        }
+        boolean hasOutcomes = replayer.findOutcomes() != null;
+        replayer.emitOutcomes(this);
+        replayer.submitEntries(Long.MAX_VALUE, JournalReplayer.MAX_WORK_BUDGET);
+        return hasOutcomes;
+    }
+}

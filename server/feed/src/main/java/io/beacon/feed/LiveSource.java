@@ -1,0 +1,158 @@
+package io.beacon.feed;
+
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.PairSubscription;
+import io.beacon.cluster.PartitionLinks;
+import io.beacon.protocol.EntryMark;
+import io.beacon.protocol.Records;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Obtains the new outcomes of one pair: from its owner, or from the journal while no owner is heard. It never waits for
+ * a gap, but continues with the outcomes that are available. Used on the environment's thread.
+ */
+final class LiveSource implements PairSubscription.Listener {
+    interface Listener {
+        /** The batch may repeat outcomes, or start after a gap. */
+        void onBatch(StreamBatch batch);
+
+        /** See {@link PairSubscription.Listener#onCursorLost}. */
+        void onCursorLost();
+    }
+
+    static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Two of the owner's heartbeat intervals. Ticks are counted, so that a pause of this process is no silence. */
+    private static final int MAX_SILENT_TICK_COUNT = 10;
+
+    private static final int MAX_STALE_TICK_COUNT = 25;
+
+    private final PairDefinition pair;
+    private final StreamServices services;
+    private final PartitionLinks links;
+    private final Listener listener;
+    private PairSubscription subscription;
+    private @Nullable JournalFollower follower;
+    private long cursor;
+    private EntryMark lastEntry;
+    private boolean cursorRejected;
+    private long silentTickCount;
+    private long stalenessNanos;
+
+    /** lastEntry caused the outcome cursor. */
+    LiveSource(
+            PairDefinition pair,
+            StreamServices services,
+            PartitionLinks links,
+            long cursor,
+            EntryMark lastEntry,
+            Listener listener) {
+        this.pair = pair;
+        this.services = services;
+        this.links = links;
+        this.cursor = cursor;
+        this.lastEntry = lastEntry;
+        this.listener = listener;
+        subscription = subscribeToOwner(cursor);
+    }
+
+    /** Returns the entry that caused the last outcome, or a later one, or NONE. */
+    EntryMark getLastEntry() {
+        return lastEntry;
+    }
+
+    boolean isOwnerSilent() {
+        return silentTickCount > MAX_SILENT_TICK_COUNT;
+    }
+
+    /** Returns how long ago an owner or the journal last showed that the stream was complete. */
+    long getStalenessNanos() {
+        return stalenessNanos;
+    }
+
+    boolean isStale() {
+        return stalenessNanos > MAX_STALE_TICK_COUNT * TICK_NANOS;
+    }
+
+    void onTick() {
+        silentTickCount++;
+        stalenessNanos = Math.min(
+                stalenessNanos + TICK_NANOS, follower == null ? Long.MAX_VALUE : follower.computeStalenessNanos());
+        if (follower != null && follower.hasFailed()) {
+            closeFollower();
+        }
+        if (follower == null && isOwnerSilent() && services.resources().canStartReplay(pair.pairId())) {
+            follower = new JournalFollower(pair, services, lastEntry, this::onJournalBatch);
+        }
+    }
+
+    void close() {
+        subscription.close();
+        closeFollower();
+    }
+
+    @Override
+    public void onOutcomes(int partitionId, long epoch, DirectBuffer buffer, int offset, int outcomeCount) {
+        cursorRejected = false;
+        silentTickCount = 0;
+        stalenessNanos = 0;
+        closeFollower();
+        long lastSequence = subscription.getCursor();
+        deliverBatch(new StreamBatch(
+                pair.pairId(),
+                partitionId,
+                epoch,
+                lastSequence - outcomeCount,
+                lastSequence,
+                subscription.getCursorEntry(),
+                buffer,
+                offset,
+                outcomeCount));
+    }
+
+    @Override
+    public void onCursorNotRetained(long firstRetainedSequence) {
+        if (cursorRejected) {
+            // The oldest retained outcome of a busy pair changes within one round trip.
+            subscription.close();
+            subscription = subscribeToOwner(Records.NEWEST_CURSOR);
+        } else {
+            cursorRejected = true;
+            subscription.advanceCursor(firstRetainedSequence - 1);
+        }
+    }
+
+    @Override
+    public void onCursorLost() {
+        listener.onCursorLost();
+    }
+
+    private PairSubscription subscribeToOwner(long firstCursor) {
+        PairSubscription opened = links.subscribe(pair.pairId(), firstCursor, this);
+        opened.setCursorEntry(lastEntry);
+        return opened;
+    }
+
+    private void onJournalBatch(StreamBatch batch) {
+        if (batch.cursor() > cursor) {
+            deliverBatch(batch);
+            subscription.setCursorEntry(lastEntry);
+            subscription.advanceCursor(cursor);
+        }
+    }
+
+    private void deliverBatch(StreamBatch batch) {
+        cursor = Math.max(cursor, batch.cursor());
+        lastEntry = batch.entry().sequence() > lastEntry.sequence() ? batch.entry() : lastEntry;
+        listener.onBatch(batch);
+    }
+
+    private void closeFollower() {
+        if (follower != null) {
+            follower.close();
+            follower = null;
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package io.beacon.feed;
+
+import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.ExpandableArrayBuffer;
+
+/** Serves the recovery reads of all gateways. Scans and session chains have separate slots. */
+final class RecoveryServer {
+    private static final int MAX_ACTIVE_SCAN_COUNT = 64;
+    private static final int MAX_ACTIVE_CHAIN_COUNT = 256;
+    private static final int MAX_CACHED_CHAIN_COUNT = 1024;
+
+    private record ChainKey(int pairId, int sessionId, long lastSequence) {}
+
+    final List<RecoveryConnection> connections = new ArrayList<>();
+    final BatchSender sender = new BatchSender();
+    final ExpandableArrayBuffer batchBuffer = new ExpandableArrayBuffer();
+    private final ReadScheduler scans;
+    private final ReadScheduler chainReads;
+
+    /** In order of last use. */
+    private final Map<ChainKey, SessionChain> chains = new LinkedHashMap<>(16, 0.75f, true);
+
+    RecoveryServer(PairStreams streams) {
+        scans = new ReadScheduler(streams, MAX_ACTIVE_SCAN_COUNT);
+        chainReads = new ReadScheduler(streams, MAX_ACTIVE_CHAIN_COUNT);
+    }
+
+    /** Returns false if too many reads are open. The gateway then repeats its request. */
+    boolean tryAddRead(RecoveryRead read) {
+        return getScheduler(read).tryAddRead(read);
+    }
+
+    void removeRead(RecoveryRead read) {
+        getScheduler(read).removeRead(read);
+    }
+
+    int getReadCount() {
+        return scans.getReadCount() + chainReads.getReadCount();
+    }
+
+    SessionChain getChain(ReadSessionOutcomesDecoder request) {
+        SessionChain chain = chains.computeIfAbsent(
+                new ChainKey(request.pairId(), request.sessionId(), request.lastSequence()),
+                key -> new SessionChain(key.sessionId(), key.lastSequence()));
+        if (chains.size() > MAX_CACHED_CHAIN_COUNT) {
+            chains.remove(chains.keySet().iterator().next());
+        }
+        return chain;
+    }
+
+    /** Ends all reads, which may hold lost outcomes. The gateways repeat them on their next connections. */
+    void closeConnections() {
+        List.copyOf(connections).forEach(RecoveryConnection::close);
+        chains.clear();
+    }
+
+    /** Returns true if a read made progress. */
+    boolean poll() {
+        boolean progressed = scans.poll();
+        return chainReads.poll() || progressed;
+    }
+
+    private ReadScheduler getScheduler(RecoveryRead read) {
+        return read instanceof GatewayScan ? scans : chainReads;
+    }
+}

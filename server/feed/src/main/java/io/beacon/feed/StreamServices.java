@@ -1,0 +1,17 @@
+package io.beacon.feed;
+
+import io.beacon.runtime.Environment;
+import java.util.function.IntConsumer;
+
+/**
+ * What the streams of one feed share.
+ *
+ * @param lossListener receives a pairId when outcomes that may have been served turn out to be lost
+ */
+record StreamServices(
+        Environment environment,
+        OutcomeStore store,
+        FeedResources resources,
+        Regenerator regenerator,
+        ChainRegenerator chainRegenerator,
+        IntConsumer lossListener) {}
