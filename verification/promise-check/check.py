@@ -13,6 +13,7 @@ from findings import Findings
 from fix_check import FixSessionCheck
 from market_data_check import MarketDataCheck
 from recording import read_manifest, read_records
+from revocation import check_revocation
 from silence_check import check_silence, classify_stream_frame, create_market_data_classifier
 from stream_check import Streams, check_matching
 from websocket_check import WebSocketSessionCheck
@@ -38,8 +39,9 @@ def check_sessions(directory, manifest, streams, findings):
     for session in manifest.sessions:
         check = SESSION_CHECK_CLASSES[session.protocol](session, manifest, streams, findings)
         check.check_records(read_records(directory / f"{session.name}.rec"))
-        cancellation_seconds = max(
-            cancellation_seconds, check_cancel_on_disconnect(session, check.login_end_times, check.stalls, streams, findings))
+        cancellation_seconds = max(cancellation_seconds, check_cancel_on_disconnect(
+            session, check.login_end_times, check.order_login_indexes, streams, findings))
+        check_revocation(session, streams, findings)
         stalls += [(*stall, session.name) for stall in check.stalls]
         latencies += check.latencies
     return dict(stalls=timing.merge_stalls(stalls), max_cancellation_seconds=cancellation_seconds,

@@ -14,6 +14,8 @@ RECONNECT_DELAY_SECONDS = 0.1
 MAX_ABSENCE_SECONDS = 8
 MEAN_FLOOD_INTERVAL_SECONDS = 30
 MAX_READ_PAUSE_SECONDS = 4
+MEAN_COMMANDS_PER_LADDER = 2500
+MAX_LADDER_UNRESOLVED_COUNT = 200
 
 # `addresses` are the members' (host, port); each protocol adds its offset. `end` is the event that stops the client.
 Environment = namedtuple("Environment", "addresses tls_context pairs random load_end end")
@@ -130,6 +132,11 @@ class Trader(Client):
             self.next_send_time += self.random.expovariate(self.options.commands_per_second)
             if len(self.unresolved) < MAX_UNRESOLVED_COUNT:
                 self.send_command()
+            if self.random.randrange(MEAN_COMMANDS_PER_LADDER) == 0:
+                self.workload.start_ladder()
+        while (self.next_send_time and self.workload.ladder_command_count
+               and len(self.unresolved) < MAX_LADDER_UNRESOLVED_COUNT and not self.environment.load_end.is_set()):
+            self.send_command()
         if self.next_send_time and self.flood_time < now and not self.environment.load_end.is_set():
             self.send_flood()
         super().send_due_messages()

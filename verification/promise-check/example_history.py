@@ -67,13 +67,16 @@ class HistoryTestCase(unittest.TestCase):
     """A test changes one fact of a correct history, and asserts that the checker reports that kind of violation."""
 
     def setUp(self):
-        self.stream, self.final_stream = list(STREAM), None
+        self.stream, self.final_stream, self.revocation = list(STREAM), None, None
 
     def check_clients(self, streams, findings):
         raise NotImplementedError
 
     def check_session(self, check_class, session_id, records, streams):
-        check_class(describe_session(session_id), Manifest([PAIR], [], END_TIME), streams, streams.findings).check_records(records)
+        session = describe_session(session_id)._replace(revocation=self.revocation)
+        check = check_class(session, Manifest([PAIR], [], END_TIME), streams, streams.findings)
+        check.check_records(records)
+        return check
 
     def find_violations(self):
         findings = Findings()

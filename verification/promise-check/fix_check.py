@@ -30,7 +30,8 @@ class FixSessionCheck(SessionCheck):
 
     def check_records(self, records):
         super().check_records(records)
-        self.sequence_check.check_complete()
+        if not self.session.revocation:
+            self.sequence_check.check_complete()
 
     def add_sent_message(self, data):
         message = fix.decode_message(data)
@@ -40,6 +41,7 @@ class FixSessionCheck(SessionCheck):
             return
         elif fix.POSS_DUP_FLAG in message:
             self.count_event("resent_requests")
+            self.command_login_indexes[fix.get_request_key(message)] = len(self.login_end_times)
         else:
             self.requests[fix.get_request_key(message)] = message
             self.submit_command(fix.get_request_key(message), self.pairs[message[fix.SYMBOL]].pair_id)
@@ -103,7 +105,7 @@ class FixSessionCheck(SessionCheck):
             self.take_outcome(pair.pair_id, None, message)
         elif is_retryable:
             self.count_event(f"refusal.{code}")
-        elif code not in REQUEST_ERRORS:
+        elif code not in REQUEST_ERRORS and not self.is_expected_revocation(code):
             self.report_violation("permanent_refusal", f"{request=} {message}")
         elif code == "UNKNOWN_ORDER":
             self.check_unknown_order(request, message, pair)
@@ -142,6 +144,7 @@ class FixSessionCheck(SessionCheck):
         order_id = f"{pair.pair_id}-{outcome.order_id}"
         if request:
             self.check_origin(request, outcome, pair)
+            self.add_ack(fix.get_request_key(request), pair.pair_id, outcome)
             self.order_ids[request[fix.CL_ORD_ID]] = order_id
         if outcome.outcome_type == p.FILL:
             self.notionals[order_id] += outcome.price * outcome.quantity

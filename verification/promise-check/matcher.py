@@ -5,12 +5,13 @@ from dataclasses import dataclass
 
 import protocol as p
 from protocol import Outcome
+from scans import ScanScheduler
 
 (INVALID_ENTRY_TYPE, PAIR_NOT_CONFIGURED, PAIR_HALTED, PAIR_CANCEL_ONLY, INVALID_SIDE, INVALID_ORDER_TYPE,
  INVALID_SELF_TRADE_PREVENTION, INVALID_CLIENT_ORDER_ID, INVALID_PRICE, INVALID_QUANTITY, NOTIONAL_OVERFLOW,
  DUPLICATE_CLIENT_ORDER_ID, UNKNOWN_ORDER, QUANTITY_NOT_ABOVE_FILLED, ACCOUNT_ORDER_LIMIT, BOOK_FULL,
  POST_ONLY_WOULD_TRADE, ACCOUNT_MISMATCH, REQUESTED, UNFILLED, SELF_TRADE, MASS_CANCEL, DISCONNECTED,
- OPERATOR) = range(1, 25)
+ OPERATOR, KEY_REVOKED) = range(1, 26)
 OPEN, CANCEL_ONLY, HALTED = range(3)
 RESTING_TYPES = (p.GOOD_TILL_CANCELLED, p.POST_ONLY)
 FIELD_INDEXES = {name: index for index, name in enumerate(Outcome._fields)}
@@ -23,6 +24,7 @@ class SessionState:
     gateway_id: int = 0
     cancel_on_disconnect: bool = False
     chain_end: int = 0
+    is_revoked: bool = False
 
 
 @dataclass
@@ -38,6 +40,8 @@ class Order:
     quantity: int
     filled_quantity: int = 0
     priority: tuple = ()
+    pending_cancellation: tuple = ()  # Its reason and entryType.
+    listing_session_id: int = 0  # The session that has a pending OPEN_ORDER.
 
     @property
     def remaining_quantity(self):
@@ -62,16 +66,20 @@ def require_condition(condition, reason):
 class Matcher:
     def __init__(self):
         self.sequence = self.entry_sequence = 0
-        self.configuration, self.status = None, OPEN
+        self.configuration, self.status, self.rules_version = None, OPEN, 1
         self.sessions = {}
         self.account_orders = defaultdict(dict)  # accountId: {orderId: Order}, in the order of entering the book
         self.client_orders = {}  # (accountId, clientOrderId): Order
         self.books = {p.BUY: [], p.SELL: []}  # (priority, Order), best last
         self.entry, self.outcomes = None, []
+        self.scans = ScanScheduler(
+            self.account_orders.__getitem__,
+            lambda account_id, order_id: self.emit_pending_reports(self.account_orders[account_id][order_id]))
 
     def apply_entry(self, entry, entry_sequence):
         """Returns the entry's outcomes."""
         self.entry, self.entry_sequence, self.outcomes = entry, entry_sequence, []
+        self.scans.start_entry(has_step_limit=self.rules_version >= 2)
         if p.NEW_ORDER <= entry.entry_type <= p.LIST_ORDERS or entry.entry_type in (p.SESSION_FENCE, p.SESSION_END):
             self.apply_session_entry(entry)
         else:
@@ -83,8 +91,8 @@ class Matcher:
         if is_chained:
             session = self.sessions[fields.get("session_id", template.session_id)]
             fields["previous_session_sequence"], session.chain_end = session.chain_end, self.sequence
-        fields.update(sequence=self.sequence, entry_sequence=self.entry_sequence, entry_type=self.entry.entry_type,
-                      timestamp_nanos=self.entry.timestamp_nanos)
+        fields.setdefault("entry_type", self.entry.entry_type)
+        fields.update(sequence=self.sequence, entry_sequence=self.entry_sequence, timestamp_nanos=self.entry.timestamp_nanos)
         values = list(template)  # Faster than _replace.
         for name, value in fields.items():
             values[FIELD_INDEXES[name]] = value
@@ -100,22 +108,35 @@ class Matcher:
                           **order.get_fields(**overrides))
 
     def apply_control_entry(self, entry):
-        is_known = p.NEW_ORDER <= entry.entry_type <= p.CANCEL_ACCOUNT
+        is_known = p.NEW_ORDER <= entry.entry_type <= (p.CONTINUE_SCANS if self.rules_version >= 2 else p.CANCEL_ACCOUNT)
         self.emit_outcome(entry, False, outcome_type=p.CONTROL, reason=0 if is_known else INVALID_ENTRY_TYPE)
         if entry.entry_type == p.PAIR_CONFIGURATION:
+            self.rules_version = entry.side
             self.configuration = dict(
                 max_price=entry.request_sequence, min_quantity=entry.client_order_id, max_quantity=entry.price,
                 max_account_order_count=entry.quantity & 0xFFFFFFFF, max_resting_order_count=entry.quantity >> 32)
         elif entry.entry_type == p.TRADING_STATUS and entry.side <= HALTED:
             self.status = entry.side
         elif entry.entry_type == p.CANCEL_ACCOUNT:
-            for order in list(self.account_orders[entry.account_id].values()):
-                self.cancel_resting_order(order, OPERATOR)
+            self.cancel_orders(entry.account_id, OPERATOR, lambda order: True)
         elif entry.entry_type == p.GATEWAY_LOST:
             for session_id, session in self.sessions.items():
                 if session.gateway_id == entry.gateway_id and session.cancel_on_disconnect:
+                    if session.chain_end and self.rules_version >= 2:
+                        session.request_sequence |= p.MAX_COUNTER
+                        self.emit_login_end(session_id)
                     session.cancel_on_disconnect = False
                     self.cancel_session_orders(session_id)
+        elif entry.entry_type == p.REVOKE_SESSION and is_known:
+            session = self.sessions.setdefault(entry.session_id, SessionState(entry.account_id))
+            session.is_revoked, session.cancel_on_disconnect = True, False
+            self.cancel_session_orders(entry.session_id, KEY_REVOKED)
+        elif entry.entry_type == p.CONTINUE_SCANS and is_known:
+            self.scans.continue_scans()
+
+    def emit_login_end(self, session_id):
+        self.emit_outcome(Outcome(), False, outcome_type=p.SESSION_SUPERSEDED, reason=DISCONNECTED, session_id=session_id,
+                          gateway_id=self.entry.gateway_id, request_sequence=self.sessions[session_id].request_sequence)
 
     def apply_session_entry(self, entry):
         session = self.sessions.setdefault(entry.session_id, SessionState(entry.account_id))
@@ -125,6 +146,8 @@ class Matcher:
                               gateway_id=entry.gateway_id, request_sequence=generation << p.GENERATION_SHIFT)
             return
         if entry.request_sequence <= session.request_sequence:
+            if session.request_sequence & p.MAX_COUNTER == p.MAX_COUNTER and self.rules_version >= 2:
+                self.emit_login_end(entry.session_id)
             return
         had_cancel_on_disconnect = session.cancel_on_disconnect
         session.request_sequence, session.gateway_id = entry.request_sequence, entry.gateway_id
@@ -140,9 +163,44 @@ class Matcher:
             session.cancel_on_disconnect = False
         else:
             try:
+                require_condition(not session.is_revoked, KEY_REVOKED)
+                self.emit_preceding_reports(entry, session.account_id)
                 self.apply_command(entry, session.account_id)
             except Rejection as rejection:
                 self.emit_outcome(entry, True, outcome_type=p.REJECTED, reason=rejection.args[0])
+
+    def emit_pending_reports(self, order):
+        """Returns whether the order is still open. `order` may be None."""
+        if order and order.listing_session_id:
+            self.emit_report(p.OPEN_ORDER, order, 1, session_id=order.listing_session_id, entry_type=p.LIST_ORDERS)
+            order.listing_session_id = 0
+        if order and order.pending_cancellation:
+            reason, entry_type = order.pending_cancellation
+            self.cancel_resting_order(order, reason, entry_type=entry_type)
+        return bool(order) and not order.pending_cancellation
+
+    def emit_preceding_reports(self, entry, account_id):
+        """Emits the pending reports that precede the checks of a command."""
+        order = self.client_orders.get((account_id, entry.client_order_id))
+        side = entry.side if entry.entry_type == p.NEW_ORDER else 0
+        if self.emit_pending_reports(order) and entry.entry_type == p.REPLACE:
+            self.emit_pending_reports(self.client_orders.get((account_id, entry.related_id)))
+            side = order.side
+        if side in (p.BUY, p.SELL) and entry.price > 0:
+            while (maker := self.find_maker(side, entry.price)) and maker.pending_cancellation:
+                self.emit_pending_reports(maker)
+        if entry.entry_type == p.NEW_ORDER and self.configuration:
+            self.scans.run_scan_while(account_id, lambda: self.is_account_full(account_id))
+            if not self.is_account_full(account_id):
+                self.scans.run_queued_scans_while(self.is_book_full)
+        elif entry.entry_type == p.LIST_ORDERS and not entry.client_order_id:
+            self.scans.run_scan_while(account_id, lambda: True)
+
+    def is_account_full(self, account_id):
+        return len(self.account_orders[account_id]) >= self.configuration["max_account_order_count"]
+
+    def is_book_full(self):
+        return len(self.client_orders) >= self.configuration["max_resting_order_count"]
 
     def apply_command(self, entry, account_id):
         require_condition(self.configuration, PAIR_NOT_CONFIGURED)
@@ -182,15 +240,19 @@ class Matcher:
         del book[bisect_left(book, (order.priority,))]
         del self.account_orders[order.account_id][order.order_id]
         del self.client_orders[order.account_id, order.client_order_id]
+        self.scans.remove_order(order.account_id, order.order_id)
 
-    def cancel_resting_order(self, order, reason):
+    def cancel_resting_order(self, order, reason, **overrides):
         self.remove_order(order)
-        self.emit_report(p.CANCELLED, order, 1, reason=reason, remaining_quantity=0)
+        self.emit_report(p.CANCELLED, order, 1, reason=reason, remaining_quantity=0, **overrides)
 
-    def cancel_session_orders(self, session_id):
-        for order in list(self.account_orders[self.sessions[session_id].account_id].values()):
-            if order.session_id == session_id:
-                self.cancel_resting_order(order, DISCONNECTED)
+    def cancel_orders(self, account_id, reason, is_selected):
+        for order in filter(is_selected, self.account_orders[account_id].values()):
+            order.pending_cancellation = reason, self.entry.entry_type
+        self.scans.request_pass(account_id)
+
+    def cancel_session_orders(self, session_id, reason=DISCONNECTED):
+        self.cancel_orders(self.sessions[session_id].account_id, reason, lambda order: order.session_id == session_id)
 
     def place_order(self, entry, account_id):
         require_condition(entry.side in (p.BUY, p.SELL), INVALID_SIDE)
@@ -199,10 +261,10 @@ class Matcher:
         require_condition(entry.client_order_id > 0, INVALID_CLIENT_ORDER_ID)
         self.validate_amounts(entry.price, entry.quantity, entry.order_type == p.MARKET)
         require_condition((account_id, entry.client_order_id) not in self.client_orders, DUPLICATE_CLIENT_ORDER_ID)
-        can_rest, limits = entry.order_type in RESTING_TYPES, self.configuration
+        can_rest = entry.order_type in RESTING_TYPES
         if can_rest:
-            require_condition(len(self.account_orders[account_id]) < limits["max_account_order_count"], ACCOUNT_ORDER_LIMIT)
-            require_condition(len(self.client_orders) < limits["max_resting_order_count"], BOOK_FULL)
+            require_condition(not self.is_account_full(account_id), ACCOUNT_ORDER_LIMIT)
+            require_condition(not self.is_book_full(), BOOK_FULL)
         crosses = self.find_maker(entry.side, entry.price) is not None
         require_condition(not (crosses and entry.order_type == p.POST_ONLY), POST_ONLY_WOULD_TRADE)
         order = Order(self.entry_sequence, entry.session_id, account_id, entry.client_order_id, entry.side,
@@ -217,6 +279,8 @@ class Matcher:
     def can_fill_order(self, taker):
         available_quantity = 0
         for maker in self.iterate_makers(taker.side, taker.price):
+            if maker.pending_cancellation:
+                continue
             if maker.account_id != taker.account_id:
                 available_quantity += maker.remaining_quantity
                 if available_quantity >= taker.quantity:
@@ -228,6 +292,8 @@ class Matcher:
     def match_order(self, taker):
         can_trade = taker.order_type != p.FILL_OR_KILL or self.can_fill_order(taker)
         while can_trade and taker.remaining_quantity and (maker := self.find_maker(taker.side, taker.price)):
+            if not self.emit_pending_reports(maker):
+                continue
             if maker.account_id == taker.account_id:
                 if taker.self_trade_prevention != p.CANCEL_TAKER:
                     self.cancel_resting_order(maker, SELF_TRADE)
@@ -280,15 +346,15 @@ class Matcher:
     def cancel_all_orders(self, entry, account_id):
         require_condition(entry.side <= p.SELL, INVALID_SIDE)
         self.emit_ack()
-        for order in list(self.account_orders[account_id].values()):
-            if entry.side in (0, order.side):
-                self.cancel_resting_order(order, MASS_CANCEL)
+        self.cancel_orders(account_id, MASS_CANCEL, lambda order: entry.side in (0, order.side))
 
     def list_orders(self, entry, account_id):
         if entry.client_order_id:
-            orders = [self.find_order(account_id, entry.client_order_id)]
-        else:
-            orders = self.account_orders[account_id].values()
-        self.emit_ack(remaining_quantity=len(orders))
-        for order in orders:
+            order = self.find_order(account_id, entry.client_order_id)
+            self.emit_ack(remaining_quantity=1)
             self.emit_report(p.OPEN_ORDER, order, 1, session_id=entry.session_id)
+            return
+        self.emit_ack(remaining_quantity=len(self.account_orders[account_id]))
+        for order in self.account_orders[account_id].values():
+            order.listing_session_id = entry.session_id
+        self.scans.request_pass(account_id)

@@ -5,12 +5,15 @@ import multiprocessing
 import random
 import ssl
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from binary_clients import BinaryTrader, StreamSubscriber, fetch_pairs
 from client import Environment, TraderOptions
 from fix_client import FixTrader
+from migrate import AdminClient
 from recording import Manifest, SessionDescription, write_manifest
+from revocation import revoke_key
 from websocket_clients import MarketDataSubscriber, WebSocketTrader
 
 TRADER_CLASSES = dict(binary=BinaryTrader, websocket=WebSocketTrader, fix=FixTrader)
@@ -33,6 +36,11 @@ def parse_arguments():
     parser.add_argument("--ca-file", type=Path, help="turns TLS on")
     parser.add_argument("--key-file", type=Path, help="one unused API key per line; without it only outcomes are recorded")
     parser.add_argument("--feed-key-file", type=Path, required=True, help="a privileged API key")
+    parser.add_argument("--revoked-key-count", type=int, default=0,
+                        help="revokes this many of the last keys, one at a time; needs --admin-urls and --token-file")
+    parser.add_argument("--revocation-interval-seconds", type=float, default=15)
+    parser.add_argument("--admin-urls", nargs="+", metavar="URL")
+    parser.add_argument("--token-file", type=Path)
     parser.add_argument("--protocols", nargs="+", choices=TRADER_CLASSES, default=list(TRADER_CLASSES))
     parser.add_argument("--commands-per-second", type=float, default=100, help="per session")
     parser.add_argument("--max-flood-count", type=int, default=0,
@@ -84,6 +92,15 @@ class Recorder:
                 environment = self.create_environment(self.arguments.feeds, self.pairs, self.traders_end)
                 self.start_client(f"market-data-{index}", MarketDataSubscriber(environment), index)
 
+    def revoke_keys(self, sessions):
+        """Adds each Revocation to its element of `sessions`."""
+        arguments = self.arguments
+        for index in range(len(sessions) - arguments.revoked_key_count, len(sessions)):
+            if self.load_end.wait(arguments.revocation_interval_seconds):
+                return
+            admin = AdminClient(arguments.admin_urls, arguments.token_file.read_text().strip(), arguments.ca_file)
+            sessions[index] = sessions[index]._replace(revocation=revoke_key(admin, sessions[index].session_id))
+
     def wait_for_load_end(self):
         arguments, start_time = self.arguments, time.time()
         while time.time() < start_time + arguments.duration_seconds:
@@ -100,8 +117,13 @@ class Recorder:
         api_keys = arguments.key_file.read_text().split() if arguments.key_file else []
         sessions = [self.start_trader(index, api_key) for index, api_key in enumerate(api_keys)]
         self.start_subscribers()
-        self.wait_for_load_end()
-        self.load_end.set()
+        with ThreadPoolExecutor() as executor:
+            revocations = executor.submit(self.revoke_keys, sessions)
+            try:
+                self.wait_for_load_end()
+            finally:
+                self.load_end.set()
+            revocations.result()
         time.sleep(arguments.drain_seconds if sessions else 0)
         write_manifest(arguments.output_directory, Manifest(self.pairs, sessions, time.time()))
         self.traders_end.set()

@@ -12,7 +12,9 @@ RECORD_HEADER = struct.Struct("<BdI")
 # a pause in reading.
 SENT, RECEIVED, CONNECTED, CLOSED, RETURNED = range(5)
 
-SessionDescription = namedtuple("SessionDescription", "name protocol session_id account_id cancel_on_disconnect")
+# `revocation` is None, or the fields of the Revocation of the session's key.
+SessionDescription = namedtuple(
+    "SessionDescription", "name protocol session_id account_id cancel_on_disconnect revocation", defaults=[None])
 Manifest = namedtuple("Manifest", "pairs sessions end_time")
 
 

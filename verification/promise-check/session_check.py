@@ -3,6 +3,7 @@ from collections import deque, namedtuple
 
 import protocol as p
 from recording import CLOSED, RECEIVED, RETURNED, SENT
+from revocation import Revocation
 
 MIN_STALL_SECONDS = 1
 # Reports of entries this close to the end of the recording may still have been in flight.
@@ -19,9 +20,11 @@ class SessionCheck:
         self.pairs = {pair.symbol: pair for pair in manifest.pairs}
         self.chains, self.chain_ends = streams.chains[session.session_id], {}
         self.unresolved = deque()
-        self.current_time = self.progress_time = self.abandoned_login_count = 0
+        self.current_time = self.progress_time = self.login_time = self.abandoned_login_count = 0
         self.is_login_pending = self.is_logged_in = False
         self.login_end_times, self.stalls, self.latencies = [], [], []
+        # The index of the login that last sent a command, by its key, and that placed an order, by (pairId, orderId).
+        self.command_login_indexes, self.order_login_indexes = {}, {}
 
     def report_violation(self, kind, detail):
         self.findings.report_violation(kind, f"{self.session.name} time={self.current_time:.3f} {detail}")
@@ -39,7 +42,8 @@ class SessionCheck:
                 self.end_connection()
             elif direction == RETURNED:
                 self.progress_time = self.current_time
-        self.report_unresolved()
+        if not self.session.revocation:  # A revoked key cannot resume.
+            self.report_unresolved()
         if not self.latencies:
             self.report_violation("empty_recording", "no command has a result")
         for pair_id, chain in self.chains.items():
@@ -47,14 +51,20 @@ class SessionCheck:
                 self.check_chain_outcome(pair_id, outcome)
 
     def check_chain_outcome(self, pair_id, outcome):
-        if (outcome.sequence > self.chain_ends.get(pair_id, 0)
+        if (outcome.sequence > self.chain_ends.get(pair_id, 0) and not self.session.revocation
                 and outcome.timestamp_nanos / 1e9 < self.end_time - DELIVERY_TIMEOUT_SECONDS):
             self.report_violation("missed_report", f"{pair_id=} {outcome}")
 
     def start_login(self):
-        self.is_login_pending = True
+        self.is_login_pending, self.login_time = True, self.current_time
+
+    def is_expected_revocation(self, code):
+        return (code in (p.DISCONNECT_KEY_REVOKED, "key_revoked", "KEY_REVOKED") and self.session.revocation
+                and self.current_time >= Revocation(*self.session.revocation).request_time)
 
     def accept_login(self):
+        if self.session.revocation and self.login_time > Revocation(*self.session.revocation).response_time:
+            self.report_violation("login_after_revocation", f"login_time={self.login_time} {self.session.revocation}")
         if self.login_end_times:
             self.add_wait(self.login_end_times[-1])
         self.is_login_pending, self.is_logged_in = False, True
@@ -74,12 +84,17 @@ class SessionCheck:
         self.is_login_pending = self.is_login_pending and not is_superseded
         if is_superseded and self.abandoned_login_count:
             self.abandoned_login_count -= 1
-        elif not is_retryable:
+        elif not is_retryable and not self.is_expected_revocation(code):
             self.report_violation("fatal_disconnect", f"{code=} {text=}")
 
     def submit_command(self, key, pair_id):
         self.unresolved.append(Submission(key, pair_id, self.current_time))
+        self.command_login_indexes[key] = len(self.login_end_times)
         self.count_event("commands")
+
+    def add_ack(self, key, pair_id, ack):
+        if (ack.outcome_type, ack.entry_type) == (p.ACCEPTED, p.NEW_ORDER) and key in self.command_login_indexes:
+            self.order_login_indexes[pair_id, ack.order_id] = self.command_login_indexes[key]
 
     def resolve_command(self, key):
         if not self.unresolved or self.unresolved[0].key != key:
@@ -138,6 +153,7 @@ class NumberedSessionCheck(SessionCheck):
         self.chain_ends[pair_id] = outcome.sequence
         if outcome.outcome_type in p.ACK_TYPES:
             self.resolve_command(outcome.request_sequence)
+            self.add_ack(outcome.request_sequence, pair_id, outcome)
 
     def check_chain_outcome(self, pair_id, outcome):
         super().check_chain_outcome(pair_id, outcome)

@@ -1,7 +1,9 @@
 """Assembles each pair's outcome stream from the subscribers' recordings, and checks what needs no session's recording."""
 import struct
 from bisect import bisect_right
-from collections import Counter, defaultdict, deque
+from collections import Counter, defaultdict
+from itertools import groupby, zip_longest
+from operator import attrgetter
 
 import protocol as p
 from matcher import Matcher
@@ -10,6 +12,8 @@ from recording import RECEIVED
 UNCHAINED_TYPES = (p.CONTROL, p.SESSION_SUPERSEDED)
 SEQUENCE_OFFSET = 68
 TICK_NANOS = 100_000_000
+# The trading time for which a pair may have queued scans and no CONTINUE_SCANS.
+SCAN_TIMEOUT_SECONDS = 2
 
 
 class Streams:
@@ -132,12 +136,28 @@ def recover_entry(head):
 
 def check_matching(streams, pair_id, findings):
     """Recovers each entry from its head outcome, and stops at the first outcome that the matcher contradicts."""
-    matcher, expected = Matcher(), deque()
-    for outcome in streams.iterate_outcomes(pair_id):
-        if not expected and outcome.entry_sequence > matcher.entry_sequence:
-            expected.extend(matcher.apply_entry(recover_entry(outcome), outcome.entry_sequence))
-        expected_outcome = expected.popleft() if expected else None
-        if outcome != expected_outcome:
-            findings.report_violation("matching", f"{pair_id=} {outcome} expected {expected_outcome}")
+    matcher, last_sequence, stalled_ticks = Matcher(), streams.get_lengths().get(pair_id, 0), set()
+    for entry_sequence, group in groupby(streams.iterate_outcomes(pair_id), attrgetter("entry_sequence")):
+        outcomes = list(group)
+        head = next((outcome for outcome in outcomes if outcome.outcome_type in p.HEAD_TYPES), None)
+        is_last_entry = outcomes[-1].sequence == last_sequence  # The recording may end within its outcomes.
+        if not head and is_last_entry:
             return
-        findings.counts["matched_outcomes"] += 1
+        expected = []
+        if head and entry_sequence > matcher.entry_sequence:
+            expected = matcher.apply_entry(recover_entry(head), entry_sequence)
+        for outcome, expected_outcome in zip_longest(outcomes, expected[:len(outcomes)] if is_last_entry else expected):
+            if outcome != expected_outcome:
+                findings.report_violation("matching", f"{pair_id=} {outcome} expected {expected_outcome}")
+                return
+        findings.counts["matched_outcomes"] += len(outcomes)
+        if head.entry_type == p.CONTINUE_SCANS:
+            findings.counts.update(scan_entries=1, scan_entry_reports=len(outcomes) - 1)
+        elif head is not outcomes[0]:
+            findings.counts["reports_before_ack"] += head.sequence - outcomes[0].sequence
+        if head.entry_type == p.CONTINUE_SCANS or not matcher.scans.queued_account_ids:
+            stalled_ticks.clear()
+        stalled_ticks.add(head.timestamp_nanos // TICK_NANOS)
+        if len(stalled_ticks) * TICK_NANOS > SCAN_TIMEOUT_SECONDS * 1e9:
+            findings.report_violation("stalled_scan", f"{pair_id=} account_ids={matcher.scans.queued_account_ids} {head}")
+            return

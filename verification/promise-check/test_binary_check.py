@@ -39,12 +39,13 @@ class BinaryCheckTest(HistoryTestCase):
         self.maker, self.taker = create_session_records(1), create_session_records(2)
 
     def check_clients(self, streams, findings):
-        self.check_session(BinarySessionCheck, 1, self.maker, streams)
+        self.maker_check = self.check_session(BinarySessionCheck, 1, self.maker, streams)
         self.check_session(BinarySessionCheck, 2, self.taker, streams)
 
     def test_correct_history(self):
         self.final_stream = STREAM
         self.assert_no_violation()
+        self.assertEqual({(1, 3): 0, (1, 4): 0}, self.maker_check.order_login_indexes)
 
     def test_refusal_of_unsequenced_command_is_correct(self):
         self.taker += [create_command(STREAM[4]._replace(request_sequence=FIRST_REQUEST + 1)), create_refusal(FIRST_REQUEST + 1)]

@@ -8,21 +8,23 @@ from stream_check import TICK_NANOS
 class DisconnectCheckTest(HistoryTestCase):
     def setUp(self):
         super().setUp()
-        self.cancel_on_disconnect, self.stalls = True, [(0.1, 0.2)]
+        self.cancel_on_disconnect, self.login_end_times = True, [1]
 
     def append_outcome(self, outcome, seconds):
         self.stream.append(outcome._replace(sequence=len(self.stream) + 1, timestamp_nanos=round(seconds * 1e9)))
 
     def cancel_orders(self, seconds, acks=STREAM[2:4]):
         for ack in acks:
-            self.append_outcome(ack._replace(outcome_type=p.CANCELLED, reason=DISCONNECTED, remaining_quantity=0), seconds)
+            self.append_outcome(ack._replace(entry_type=p.GATEWAY_LOST, outcome_type=p.CANCELLED, reason=DISCONNECTED,
+                                             remaining_quantity=0), seconds)
 
     def append_mass_cancel(self, seconds, request_sequence=FIRST_REQUEST + 2):
         self.append_outcome(STREAM[2]._replace(entry_type=p.MASS_CANCEL, order_id=0, request_sequence=request_sequence), seconds)
 
     def check_clients(self, streams, findings):
         findings.violation_counts.clear()  # The appended outcomes have only the fields that this check reads.
-        check_cancel_on_disconnect(describe_session(1, self.cancel_on_disconnect), [1], self.stalls, streams, findings)
+        check_cancel_on_disconnect(describe_session(1, self.cancel_on_disconnect), self.login_end_times,
+                                   {(1, 3): 0, (1, 4): 0}, streams, findings)
 
     def test_cancellation_after_outage_is_correct(self):
         self.cancel_orders(30)
@@ -32,8 +34,14 @@ class DisconnectCheckTest(HistoryTestCase):
         self.cancel_orders(1.1, STREAM[2:3])
         self.assert_violation("not_cancelled")
 
+    def test_pending_cancellation_during_next_login_is_correct(self):
+        self.append_mass_cancel(1.1, 2 << p.GENERATION_SHIFT)
+        self.cancel_orders(1.2)
+        self.assert_no_violation()
+
     def test_order_is_open_during_next_login(self):
         self.append_mass_cancel(1.1, 2 << p.GENERATION_SHIFT)
+        self.append_outcome(STREAM[5], 1.1)
         self.cancel_orders(1.2)
         self.assert_violation("not_cancelled")
 
@@ -46,17 +54,17 @@ class DisconnectCheckTest(HistoryTestCase):
     def test_login_trades_after_cancellation(self):
         self.cancel_orders(0.5)
         self.append_mass_cancel(0.6)
-        self.assert_violation("cancelled_while_connected")
+        self.assert_violation("command_after_login_end")
 
-    def test_cancellation_during_stall_is_correct(self):
-        self.cancel_orders(0.15)
-        self.append_mass_cancel(0.6)
-        self.assert_no_violation()
-
-    def test_late_command_of_closed_connection_is_correct(self):
+    def test_late_command_of_closed_connection(self):
         self.cancel_orders(1.1)
         self.append_mass_cancel(1.2)
-        self.assert_no_violation()
+        self.assert_violation("command_after_login_end")
+
+    def test_login_outlasts_cancellation(self):
+        self.cancel_orders(0.5)
+        for self.login_end_times in ([6], []):
+            self.assert_violation("cancelled_while_connected")
 
     def test_cancellation_without_flag(self):
         self.cancel_on_disconnect = False

@@ -7,7 +7,8 @@ ENUM_NAMES = dict(
     order_type=(None, "good_till_cancelled", "immediate_or_cancel", "fill_or_kill", "post_only", "market"),
     self_trade_prevention=("cancel_taker", "cancel_maker", "cancel_both"))
 ENTRY_NAMES = (None, "new_order", "cancel", "replace", "mass_cancel", "list_orders", "session_login", "session_fence",
-               "session_end", "gateway_lost", "epoch_start", "seal", "pair_configuration", "trading_status", "cancel_account")
+               "session_end", "gateway_lost", "epoch_start", "seal", "pair_configuration", "trading_status", "cancel_account",
+               "revoke_session", "continue_scans")
 COMMAND_NAMES = ENTRY_NAMES[p.NEW_ORDER:p.LIST_ORDERS + 1]
 OUTCOME_TYPES = dict(accepted=p.ACCEPTED, rejected=p.REJECTED, fill=p.FILL, cancelled=p.CANCELLED, rested=p.RESTED,
                      replaced=p.REPLACED, open_order=p.OPEN_ORDER)

@@ -4,6 +4,10 @@ from collections import deque, namedtuple
 import protocol as p
 
 MID_PRICE = 1_000_000
+# A ladder is a series of passive orders, enough for a scan of several entries. Commands that start and meet scans follow it.
+LADDER_ORDER_COUNTS = range(1100, 5000)
+LADDER_PRICE_OFFSETS = range(1, 40)
+SCAN_COMMAND_COUNT = 60
 KnownOrder = namedtuple("KnownOrder", "client_order_id side order_type")
 
 
@@ -12,18 +16,40 @@ class Workload:
         self.pair_ids, self.random = pair_ids, random
         self.known_orders = {pair_id: deque([KnownOrder(1, p.BUY, p.GOOD_TILL_CANCELLED)], maxlen=200)
                              for pair_id in pair_ids}
+        self.ladder_pair_id = self.ladder_command_count = 0  # The count is that of the remaining commands.
+
+    def start_ladder(self):
+        self.ladder_pair_id = self.random.choice(self.pair_ids)
+        self.ladder_command_count = self.random.choice(LADDER_ORDER_COUNTS) + SCAN_COMMAND_COUNT
 
     def draw_id(self):
         return self.random.getrandbits(62) + 1
 
-    def draw_amounts(self, side):
-        offset = self.random.randint(-8, 20) * (-1 if side == p.BUY else 1)
+    def draw_amounts(self, side, offsets=range(-8, 21)):
+        offset = self.random.choice(offsets) * (-1 if side == p.BUY else 1)
         return dict(price=MID_PRICE + offset, quantity=self.random.randint(0, 200))
 
     def create_command(self, needs_new_ids=False):
         """Returns a Command and the KnownOrder that it may refer to. FIX needs a new identifier for each request."""
+        if not self.ladder_command_count:
+            return self.create_random_command(self.random.choice(self.pair_ids), needs_new_ids)
+        self.ladder_command_count -= 1
+        draw, pair_id = self.random, self.ladder_pair_id
+        if self.ladder_command_count >= SCAN_COMMAND_COUNT:
+            order = KnownOrder(self.draw_id(), draw.choice((p.BUY, p.SELL)), p.GOOD_TILL_CANCELLED)
+            self.known_orders[pair_id].append(order)
+            fields = dict(order._asdict(), self_trade_prevention=0, **self.draw_amounts(order.side, LADDER_PRICE_OFFSETS))
+            return p.Command(pair_id, p.NEW_ORDER, fields), order
+        kind = draw.random()
+        if kind < 0.03:
+            return p.Command(pair_id, p.MASS_CANCEL, dict(side=draw.randrange(3))), None
+        if kind < 0.06 and not needs_new_ids:
+            return p.Command(pair_id, p.LIST_ORDERS, dict(client_order_id=0)), None
+        return self.create_random_command(pair_id, needs_new_ids)
+
+    def create_random_command(self, pair_id, needs_new_ids):
         draw = self.random
-        pair_id, kind = draw.choice(self.pair_ids), draw.random()
+        kind = draw.random()
         known_orders = self.known_orders[pair_id]
         target = known_orders[-min(len(known_orders), 1 + int(draw.expovariate(0.1)))]
         if kind < 0.6:

@@ -1,0 +1,101 @@
+"""The rules of version 2. Each test asserts the documented outcomes, and that the check rejects other ones."""
+
+import unittest
+
+import protocol as p
+from example_history import STREAM, create_stream_records
+from findings import Findings
+from matcher import DISCONNECTED, KEY_REVOKED, Matcher
+from scans import MAX_STEP_COUNT
+from stream_check import TICK_NANOS, Streams, check_matching, recover_entry
+
+MAKER, TAKER = 1, 2
+DEFERRED_COUNT = 6
+
+
+def get_outcome_types(outcomes):
+    return [outcome.outcome_type for outcome in outcomes]
+
+
+class MatcherTest(unittest.TestCase):
+    def setUp(self):
+        self.matcher, self.stream = Matcher(), []
+        self.apply_entry(**recover_entry(STREAM[1])._replace(side=2, quantity=9999 << 32 | 9999)._asdict())
+
+    def apply_entry(self, entry_type, **fields):
+        outcomes = self.matcher.apply_entry(p.Outcome(entry_type, **fields), self.matcher.entry_sequence + 1)
+        self.stream += outcomes
+        return outcomes
+
+    def apply_command(self, session_id, entry_type, **fields):
+        fields.update(session_id=session_id, account_id=session_id, cancel_on_disconnect=1)
+        return self.apply_entry(entry_type, request_sequence=(1 << p.GENERATION_SHIFT) + len(self.stream), **fields)
+
+    def place_order(self, session_id, side, price):
+        fields = {"order_type": p.GOOD_TILL_CANCELLED, "client_order_id": len(self.stream), "quantity": 1}
+        return self.apply_command(session_id, p.NEW_ORDER, side=side, price=price, **fields)
+
+    def place_ladder(self):
+        """The newest order has the best price, 100."""
+        for price in [200] * (MAX_STEP_COUNT + DEFERRED_COUNT - 1) + [100]:
+            self.place_order(MAKER, p.SELL, price)
+
+    def assert_violations(self, *kinds):
+        streams = Streams(Findings())
+        streams.add_subscriber("first", create_stream_records(self.stream))
+        streams.check_streams([])
+        check_matching(streams, 1, streams.findings)
+        self.assertEqual(set(kinds), set(streams.findings.violation_counts))
+
+    def test_revocation_cancels_orders_and_rejects_commands(self):
+        self.place_order(MAKER, p.SELL, 100)
+        outcomes = self.apply_entry(p.REVOKE_SESSION, session_id=MAKER)[1:] + self.place_order(MAKER, p.SELL, 100)
+        self.assertEqual([p.CANCELLED, p.REJECTED], get_outcome_types(outcomes))
+        self.assertEqual({KEY_REVOKED}, {outcome.reason for outcome in outcomes})
+        self.assert_violations()
+        self.matcher.sessions[MAKER].is_revoked = False
+        self.place_order(MAKER, p.SELL, 100)
+        self.assert_violations("matching")
+
+    def test_gateway_loss_ends_login(self):
+        self.place_order(MAKER, p.SELL, 100)
+        outcomes = self.apply_entry(p.GATEWAY_LOST)[1:] + self.place_order(MAKER, p.SELL, 100)
+        self.assertEqual([p.SESSION_SUPERSEDED, p.CANCELLED, p.SESSION_SUPERSEDED], get_outcome_types(outcomes))
+        self.assertEqual({DISCONNECTED}, {outcome.reason for outcome in outcomes})
+        self.assert_violations()
+        self.matcher.sessions[MAKER].request_sequence = 0
+        self.place_order(MAKER, p.SELL, 100)
+        self.assert_violations("matching")
+
+    def test_large_mass_cancel_is_deferred(self):
+        self.place_ladder()
+        self.assertEqual(1 + MAX_STEP_COUNT, len(self.apply_command(MAKER, p.MASS_CANCEL)))
+        self.assertEqual([p.CANCELLED, p.ACCEPTED], get_outcome_types(self.place_order(TAKER, p.BUY, 100)))
+        reports = self.apply_entry(p.CONTINUE_SCANS)[1:]
+        self.assertEqual([p.MASS_CANCEL] * (DEFERRED_COUNT - 1), [report.entry_type for report in reports])
+        self.assert_violations()
+
+    def test_cancelled_order_trades(self):
+        self.place_ladder()
+        self.apply_command(MAKER, p.MASS_CANCEL)
+        self.matcher.find_maker(p.BUY, 100).pending_cancellation = ()
+        self.place_order(TAKER, p.BUY, 100)
+        self.assert_violations("matching")
+
+    def test_large_list_shows_order_before_its_fill(self):
+        self.place_ladder()
+        self.apply_command(MAKER, p.LIST_ORDERS)
+        outcomes = self.place_order(TAKER, p.BUY, 100)
+        self.assertEqual([p.ACCEPTED, p.OPEN_ORDER, p.FILL, p.FILL], get_outcome_types(outcomes))
+        self.assert_violations()
+        next(reversed(self.matcher.account_orders[MAKER].values())).listing_session_id = 0
+        self.apply_entry(p.CONTINUE_SCANS)
+        self.apply_entry(p.TRADING_STATUS)
+        self.assert_violations("matching")
+
+    def test_owner_does_not_continue_scan(self):
+        self.place_ladder()
+        self.apply_command(MAKER, p.MASS_CANCEL)
+        for tick in range(30):
+            self.apply_entry(p.TRADING_STATUS, timestamp_nanos=tick * TICK_NANOS)
+        self.assert_violations("stalled_scan")
