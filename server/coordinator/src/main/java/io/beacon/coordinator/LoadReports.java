@@ -10,7 +10,7 @@ import io.beacon.protocol.codec.PartitionLoadDecoder;
 /** Applies PartitionLoad messages to the view, and derives load samples from their cumulative counters. */
 final class LoadReports {
     /** A report that a role change triggers may follow the previous one too closely to give a rate. */
-    private static final long MIN_SAMPLE_NANOS = MILLISECONDS.toNanos(15);
+    private static final long MIN_SAMPLE_NANOS = MILLISECONDS.toNanos(3);
 
     private static final long MARKET_BASELINE_INTERVAL_MILLIS = 250;
 

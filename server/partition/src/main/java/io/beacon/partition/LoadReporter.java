@@ -19,6 +19,7 @@ final class LoadReporter {
     private final PageAccounting pages;
     private final MatcherStage matcher;
     private final PartitionLoadEncoder encoder = new PartitionLoadEncoder();
+    private final BacklogMonitor backlog;
     private long loopBusyNanos;
     private long matcherBusyNanos;
     private long reportedBusyNanos;
@@ -28,6 +29,14 @@ final class LoadReporter {
         this.pairs = pairs;
         this.pages = pages;
         this.matcher = matcher;
+        backlog = new BacklogMonitor(context.getNanos(), this::countBacklog);
+    }
+
+    /** Call in each round. */
+    void broadcastIfBacklogGrows() {
+        if (backlog.checkGrowth(context.getNanos())) {
+            broadcastLoad();
+        }
     }
 
     void broadcastLoad() {
@@ -65,6 +74,17 @@ final class LoadReporter {
                     .entryTimestampNanos(lastEntry.timestampNanos());
         }
         context.broadcastToCoordinators();
+    }
+
+    private long countBacklog() {
+        long commandCount = 0;
+        for (PairLifecycle lifecycle : pairs.getPairs()) {
+            if (lifecycle.getState() instanceof OwnedPair owned) {
+                commandCount +=
+                        owned.getOfferedCommandCount() - owned.getReplica().getAppliedSequence();
+            }
+        }
+        return commandCount;
     }
 
     /** Adds the work of the busier thread since the last report, because that thread limits the partition. */

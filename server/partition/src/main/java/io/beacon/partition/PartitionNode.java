@@ -101,6 +101,8 @@ public final class PartitionNode {
         pages.enforceBudgetIfUsageChanged();
         if (pairs.takeChanged()) {
             reportToCoordinators();
+        } else {
+            loadReporter.broadcastIfBacklogGrows();
         }
         return hasWork;
     }

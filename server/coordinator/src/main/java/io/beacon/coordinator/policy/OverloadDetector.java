@@ -33,6 +33,8 @@ public final class OverloadDetector {
     private static final double MIN_MEASURED_RATE = 1_000;
     /** One interval with a backlog may be a pause. */
     private static final int MIN_BACKLOG_SAMPLE_COUNT = 2;
+    /** Commands arrive in batches, so a growing backlog may shrink in a short sample. */
+    private static final long MAX_INTERRUPTION_NANOS = MILLISECONDS.toNanos(20);
     /** With less matching, a constant queue delay comes from the machine, and shows no capacity. */
     private static final double MIN_STANDING_QUEUE_MATCHING_FRACTION = 0.25;
     /** Longer than the confirmation of a surge, whose pair should move before its neighbors do. */
@@ -58,9 +60,10 @@ public final class OverloadDetector {
     private long contendedNanos;
     private long standingQueueNanos;
 
-    /** The totals of the consecutive samples in which the backlog did not shrink. */
+    /** The totals of the consecutive samples in which the backlog has grown. */
     private int backlogSampleCount;
 
+    private long interruptionNanos;
     private long backlogNanos;
     private long backlogReportedNanos;
     private double precedingServedRate;
@@ -153,7 +156,13 @@ public final class OverloadDetector {
 
     /** Returns whether the unserved work of consecutive samples shows a saturation. */
     private boolean updateBacklog(Sample sample, boolean threadBusy) {
-        if (!threadBusy || sample.offeredWorkCount() <= sample.servedWorkCount()) {
+        long unservedCount = sample.offeredWorkCount() - sample.servedWorkCount();
+        boolean growing = threadBusy && unservedCount > 0;
+        interruptionNanos = growing ? 0 : interruptionNanos + sample.intervalNanos();
+        if (!growing
+                && (backlogSampleCount == 0
+                        || interruptionNanos > MAX_INTERRUPTION_NANOS
+                        || backlogUnservedCount + unservedCount <= 0)) {
             backlogSampleCount = 0;
             backlogNanos = 0;
             backlogReportedNanos = 0;
@@ -165,7 +174,7 @@ public final class OverloadDetector {
         backlogNanos += sample.intervalNanos();
         backlogReportedNanos += Math.min(sample.intervalNanos(), PARTITION_HEARTBEAT_INTERVAL_NANOS);
         backlogServedCount += sample.servedWorkCount();
-        backlogUnservedCount += sample.offeredWorkCount() - sample.servedWorkCount();
+        backlogUnservedCount += unservedCount;
         double addedDelayNanos = (double) backlogUnservedCount / backlogServedCount * backlogNanos;
         // A partition that serves less than before has become slow, which must last longer than a pause would.
         boolean slowed = backlogServedCount * 1e9 / backlogNanos < precedingServedRate;
@@ -173,7 +182,8 @@ public final class OverloadDetector {
                 BACKGROUND_DELAY_FACTOR * sample.backgroundDelayNanos(),
                 slowed ? MILLISECONDS.toNanos(settings.confirmationMillis()) / 2 : 0);
         // Commands also accumulate before a slow journal, but then none waits for the matcher.
-        return backlogSampleCount >= MIN_BACKLOG_SAMPLE_COUNT
+        return (growing || saturated)
+                && backlogSampleCount >= MIN_BACKLOG_SAMPLE_COUNT
                 && backlogReportedNanos >= minDurationNanos
                 && addedDelayNanos >= getOverloadDelayNanos(sample)
                 && (saturated || BACKGROUND_DELAY_FACTOR * sample.queueDelayNanos() >= getOverloadDelayNanos(sample));
