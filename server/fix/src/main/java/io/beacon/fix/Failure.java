@@ -12,6 +12,7 @@ record Failure(String code, boolean retryable, String detail) {
     static final String UNKNOWN_ORDER = "UNKNOWN_ORDER";
     static final String UNKNOWN_SYMBOL = "UNKNOWN_SYMBOL";
     static final String UNSUPPORTED_VALUE = "UNSUPPORTED_VALUE";
+    static final String INVALID_PRICE = "INVALID_PRICE";
     static final String INVALID_QUANTITY = "INVALID_QUANTITY";
 
     /** Returns the value of Text (58). */

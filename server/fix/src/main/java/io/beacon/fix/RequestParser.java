@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import quickfix.Field;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.ClOrdID;
@@ -151,7 +150,9 @@ final class RequestParser {
                     "STATUS_DISCARDED",
                     "ClOrdID (11) was used and answered; the order's status is no longer in memory");
         }
-        checkOrderId(order, message);
+        if (order != null) {
+            checkOrderFields(order, request, message);
+        }
         request.statusRequested = true;
     }
 
@@ -197,21 +198,19 @@ final class RequestParser {
         if (order == null || order.isClosed() || order.pairId == 0) {
             throw new InvalidRequestException(Failure.UNKNOWN_ORDER, "OrigClOrdID (41) names no open order");
         }
-        if (parseSymbol(request).getPairId() != order.pairId || parseSide(request) != order.side) {
-            throw new InvalidRequestException(
-                    Failure.ORDER_MISMATCH, "Symbol (55) or Side (54) differs from the order's");
-        }
-        checkOrderId(order, message);
+        checkOrderFields(order, request, message);
         request.clientOrderId = order.clientOrderId;
         return order;
     }
 
-    private static void checkOrderId(@Nullable Order order, InboundMessage message) throws InvalidRequestException {
+    private void checkOrderFields(Order order, Request request, InboundMessage message) throws InvalidRequestException {
+        if (order.pairId != 0
+                && (parseSymbol(request).getPairId() != order.pairId || parseSide(request) != order.side)) {
+            throw new InvalidRequestException(
+                    Failure.ORDER_MISMATCH, "Symbol (55) or Side (54) differs from the order's");
+        }
         String orderId = message.getValue(OrderID.FIELD);
-        if (order != null
-                && !orderId.isEmpty()
-                && !orderId.equals(Order.NO_ORDER_ID)
-                && !orderId.equals(order.formatOrderId())) {
+        if (!orderId.isEmpty() && !orderId.equals(Order.NO_ORDER_ID) && !orderId.equals(order.formatOrderId())) {
             throw new InvalidRequestException(
                     Failure.ORDER_MISMATCH, "OrderID (37) differs from the order's, " + order.formatOrderId());
         }
@@ -267,9 +266,12 @@ final class RequestParser {
     private void parsePriceAndQuantity(Request request, InboundMessage message) throws InvalidRequestException {
         DecimalPair pair = parseSymbol(request);
         request.quantity = parseDecimal(message, OrderQty.FIELD, pair.lot(), Failure.INVALID_QUANTITY);
-        // The matcher rejects a market order with a price other than 0.
         if (request.orderType != OrderType.MARKET || message.isSetField(Price.FIELD)) {
-            request.price = parseDecimal(message, Price.FIELD, pair.tick(), "INVALID_PRICE");
+            request.price = parseDecimal(message, Price.FIELD, pair.tick(), Failure.INVALID_PRICE);
+        }
+        if (request.orderType == OrderType.MARKET && request.price != 0) {
+            throw new InvalidRequestException(
+                    Failure.INVALID_PRICE, "Price (44) must be absent or 0 in a market order");
         }
     }
 

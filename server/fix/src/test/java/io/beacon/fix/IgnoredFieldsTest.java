@@ -46,6 +46,10 @@ class IgnoredFieldsTest extends VenueTest {
         client.expectMessage("35=9|" + expectedText);
         client.sendMessage("H", "11=a|55=BTC-USD|54=1|37=" + orderId);
         client.expectMessage("150=I|" + expectedText);
+        for (String fields : new String[] {"55=ETH-USD|54=1", "55=BTC-USD|54=2"}) {
+            client.sendMessage("H", "11=a|" + fields);
+            client.expectMessage("150=I|58=ORDER_MISMATCH retryable=false: Symbol (55) or Side (54) differs...");
+        }
         client.sendMessage("F", "11=e|41=b|37=" + orderId + "|" + BUY);
         client.expectMessage("150=4|41=b");
     }

@@ -51,7 +51,7 @@ class OrderEntryTest extends VenueTest {
         "40=1, 150=0|40=1;150=F|31=100.00;150=4|58=UNFILLED",
         "40=2|18=6|44=99, 150=0|18=6|59=1",
         "40=2|18=6|44=100, 150=8|39=8|58=POST_ONLY_WOULD_TRADE retryable=false",
-        "40=1|44=100, 150=8|58=INVALID_PRICE retryable=false",
+        "40=1|44=100, 150=8|58=INVALID_PRICE retryable=false: Price (44) must be absent or 0 in a market order",
         "40=2, 150=8|58=INVALID_PRICE retryable=false: Price (44) is missing",
         "40=2|44=-1, 150=8|58=INVALID_PRICE retryable=false: Price (44) is not an unsigned...",
         "40=2|44=100|59=0, 150=8|103=11",
