@@ -5,6 +5,7 @@ import static io.beacon.matching.SnapshotFormat.PAGES_PER_CHUNK;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ public final class Snapshot implements AutoCloseable {
 
     // Only the encoder thread uses these.
     private @Nullable ByteBuffer chunk;
+    private final LongArrayQueue copiedPages = new LongArrayQueue();
     private int nextChunkIndex;
     private int previousChecksum;
     private int tableIndex;
@@ -109,27 +111,59 @@ public final class Snapshot implements AutoCloseable {
         return length;
     }
 
+    /**
+     * Copies the pages that have not been encoded, so that copy-on-write ends long before a slow reader has its last chunk.
+     * It stops when the allocator's free pages are down to keptFreeBytes. Call it as {@link #encodeChunk} is called.
+     */
+    public void copyPagesAhead(long keptFreeBytes) {
+        while (allocator.getFreeBytes() > keptFreeBytes && hasFrozenPage()) {
+            long copy = allocator.acquirePage();
+            copyFrozenPage(copy);
+            copiedPages.addLong(copy);
+        }
+    }
+
     /** Call it on the state's thread, while no encodeChunk runs. It may follow PairState.close(). */
     @Override
     public void close() {
         if (!closed) {
             closed = true;
+            while (!copiedPages.isEmpty()) {
+                takeCopiedPage();
+            }
             allocator.releasePages(scratchPage, 1);
             store.endSnapshot();
         }
     }
 
     private void encodePages(ByteBuffer buffer) {
-        int encodedCount = 0;
-        while (encodedCount < PAGES_PER_CHUNK && tableIndex < pageCounts.length) {
-            if (pageNumber == pageCounts[tableIndex]) {
-                tableIndex++;
-                pageNumber = 0;
+        for (int encodedCount = 0; encodedCount < PAGES_PER_CHUNK; encodedCount++) {
+            if (!copiedPages.isEmpty()) {
+                takeCopiedPage();
+            } else if (hasFrozenPage()) {
+                copyFrozenPage(scratchPage[0]);
             } else {
-                undoLog.copyNextPage(pageAddresses[tableIndex][pageNumber++], scratchPage[0]);
-                PageCodec.encodePage(scratchPage[0], buffer);
-                encodedCount++;
+                return;
             }
+            PageCodec.encodePage(scratchPage[0], buffer);
         }
+    }
+
+    /** Replaces the scratch page with the oldest page that was copied ahead. */
+    private void takeCopiedPage() {
+        allocator.releasePages(scratchPage, 1);
+        scratchPage[0] = copiedPages.pollLong();
+    }
+
+    private boolean hasFrozenPage() {
+        while (tableIndex < pageCounts.length && pageNumber == pageCounts[tableIndex]) {
+            tableIndex++;
+            pageNumber = 0;
+        }
+        return tableIndex < pageCounts.length;
+    }
+
+    private void copyFrozenPage(long destination) {
+        undoLog.copyNextPage(pageAddresses[tableIndex][pageNumber++], destination);
     }
 }

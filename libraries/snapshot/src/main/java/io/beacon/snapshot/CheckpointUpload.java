@@ -56,7 +56,7 @@ final class CheckpointUpload implements Environment.Cancellable {
         this.listener = listener;
         id = new CheckpointId(snapshot.getPairId(), snapshot.getAppliedSequence(), snapshot.getOutcomeSequence());
         sizeBytes = snapshot.getSizeBytes();
-        chunks = new ChunkPrefetcher(encoder, ChunkSource.wrapSnapshot(snapshot, closer), failure -> {
+        chunks = new ChunkPrefetcher(encoder, ChunkSource.wrapSnapshot(snapshot, closer, true), failure -> {
             throw new UncheckedIOException(failure);
         });
         survey = new CheckpointSurvey(environment, servers, id.pairId(), Long.MAX_VALUE, this::startCopies);

@@ -15,7 +15,8 @@ interface ChunkSource {
     /** Runs once on the environment's thread, while no readChunk runs. */
     void close();
 
-    static ChunkSource wrapSnapshot(Snapshot snapshot, Consumer<Snapshot> closer) {
+    /** copiesAhead suits a slow transfer: it delays the first chunk, and spares the matcher most of the copy-on-write. */
+    static ChunkSource wrapSnapshot(Snapshot snapshot, Consumer<Snapshot> closer, boolean copiesAhead) {
         return new ChunkSource() {
             @Override
             public int getChunkCount() {
@@ -24,6 +25,11 @@ interface ChunkSource {
 
             @Override
             public int readChunk(int chunkIndex, MutableDirectBuffer destination, int offset) {
+                if (copiesAhead) {
+                    // Some free pages remain for growth and copy-on-write. A later call continues with a refilled
+                    // reserve.
+                    snapshot.copyPagesAhead(snapshot.getSizeBytes() / 8);
+                }
                 return snapshot.encodeChunk(chunkIndex, destination, offset);
             }
 

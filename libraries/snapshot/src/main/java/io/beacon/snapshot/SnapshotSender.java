@@ -35,7 +35,7 @@ public final class SnapshotSender {
             long maxBytesPerSecond,
             Runnable onSent) {
         this.onSent = onSent;
-        chunks = new ChunkPrefetcher(encoder, ChunkSource.wrapSnapshot(snapshot, closer), failure -> {
+        chunks = new ChunkPrefetcher(encoder, ChunkSource.wrapSnapshot(snapshot, closer, false), failure -> {
             throw new UncheckedIOException(failure);
         });
         sender = new ChunkSender(environment, connection, chunks, maxBytesPerSecond);
