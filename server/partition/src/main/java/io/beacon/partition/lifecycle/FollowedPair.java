@@ -130,10 +130,9 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     /** Makes this pair a migration's target. A copy that has not caught up is dropped in favor of a snapshot. */
     void attachMigration(TargetMigration attached) {
         closeMigration();
+        checkpoints.cancelStore();
         if (!caughtUp) {
             dropState();
-        } else if (replica != null) {
-            checkpoints.cancelStore();
         }
         migration = attached;
         transitions.onRoleChange();
