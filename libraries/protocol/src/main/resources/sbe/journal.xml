@@ -45,7 +45,7 @@
     <field name="incarnationVector" id="4" type="int64"/>
   </sbe:message>
 
-  <!-- Writer to replica; the payload is the entries after previousSequence. An append without entries is a probe: a
+  <!-- Writer to replica; the payload is the compact entries after previousSequence. An append without entries is a probe: a
        replica that lacks the predecessor copies the log up to it from a peer, and then acknowledges. -->
   <sbe:message name="JournalAppend" id="202">
     <field name="pairId" id="1" type="int32"/>
@@ -113,7 +113,7 @@
     <field name="targetEpoch" id="6" type="int64"/>
   </sbe:message>
 
-  <!-- Replica to reader or peer; the payload is entries. failed means that the target is absent or a file is
+  <!-- Replica to reader or peer; the payload is compact entries. failed means that the target is absent or a file is
        unreadable. previousEpoch is the epoch of entry firstSequence - 1. Also in a failed result, the entries from
        firstSequence to epochCommittedSequence, if any, are committed and have firstEpoch. lastSequence is the end of
          the log, committed or not, or -1 from a learner. -->

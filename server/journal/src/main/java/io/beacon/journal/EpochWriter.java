@@ -123,11 +123,15 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
                 throw new IllegalArgumentException("only the writer appends EPOCH_START: pairId=" + pairId);
             }
         }
-        entries.appendRecords(source, offset, entryCount);
         appendedSinceNoticeTimer = true;
-        for (int index = 0; index < followers.length; index++) {
-            streamEntries(index);
-        }
+ long lastSequence = getLastSequence() + entryCount;
+ // One frame at a time goes to all replicas, so that it is encoded once.
+ while (getLastSequence() < lastSequence) {
+ int count = entries.getContiguousCount(entries.getNextSequence(), lastSequence);
+ entries.appendRecords(source, offset, count);
+ offset += count * ENTRY_LENGTH;
+ for (int index = 0; index < followers.length; index++) { streamEntries(index); }
+ }
     }
 
     @Override
@@ -297,7 +301,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         }
         entries.removeBefore(Math.max(
                         releasableSequence,
-                        committedSequence - channel.getSettings().retainedEntryCount())
+                        committedSequence - channel.getRetainedEntryCount())
                 + 1);
         for (Follower follower : followers) {
             if (follower.streaming && follower.sentSequence + 1 < entries.getFirstSequence()) {
@@ -364,13 +368,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         if (entryCount == 0) {
             connection.send(message.getBuffer(), message.getLength());
         } else {
-            long sequence = previousSequence + 1;
-            connection.send(
-                    message.getBuffer(),
-                    message.getLength(),
-                    entries.getBuffer(sequence),
-                    entries.getOffset(sequence),
-                    entryCount * ENTRY_LENGTH);
+            channel.sendEntries(connection, entries, previousSequence + 1, entryCount);
         }
     }
 

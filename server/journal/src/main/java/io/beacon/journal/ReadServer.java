@@ -1,5 +1,6 @@
 package io.beacon.journal;
 
+import io.beacon.protocol.EntryCodec;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
 import io.beacon.journal.JournalFiles.DamageException;
@@ -47,7 +48,8 @@ final class ReadServer {
     private final BooleanSupplier isRecovered;
     private final LongConsumer onDamagedArchive;
     private final MessageBuffer message = new MessageBuffer();
-    private final JournalReadResultEncoder resultEncoder = new JournalReadResultEncoder();
+    private final EntryCodec codec = new EntryCodec();
+ private final JournalReadResultEncoder resultEncoder = new JournalReadResultEncoder();
     private final ExpandableArrayBuffer memoryEntries = new ExpandableArrayBuffer();
     private final ExpandableArrayBuffer archiveEntries = new ExpandableArrayBuffer();
     /** Reads whose first entry is not committed yet. */
@@ -204,6 +206,7 @@ final class ReadServer {
                 .firstEpoch(history.getEpoch(read.firstSequence()))
                 .epochCommittedSequence(
                         history.getEpochEnd(read.firstSequence(), read.log().getCommittedSequence()));
-        read.connection().send(message.getBuffer(), message.getLength(), entries, 0, entryCount * ENTRY_LENGTH);
+        int length = codec.encodeEntries(entries, 0, entryCount);
+ read.connection().send(message.getBuffer(), message.getLength(), codec.getPayload(), 0, length);
     }
 }

@@ -1,5 +1,6 @@
 package io.beacon.journal;
 
+import io.beacon.protocol.EntryCodec;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
@@ -27,7 +28,8 @@ final class ReaderChannel implements ReplicaLinks.Listener {
     private final ReplicaLinks links;
     private final int readEntryCount;
     private final MessageBuffer message = new MessageBuffer();
-    private final JournalReadEncoder readEncoder = new JournalReadEncoder();
+    private final EntryCodec codec = new EntryCodec();
+ private final JournalReadEncoder readEncoder = new JournalReadEncoder();
     private final JournalReadResultDecoder resultDecoder = new JournalReadResultDecoder();
     private final Int2ObjectHashMap<CommittedLogReader> readersById = new Int2ObjectHashMap<>();
     private final List<Runnable> reconnectListeners = new ArrayList<>();
@@ -112,12 +114,8 @@ final class ReaderChannel implements ReplicaLinks.Listener {
                 reader.onVoterLogEnd(replicaIndex, result.firstSequence(), result.lastSequence());
             }
             if (result.failed() == BooleanType.FALSE) {
-                reader.onEntries(
-                        (int) result.requestId(),
-                        result.firstSequence(),
-                        buffer,
-                        Messages.getPayloadOffset(buffer, offset),
-                        ReplicaLinks.countPayloadEntries(buffer, offset, length));
+                int entryCount = codec.decodeFramePayload(buffer, offset, length);
+ reader.onEntries((int) result.requestId(), result.firstSequence(), codec.getEntries(), 0, entryCount);
             } else {
                 reader.onFailure((int) result.requestId());
             }

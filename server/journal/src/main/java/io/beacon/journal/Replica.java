@@ -1,5 +1,6 @@
 package io.beacon.journal;
 
+import io.beacon.protocol.EntryCodec;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
@@ -48,7 +49,8 @@ final class Replica {
     private final ArchiveRepair repair;
     private final PeerComparison comparison;
     private final MessageBuffer message = new MessageBuffer();
-    private final JournalAppendDecoder appendDecoder = new JournalAppendDecoder();
+    private final EntryCodec codec = new EntryCodec();
+ private final JournalAppendDecoder appendDecoder = new JournalAppendDecoder();
     private final JournalCommitNoticeDecoder noticeDecoder = new JournalCommitNoticeDecoder();
     private final JournalReadDecoder readDecoder = new JournalReadDecoder();
     private final JournalReadResultDecoder resultDecoder = new JournalReadResultDecoder();
@@ -179,13 +181,10 @@ final class Replica {
             }
             int templateId = Messages.getTemplateId(buffer, offset);
             switch (templateId) {
-                case JournalAppendDecoder.TEMPLATE_ID ->
-                    acceptor.onAppend(
-                            outbox,
-                            Messages.wrapMessage(appendDecoder, buffer, offset),
-                            buffer,
-                            Messages.getPayloadOffset(buffer, offset),
-                            ReplicaLinks.countPayloadEntries(buffer, offset, length));
+                case JournalAppendDecoder.TEMPLATE_ID -> {
+ int entryCount = codec.decodeFramePayload(buffer, offset, length);
+ acceptor.onAppend(outbox, Messages.wrapMessage(appendDecoder, buffer, offset), codec.getEntries(), 0, entryCount);
+ }
                 case JournalCommitNoticeDecoder.TEMPLATE_ID ->
                     onCommitNotice(Messages.wrapMessage(noticeDecoder, buffer, offset));
                 case JournalReadDecoder.TEMPLATE_ID ->
@@ -231,11 +230,8 @@ final class Replica {
         public void onFrame(int peerIndex, DirectBuffer buffer, int offset, int length) {
             int templateId = Messages.getTemplateId(buffer, offset);
             if (templateId == JournalReadResultDecoder.TEMPLATE_ID) {
-                catchUp.onReadResult(
-                        Messages.wrapMessage(resultDecoder, buffer, offset),
-                        buffer,
-                        Messages.getPayloadOffset(buffer, offset),
-                        ReplicaLinks.countPayloadEntries(buffer, offset, length));
+                int entryCount = codec.decodeFramePayload(buffer, offset, length);
+ catchUp.onReadResult(Messages.wrapMessage(resultDecoder, buffer, offset), codec.getEntries(), 0, entryCount);
             } else if (templateId == JournalRecoveryStateDecoder.TEMPLATE_ID) {
                 JournalRecoveryStateDecoder answer =
                         Messages.wrapMessage(new JournalRecoveryStateDecoder(), buffer, offset);

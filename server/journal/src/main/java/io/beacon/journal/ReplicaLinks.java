@@ -46,10 +46,7 @@ final class ReplicaLinks {
         }
     }
 
-    /** Returns the number of entries in the payload of a frame. */
-    static int countPayloadEntries(DirectBuffer buffer, int offset, int length) {
-        return (offset + length - Messages.getPayloadOffset(buffer, offset)) / Records.ENTRY_LENGTH;
-    }
+    
 
     int getLinkCount() {
         return links.size();

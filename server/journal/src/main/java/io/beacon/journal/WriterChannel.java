@@ -1,5 +1,8 @@
 package io.beacon.journal;
 
+import io.beacon.runtime.Connection;
+import io.beacon.protocol.EntryCodec;
+import org.jspecify.annotations.Nullable;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.MessageBuffer;
@@ -44,7 +47,9 @@ final class WriterChannel implements ReplicaLinks.Listener {
     static final long TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final long COMMIT_NOTICE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private final Environment environment;
+    private static final int RETENTION_MEMORY_DIVISOR = 32;
+
+private final Environment environment;
     private final JournalClientSettings settings;
     private final ReplicaLinks links;
     private final RecordQueue.ChunkPool pool;
@@ -58,12 +63,19 @@ final class WriterChannel implements ReplicaLinks.Listener {
     /** For each replica, the pairs whose last append probe on the current connection it answered positively. */
     private final List<IntHashSet> acceptedPairIds = new ArrayList<>();
 
-    private final Runnable noticeTask = this::sendCommitNotices;
+    private final EntryCodec codec = new EntryCodec();
+ private final Runnable noticeTask = this::sendCommitNotices;
 
     /** Empty until the first writer starts. */
     private final MessageBuffer hello = new MessageBuffer();
 
-    WriterChannel(Environment environment, List<Member> replicas, JournalClientSettings settings) {
+    // The entries whose payload the codec holds.
+ private @Nullable RecordQueue encodedQueue;
+ private long encodedSequence;
+ private int encodedEntryCount;
+ private int encodedLength;
+
+ WriterChannel(Environment environment, List<Member> replicas, JournalClientSettings settings) {
         this.environment = environment;
         this.settings = settings;
         pool = new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, settings.memoryChunkShift());
@@ -134,7 +146,24 @@ final class WriterChannel implements ReplicaLinks.Listener {
         return pool;
     }
 
-    MessageBuffer getMessage() {
+    /** Returns how many committed entries a writer may keep for a lagging replica. */
+ int getRetainedEntryCount() {
+ long usedBytes = pool.getUsedRecordCount() * Records.ENTRY_LENGTH;
+ return usedBytes > environment.getDirectMemoryLimitBytes() / RETENTION_MEMORY_DIVISOR ? 0 : settings.retainedEntryCount();
+ }
+
+ /** Sends the current message, followed by adjacent entries of a queue in which no entry is ever replaced. */
+ void sendEntries(Connection connection, RecordQueue queue, long sequence, int entryCount) {
+ if (queue != encodedQueue || sequence != encodedSequence || entryCount != encodedEntryCount) {
+ encodedQueue = queue;
+ encodedSequence = sequence;
+ encodedEntryCount = entryCount;
+ encodedLength = codec.encodeEntries(queue.getBuffer(sequence), queue.getOffset(sequence), entryCount);
+ }
+ connection.send(message.getBuffer(), message.getLength(), codec.getPayload(), 0, encodedLength);
+ }
+
+ MessageBuffer getMessage() {
         return message;
     }
 

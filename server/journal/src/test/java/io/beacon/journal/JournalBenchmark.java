@@ -1,5 +1,6 @@
 package io.beacon.journal;
 
+import io.beacon.cluster.ProcessSettings;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
 import io.beacon.cluster.Catalog;
@@ -32,7 +33,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Measures the time from an entry's intended append to its commit, under open-loop load, with three replica processes.
- * During the second half, one reader repeatedly reads the first pair's history. Arguments: an unused directory, entries
+ * Two readers follow the first pair. During the last two seconds, a third repeatedly reads its history. Arguments: an unused directory, entries
  * per second, pair count, writer thread count, seconds.
  */
 public final class JournalBenchmark {
@@ -42,6 +43,7 @@ public final class JournalBenchmark {
 
     private static final Recorder LATENCIES = new Recorder(2);
     private static final LongAdder READ_COUNT = new LongAdder();
+ private static final LongAdder FOLLOWED_COUNT = new LongAdder();
 
     private JournalBenchmark() {}
 
@@ -96,7 +98,8 @@ public final class JournalBenchmark {
     private static void runReplica(Path directory, int firstPort, int index) throws IOException {
         Catalog catalog = createCatalog(firstPort);
         NettyEnvironment environment = NettyEnvironment.start("journal", directory);
-        Member member = catalog.members().get(index);
+        environment.setBatchNanos(TimeUnit.MICROSECONDS.toNanos(ProcessSettings.createDefault(Role.JOURNAL, 0, 1).batchMicros()));
+ Member member = catalog.members().get(index);
         environment.execute(() -> {
             JournalNode node = new JournalNode(environment, catalog, member, JournalSettings.createDefault());
             node.start();
@@ -136,22 +139,26 @@ public final class JournalBenchmark {
             loads.addAll(threadLoads);
         }
         loads.forEach(load -> load.started.join());
-        NettyEnvironment readerEnvironment = NettyEnvironment.start("reader");
+        for (int index = 0; index < 2; index++) {
+ NettyEnvironment environment = NettyEnvironment.start("follower-" + index);
+ environment.execute(() -> new JournalClient(environment, catalog, 0).read(0, 1, (sequence, entries, offset, entryCount) -> FOLLOWED_COUNT.add(entryCount)));
+ }
+ NettyEnvironment readerEnvironment = NettyEnvironment.start("reader");
         for (int second = 1; second <= seconds; second++) {
-            if (second == seconds / 2 + 1) {
+            if (second == seconds - 1) {
                 readerEnvironment.execute(
                         () -> new HistoryReader(new JournalClient(readerEnvironment, catalog, 0)).restart());
             }
             TimeUnit.SECONDS.sleep(1);
             Histogram latencies = LATENCIES.getIntervalHistogram();
             System.out.printf(
-                    "second=%d committed=%d p50_us=%d p99_us=%d max_us=%d read=%d%n",
+                    "second=%d committed=%d p50_us=%d p99_us=%d max_us=%d followed=%d read=%d%n",
                     second,
                     latencies.getTotalCount(),
                     latencies.getValueAtPercentile(50),
                     latencies.getValueAtPercentile(99),
                     latencies.getMaxValue(),
-                    READ_COUNT.sumThenReset());
+                    FOLLOWED_COUNT.sumThenReset(), READ_COUNT.sumThenReset());
         }
     }
 

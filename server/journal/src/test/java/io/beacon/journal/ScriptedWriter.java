@@ -1,5 +1,6 @@
 package io.beacon.journal;
 
+import io.beacon.protocol.EntryCodec;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -123,8 +124,10 @@ final class ScriptedWriter implements ReplicaLinks.Listener {
         group.world.runFor(4 * SimulatedGroup.SECOND);
         group.waitUntil("the link is open", () -> links.isConnected(replicaIndex));
         replies.clear();
+ EntryCodec codec = new EntryCodec();
+ int length = codec.encodeEntries(new UnsafeBuffer(payload), 0, payload.length / ENTRY_LENGTH);
         process.execute(() -> links.getConnection(replicaIndex)
-                .send(message.getBuffer(), message.getLength(), new UnsafeBuffer(payload), 0, payload.length));
+                .send(message.getBuffer(), message.getLength(), codec.getPayload(), 0, length));
         return group.world.runUntil(() -> !replies.isEmpty(), 2 * SimulatedGroup.SECOND) ? replies.get(0) : NO_REPLY;
     }
 
@@ -146,7 +149,7 @@ final class ScriptedWriter implements ReplicaLinks.Listener {
             case JournalAppendRefusedDecoder.TEMPLATE_ID -> "refused";
             case JournalPromiseConflictDecoder.TEMPLATE_ID -> "conflict";
             case JournalReadResultDecoder.TEMPLATE_ID ->
-                "entryCount=" + ReplicaLinks.countPayloadEntries(buffer, offset, length);
+                "entryCount=" + new EntryCodec().decodeFramePayload(buffer, offset, length);
             default -> throw new AssertionError("templateId=" + Messages.getTemplateId(buffer, offset));
         };
     }

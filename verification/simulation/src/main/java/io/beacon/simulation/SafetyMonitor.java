@@ -1,6 +1,7 @@
 package io.beacon.simulation;
 
 import io.beacon.cluster.Role;
+import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
@@ -42,7 +43,8 @@ final class SafetyMonitor implements FrameObserver {
 
     private final SimulatedWorld world;
     private final Int2ObjectHashMap<PairRecord> pairs = new Int2ObjectHashMap<>();
-    private final JournalAppendDecoder append = new JournalAppendDecoder();
+    private final EntryCodec entryCodec = new EntryCodec();
+ private final JournalAppendDecoder append = new JournalAppendDecoder();
     private final EpochEntryDecoder epochEntry = new EpochEntryDecoder();
     private final OutcomeBatchDecoder batch = new OutcomeBatchDecoder();
     private final ExecutionReportDecoder report = new ExecutionReportDecoder();
@@ -116,15 +118,14 @@ final class SafetyMonitor implements FrameObserver {
         checkOwner(sender, pairId, epoch);
         Long2LongHashMap sealSequences = getPair(pairId).sealSequencesByEpoch;
         long sequence = append.previousSequence();
-        for (int index = Messages.getPayloadOffset(buffer, offset);
-                index < offset + length;
-                index += Records.ENTRY_LENGTH) {
-            durability.recordAppend(pairId, ++sequence, buffer, index);
+ int entryCount = entryCodec.decodeFramePayload(buffer, offset, length);
+ for (int index = 0; index < entryCount * Records.ENTRY_LENGTH; index += Records.ENTRY_LENGTH) {
+ durability.recordAppend(pairId, ++sequence, entryCodec.getEntries(), index);
             if (sequence > sealSequences.get(epoch)) {
                 throw new Violation(
                         "append after the seal: " + describeEpoch(pairId, epoch) + ", sequence=" + sequence);
             }
-            if (epochEntry.wrap(buffer, index).entryType() == EntryType.SEAL
+            if (epochEntry.wrap(entryCodec.getEntries(), index).entryType() == EntryType.SEAL
                     && epochEntry.epoch() == Epochs.getNextHandoffEpoch(epoch)) {
                 sealSequences.put(epoch, sequence);
             }

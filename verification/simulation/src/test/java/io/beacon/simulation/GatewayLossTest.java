@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryDecoder;
@@ -36,10 +37,10 @@ class GatewayLossTest {
             if (Messages.getTemplateId(buffer, offset) != JournalAppendDecoder.TEMPLATE_ID) {
                 return;
             }
-            for (int entryOffset = Messages.getPayloadOffset(buffer, offset);
-                    entryOffset < offset + length;
-                    entryOffset += Records.ENTRY_LENGTH) {
-                if (new EntryDecoder().wrap(buffer, entryOffset).entryType() == EntryType.GATEWAY_LOST) {
+            EntryCodec codec = new EntryCodec();
+ int entryCount = codec.decodeFramePayload(buffer, offset, length);
+ for (int index = 0; index < entryCount; index++) {
+ if (new EntryDecoder().wrap(codec.getEntries(), index * Records.ENTRY_LENGTH).entryType() == EntryType.GATEWAY_LOST) {
                     lossAppendNanos.add(run.world.getMonotonicNanos());
                 }
             }
