@@ -2,11 +2,11 @@ package io.beacon.protocol;
 
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static io.beacon.protocol.RequestSequences.MAX_COUNTER;
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static org.agrona.BufferUtil.ARRAY_BASE_OFFSET;
+import static org.agrona.UnsafeAccess.UNSAFE;
 
 import io.beacon.protocol.codec.EntryDecoder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -21,9 +21,14 @@ import org.agrona.concurrent.UnsafeBuffer;
  * their high zero bytes. A field that tends to repeat is XORed with that of the previous entry. Each value is one 8-byte
  * access, so no branch depends on the data.
  */
+@SuppressWarnings({"deprecation", "removal"}) // Bounds are checked once per payload. See journal/entry-encoding.md.
 public final class EntryCodec {
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
-    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
+ static {
+ if (ByteOrder.nativeOrder() != ByteOrder.LITTLE_ENDIAN) {
+ throw new IllegalStateException("expected a little-endian processor: nativeOrder=" + ByteOrder.nativeOrder());
+ }
+ }
+
 
     private static final int GATEWAY_OFFSET = EntryDecoder.gatewayIdEncodingOffset();
     private static final int SESSION_OFFSET = EntryDecoder.sessionIdEncodingOffset();
@@ -48,7 +53,15 @@ public final class EntryCodec {
             .mapToLong(code -> code == MAX_CODE ? -1 : (1L << (code * Byte.SIZE)) - 1)
             .toArray();
 
-    private final UnsafeBuffer payload = new UnsafeBuffer(new byte[0]);
+    private static final long[] LENGTHS_BY_CODE = {0, 1, 2, 3, 4, 5, 6, 8};
+
+/** What each value adds to the cursor, by the value's index and its number of leading zero bits. */
+private static final long[] CURSOR_STEPS = IntStream.range(0, VALUE_COUNT * (Long.SIZE + 1)).mapToLong(index -> {
+ int code = Math.min(MAX_CODE, Long.BYTES - index % (Long.SIZE + 1) / Byte.SIZE);
+ return LENGTHS_BY_CODE[code] | ((long) code << (Integer.SIZE + CODE_BITS * (index / (Long.SIZE + 1))));
+}).toArray();
+
+ private final UnsafeBuffer payload = new UnsafeBuffer(new byte[0]);
     private final UnsafeBuffer entries = new UnsafeBuffer(new byte[ENTRY_LENGTH]);
 
     /** Returns the result of {@link #encodeEntries}, from offset 0. It is valid until the next conversion. */
@@ -63,40 +76,43 @@ public final class EntryCodec {
 
     /** Returns the length of the payload. */
     public int encodeEntries(DirectBuffer source, int firstOffset, int entryCount) {
-        Cursor cursor = new Cursor(reservePayload(entryCount * MAX_ENCODED_LENGTH));
-        long previousEnums = 0;
+        byte[] bytes = reservePayload(Math.multiplyExact(entryCount, MAX_ENCODED_LENGTH));
+ int position = 0;
+        source.boundsCheck(firstOffset, entryCount * ENTRY_LENGTH);
+byte[] sourceArray = source.byteArray();
+long firstAddress = source.addressOffset() + firstOffset;
+long previousEnums = 0;
         long previousLogin = 0;
         int previousAccountDistance = 0;
         long previousTimestamp = 0;
         for (int index = 0; index < entryCount; index++) {
-            int offset = firstOffset + index * ENTRY_LENGTH;
-            long enums = source.getLong(offset, LITTLE_ENDIAN);
-            long request = source.getLong(offset + REQUEST_OFFSET, LITTLE_ENDIAN);
-            long gatewayId = Integer.toUnsignedLong(source.getInt(offset + GATEWAY_OFFSET, LITTLE_ENDIAN));
+            long address = firstAddress + (long) index * ENTRY_LENGTH;
+            long enums = UNSAFE.getLong(sourceArray, address);
+            long request = UNSAFE.getLong(sourceArray, address + REQUEST_OFFSET);
+            long gatewayId = Integer.toUnsignedLong(UNSAFE.getInt(sourceArray, address + GATEWAY_OFFSET));
             long login = (gatewayId << GENERATION_BITS) | (request >>> COUNTER_BITS);
-            int sessionId = source.getInt(offset + SESSION_OFFSET, LITTLE_ENDIAN);
-            int accountDistance = source.getInt(offset + ACCOUNT_OFFSET, LITTLE_ENDIAN) - sessionId;
-            long timestamp = source.getLong(offset + TIMESTAMP_OFFSET, LITTLE_ENDIAN);
-            int start = cursor.position;
-            cursor.position += Integer.BYTES;
-            cursor.codes = 0;
-            cursor.writeValue(separateNibbles(enums ^ previousEnums));
-            cursor.writeValue(login ^ previousLogin);
-            cursor.writeValue(Integer.toUnsignedLong(sessionId));
-            cursor.writeValue(Integer.toUnsignedLong(accountDistance ^ previousAccountDistance));
-            cursor.writeValue(request & MAX_COUNTER);
-            cursor.writeValue(source.getLong(offset + CLIENT_ORDER_OFFSET, LITTLE_ENDIAN));
-            cursor.writeValue(source.getLong(offset + PRICE_OFFSET, LITTLE_ENDIAN));
-            cursor.writeValue(source.getLong(offset + QUANTITY_OFFSET, LITTLE_ENDIAN));
-            cursor.writeValue(source.getLong(offset + RELATED_OFFSET, LITTLE_ENDIAN));
-            cursor.writeValue(timestamp ^ previousTimestamp);
-            INTS.set(cursor.bytes, start, cursor.codes);
+            int sessionId = UNSAFE.getInt(sourceArray, address + SESSION_OFFSET);
+            int accountDistance = UNSAFE.getInt(sourceArray, address + ACCOUNT_OFFSET) - sessionId;
+            long timestamp = UNSAFE.getLong(sourceArray, address + TIMESTAMP_OFFSET);
+            long cursor = (long) position + Integer.BYTES;
+            cursor = writeValue(bytes, cursor, 0, separateNibbles(enums ^ previousEnums));
+            cursor = writeValue(bytes, cursor, 1, login ^ previousLogin);
+            cursor = writeValue(bytes, cursor, 2, Integer.toUnsignedLong(sessionId));
+            cursor = writeValue(bytes, cursor, 3, Integer.toUnsignedLong(accountDistance ^ previousAccountDistance));
+            cursor = writeValue(bytes, cursor, 4, request & MAX_COUNTER);
+            cursor = writeValue(bytes, cursor, 5, UNSAFE.getLong(sourceArray, address + CLIENT_ORDER_OFFSET));
+            cursor = writeValue(bytes, cursor, 6, UNSAFE.getLong(sourceArray, address + PRICE_OFFSET));
+            cursor = writeValue(bytes, cursor, 7, UNSAFE.getLong(sourceArray, address + QUANTITY_OFFSET));
+            cursor = writeValue(bytes, cursor, 8, UNSAFE.getLong(sourceArray, address + RELATED_OFFSET));
+            cursor = writeValue(bytes, cursor, 9, timestamp ^ previousTimestamp);
+            UNSAFE.putInt(bytes, ARRAY_BASE_OFFSET + position, (int) (cursor >>> Integer.SIZE));
+ position = (int) cursor;
             previousEnums = enums;
             previousLogin = login;
             previousAccountDistance = accountDistance;
             previousTimestamp = timestamp;
         }
-        return cursor.position;
+        return position;
     }
 
     /** Decodes the payload of the frame at offset, and returns the number of entries. */
@@ -107,38 +123,49 @@ public final class EntryCodec {
 
     /** Returns the number of entries. */
     public int decodeEntries(DirectBuffer source, int sourceOffset, int length) {
-        Cursor cursor = new Cursor(reservePayload(length + MAX_ENCODED_LENGTH));
-        source.getBytes(sourceOffset, cursor.bytes, 0, length);
+        byte[] bytes = reservePayload(Math.addExact(length, MAX_ENCODED_LENGTH));
+ source.getBytes(sourceOffset, bytes, 0, length);
+ long position = 0;
         byte[] target = entries.byteArray();
         long enums = 0;
         long login = 0;
         int accountDistance = 0;
         long timestamp = 0;
         int offset = 0;
-        for (; cursor.position < length; offset += ENTRY_LENGTH) {
+        for (; position < length; offset += ENTRY_LENGTH) {
             if (offset == target.length) {
                 target = Arrays.copyOf(target, 2 * offset);
                 entries.wrap(target);
             }
-            cursor.codes = (int) INTS.get(cursor.bytes, cursor.position);
-            cursor.position += Integer.BYTES;
-            enums ^= interleaveNibbles(cursor.readValue());
-            login ^= cursor.readValue();
-            int sessionId = (int) cursor.readValue();
-            accountDistance ^= (int) cursor.readValue();
-            LONGS.set(target, offset, enums);
-            INTS.set(target, offset + GATEWAY_OFFSET, (int) (login >>> GENERATION_BITS));
-            INTS.set(target, offset + SESSION_OFFSET, sessionId);
-            INTS.set(target, offset + ACCOUNT_OFFSET, sessionId + accountDistance);
-            LONGS.set(target, offset + REQUEST_OFFSET, (login << COUNTER_BITS) | cursor.readValue());
-            LONGS.set(target, offset + CLIENT_ORDER_OFFSET, cursor.readValue());
-            LONGS.set(target, offset + PRICE_OFFSET, cursor.readValue());
-            LONGS.set(target, offset + QUANTITY_OFFSET, cursor.readValue());
-            LONGS.set(target, offset + RELATED_OFFSET, cursor.readValue());
-            timestamp ^= cursor.readValue();
-            LONGS.set(target, offset + TIMESTAMP_OFFSET, timestamp);
+            int codes = UNSAFE.getInt(bytes, ARRAY_BASE_OFFSET + position);
+ position += Integer.BYTES;
+            enums ^= interleaveNibbles(readValue(bytes, position, codes, 0));
+position += getLength(codes, 0);
+            login ^= readValue(bytes, position, codes, 1);
+position += getLength(codes, 1);
+            int sessionId = (int) readValue(bytes, position, codes, 2);
+position += getLength(codes, 2);
+            accountDistance ^= (int) readValue(bytes, position, codes, 3);
+position += getLength(codes, 3);
+            UNSAFE.putLong(target, ARRAY_BASE_OFFSET + offset, enums);
+            UNSAFE.putInt(target, ARRAY_BASE_OFFSET + offset + GATEWAY_OFFSET, (int) (login >>> GENERATION_BITS));
+            UNSAFE.putInt(target, ARRAY_BASE_OFFSET + offset + SESSION_OFFSET, sessionId);
+            UNSAFE.putInt(target, ARRAY_BASE_OFFSET + offset + ACCOUNT_OFFSET, sessionId + accountDistance);
+            UNSAFE.putLong(target, ARRAY_BASE_OFFSET + offset + REQUEST_OFFSET, (login << COUNTER_BITS) | readValue(bytes, position, codes, 4));
+position += getLength(codes, 4);
+            UNSAFE.putLong(target, ARRAY_BASE_OFFSET + offset + CLIENT_ORDER_OFFSET, readValue(bytes, position, codes, 5));
+position += getLength(codes, 5);
+            UNSAFE.putLong(target, ARRAY_BASE_OFFSET + offset + PRICE_OFFSET, readValue(bytes, position, codes, 6));
+position += getLength(codes, 6);
+            UNSAFE.putLong(target, ARRAY_BASE_OFFSET + offset + QUANTITY_OFFSET, readValue(bytes, position, codes, 7));
+position += getLength(codes, 7);
+            UNSAFE.putLong(target, ARRAY_BASE_OFFSET + offset + RELATED_OFFSET, readValue(bytes, position, codes, 8));
+position += getLength(codes, 8);
+            timestamp ^= readValue(bytes, position, codes, 9);
+position += getLength(codes, 9);
+            UNSAFE.putLong(target, ARRAY_BASE_OFFSET + offset + TIMESTAMP_OFFSET, timestamp);
         }
-        if (cursor.position != length) {
+        if (position != length) {
             throw new IllegalArgumentException("payload ends inside an entry: length=" + length);
         }
         return offset / ENTRY_LENGTH;
@@ -166,34 +193,15 @@ public final class EntryCodec {
         return word ^ difference ^ (difference << distance);
     }
 
-    /** A position in a payload, and the length codes of the current entry. The compiler keeps it in registers. */
-    private static final class Cursor {
-        private final byte[] bytes;
-        private int position;
-        private int codes;
+    /** The cursor has the position in its low half and the entry's length codes in its high half. Returns the next one. */
+ private static long writeValue(byte[] bytes, long cursor, int valueIndex, long value) {
+ UNSAFE.putLong(bytes, ARRAY_BASE_OFFSET + (int) cursor, value);
+ return cursor + CURSOR_STEPS[valueIndex * (Long.SIZE + 1) + Long.numberOfLeadingZeros(value)];
+ }
 
-        Cursor(byte[] bytes) {
-            this.bytes = bytes;
-        }
+ private static long readValue(byte[] bytes, long position, int codes, int valueIndex) {
+ return UNSAFE.getLong(bytes, ARRAY_BASE_OFFSET + position) & MASKS_BY_CODE[(codes >>> (CODE_BITS * valueIndex)) & MAX_CODE];
+ }
 
-        void writeValue(long value) {
-            int length = Long.BYTES - (Long.numberOfLeadingZeros(value) >> 3);
-            int code = length - (length >> CODE_BITS);
-            LONGS.set(bytes, position, value);
-            position += getLength(code);
-            codes = (codes >>> CODE_BITS) | (code << (CODE_BITS * (VALUE_COUNT - 1)));
-        }
-
-        long readValue() {
-            int code = codes & MAX_CODE;
-            long value = (long) LONGS.get(bytes, position) & MASKS_BY_CODE[code];
-            position += getLength(code);
-            codes >>>= CODE_BITS;
-            return value;
-        }
-
-        private static int getLength(int code) {
-            return code + ((code + 1) >> CODE_BITS);
-        }
-    }
+ private static long getLength(int codes, int valueIndex) { return LENGTHS_BY_CODE[(codes >>> (CODE_BITS * valueIndex)) & MAX_CODE]; }
 }

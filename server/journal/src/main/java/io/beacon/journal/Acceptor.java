@@ -66,7 +66,8 @@ final class Acceptor {
         }
     }
 
-    void onAppend(Outbox outbox, JournalAppendDecoder append, DirectBuffer entries, int offset, int entryCount) {
+    void onAppend(Outbox outbox, JournalAppendDecoder append, ReceivedEntries entries) {
+ int entryCount = entries.getEntryCount();
         PairLog log = storage.getState().getLog(append.pairId());
         long ownerId = append.ownerId();
         int streamId = append.streamId();
@@ -90,7 +91,7 @@ final class Acceptor {
             }
             return;
         }
-        storage.storeEntries(log, previousSequence, entries, offset, entryCount, append.committedSequence());
+        storage.storeEntries(log, previousSequence, entries, append.committedSequence());
         // Every entry of the writer's epoch came from the writer, so a log that ends in that epoch matches entirely.
         long matchSequence =
                 log.getLastEpoch() == append.epoch() ? log.getLastSequence() : previousSequence + entryCount;

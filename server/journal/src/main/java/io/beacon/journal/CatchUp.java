@@ -115,7 +115,7 @@ final class CatchUp {
         });
     }
 
-    void onReadResult(JournalReadResultDecoder result, DirectBuffer entries, int offset, int entryCount) {
+    void onReadResult(JournalReadResultDecoder result, ReceivedEntries entries) {
         Copy copy = copiesByRequestId.remove(result.requestId());
         if (copy == null) {
             return;
@@ -129,8 +129,8 @@ final class CatchUp {
         // The peer may have forgotten the epoch of a committed entry.
         if ((result.previousEpoch() == Epochs.NONE && previousSequence <= copy.log.getCommittedSequence())
                 || copy.log.holdsEntry(previousSequence, result.previousEpoch())) {
-            storage.storeEntries(copy.log, previousSequence, entries, offset, entryCount, result.committedSequence());
-            copy.matchSequence = previousSequence + entryCount;
+            storage.storeEntries(copy.log, previousSequence, entries, result.committedSequence());
+            copy.matchSequence = previousSequence + entries.getEntryCount();
             copy.failureCount = 0;
             lastAnsweringPeerIndex = copy.peerIndex;
             readyCopies.add(copy);

@@ -64,7 +64,11 @@ final class JournalStorage {
     private boolean skipping;
     private boolean incomplete;
     private @Nullable String writeFailureMessage;
-    private long closedBytes;
+    
+/** The segment's length with entries of fixed length. It decides when the segment is full, and so bounds the memory. */
+ private long filledBytes;
+
+ private long closedBytes;
     private long syncCount;
     private long syncStartNanos;
     private long totalSyncNanos;
@@ -101,7 +105,7 @@ final class JournalStorage {
         long currentSyncNanos = writing ? environment.getMonotonicNanos() - syncStartNanos : 0;
         sink.addValue(SYNCS, (double) syncCount);
         sink.addValue(SYNC_TIME, (totalSyncNanos + currentSyncNanos) / 1e9);
-        sink.addValue(UNARCHIVED, (double) (closedBytes + position));
+        sink.addValue(UNARCHIVED, (double) (closedBytes + filledBytes));
     }
 
     ReplicaState getState() {
@@ -212,7 +216,7 @@ final class JournalStorage {
     /** Returns whether more entries may be stored. */
     boolean hasCapacity() {
         return openBatch.getRecordBytes() < settings.maxBatchBytes()
-                && closedBytes + position < settings.maxUnarchivedBytes();
+                && closedBytes + filledBytes < settings.maxUnarchivedBytes();
     }
 
     /** Returns whether the vector changed. */
@@ -238,19 +242,20 @@ final class JournalStorage {
     void storeEntries(
             PairLog log,
             long previousSequence,
-            DirectBuffer entries,
-            int offset,
-            int entryCount,
-            long committedSequence) {
-        int duplicateCount = log.countDuplicates(previousSequence, entries, offset, entryCount);
+            ReceivedEntries received, long committedSequence) {
+ DirectBuffer entries = received.getEntries();
+ int entryCount = received.getEntryCount();
+        int duplicateCount = log.countDuplicates(previousSequence, entries, 0, entryCount);
         int newCount = entryCount - duplicateCount;
         long firstSequence = previousSequence + 1 + duplicateCount;
-        int newOffset = offset + duplicateCount * ENTRY_LENGTH;
+        int newOffset = duplicateCount * ENTRY_LENGTH;
         if (newCount > 0) {
             log.replaceSuffix(firstSequence, entries, newOffset, newCount);
         }
         log.advanceCommit(Math.min(committedSequence, previousSequence + entryCount));
-        if (newCount > 0) {
+        if (newCount > 0 && duplicateCount == 0) {
+ openBatch.putPayload(log, firstSequence, received.getPayload(), received.getPayload().capacity(), newCount);
+ } else if (newCount > 0) {
             openBatch.putEntries(log, firstSequence, entries, newOffset, newCount);
         }
     }
@@ -292,11 +297,11 @@ final class JournalStorage {
     }
 
     private boolean isNearLimit() {
-        return closedBytes + position >= settings.maxUnarchivedBytes() / 2;
+        return closedBytes + filledBytes >= settings.maxUnarchivedBytes() / 2;
     }
 
     private boolean isSegmentFilledTo(int sixteenths) {
-        return segment != null && position >= (long) segment.getSizeBytes() * sixteenths / 16;
+        return segment != null && filledBytes >= (long) segment.getSizeBytes() * sixteenths / 16;
     }
 
     private void writeSealedBatch() throws IOException {
@@ -318,6 +323,7 @@ final class JournalStorage {
         syncCount++;
         totalSyncNanos += environment.getMonotonicNanos() - syncStartNanos;
         position += sealedBatch.getBuffer().position();
+ filledBytes += SegmentFormat.BATCH_HEADER_LENGTH + sealedBatch.getRecordBytes();
         if (closingContent != null) {
             long chargedBytes =
                     position + CHANGED_LOG_BYTES * closingContent.pairs().size();
@@ -334,6 +340,7 @@ final class JournalStorage {
 
     private void activateSegment(Segment prepared) {
         segment = prepared;
+ filledBytes = SegmentFormat.HEADER_LENGTH;
         position = SegmentFormat.HEADER_LENGTH;
         nextSegment = null;
         preparer.prepareSegment(() -> isSegmentFilledTo(8), next -> nextSegment = next);

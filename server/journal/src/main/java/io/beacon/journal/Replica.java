@@ -49,7 +49,7 @@ final class Replica {
     private final ArchiveRepair repair;
     private final PeerComparison comparison;
     private final MessageBuffer message = new MessageBuffer();
-    private final EntryCodec codec = new EntryCodec();
+    private final ReceivedEntries received = new ReceivedEntries();
  private final JournalAppendDecoder appendDecoder = new JournalAppendDecoder();
     private final JournalCommitNoticeDecoder noticeDecoder = new JournalCommitNoticeDecoder();
     private final JournalReadDecoder readDecoder = new JournalReadDecoder();
@@ -181,10 +181,7 @@ final class Replica {
             }
             int templateId = Messages.getTemplateId(buffer, offset);
             switch (templateId) {
-                case JournalAppendDecoder.TEMPLATE_ID -> {
- int entryCount = codec.decodeFramePayload(buffer, offset, length);
- acceptor.onAppend(outbox, Messages.wrapMessage(appendDecoder, buffer, offset), codec.getEntries(), 0, entryCount);
- }
+                case JournalAppendDecoder.TEMPLATE_ID -> acceptor.onAppend(outbox, Messages.wrapMessage(appendDecoder, buffer, offset), received.decodeFrame(buffer, offset, length));
                 case JournalCommitNoticeDecoder.TEMPLATE_ID ->
                     onCommitNotice(Messages.wrapMessage(noticeDecoder, buffer, offset));
                 case JournalReadDecoder.TEMPLATE_ID ->
@@ -230,8 +227,7 @@ final class Replica {
         public void onFrame(int peerIndex, DirectBuffer buffer, int offset, int length) {
             int templateId = Messages.getTemplateId(buffer, offset);
             if (templateId == JournalReadResultDecoder.TEMPLATE_ID) {
-                int entryCount = codec.decodeFramePayload(buffer, offset, length);
- catchUp.onReadResult(Messages.wrapMessage(resultDecoder, buffer, offset), codec.getEntries(), 0, entryCount);
+                catchUp.onReadResult(Messages.wrapMessage(resultDecoder, buffer, offset), received.decodeFrame(buffer, offset, length));
             } else if (templateId == JournalRecoveryStateDecoder.TEMPLATE_ID) {
                 JournalRecoveryStateDecoder answer =
                         Messages.wrapMessage(new JournalRecoveryStateDecoder(), buffer, offset);

@@ -29,7 +29,7 @@ final class SegmentFormat {
     /** "BJWL" in file order. */
     private static final int MAGIC = 0x4C574A42;
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int HEADER_CHECKSUM_OFFSET = 28;
     private static final int BATCH_LENGTH_OFFSET = 4;
     private static final int BATCH_SALT_OFFSET = 8;

@@ -1,5 +1,7 @@
 package io.beacon.journal;
 
+import io.beacon.protocol.EntryCodec;
+import org.jspecify.annotations.Nullable;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
@@ -17,12 +19,18 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class StateRecords {
     private static final byte VECTOR = 1;
     private static final byte PROMISE = 2;
-    private static final byte ENTRIES = 3;
+    private static final byte COMPACT_ENTRIES = 5;
+
+ // Only files of version 1 have the next two.
+ private static final byte ENTRIES = 3;
     private static final byte ARCHIVED_PREFIX = 4;
-    private static final int MAX_FIXED_LENGTH = 32;
+    
+private static final int MAX_FIXED_LENGTH = 32;
 
     private final int reservedLength;
-    private ByteBuffer buffer;
+    private final EntryCodec codec = new EntryCodec();
+ private ByteBuffer buffer;
+ private int savedBytes;
 
     /** The records start after reservedLength bytes, which are left for a header. */
     private StateRecords(int reservedLength, int capacity, boolean direct) {
@@ -56,6 +64,7 @@ final class StateRecords {
     /** Applies the remaining bytes of records, whose checksum the caller has verified. */
     static void applyRecords(ByteBuffer records, ReplicaState state) {
         DirectBuffer view = new UnsafeBuffer(records);
+ EntryCodec codec = new EntryCodec();
         while (records.hasRemaining()) {
             byte type = records.get();
             switch (type) {
@@ -63,7 +72,7 @@ final class StateRecords {
                 case PROMISE ->
                     state.getLog(records.getInt())
                             .setPromise(new Promise(records.getLong(), records.getLong(), records.getInt()));
-                case ENTRIES -> applyEntries(records, view, state.getLog(records.getInt()));
+                case ENTRIES, COMPACT_ENTRIES -> applyEntries(records, view, state.getLog(records.getInt()), type == ENTRIES ? null : codec);
                 case ARCHIVED_PREFIX -> applyArchivedPrefix(records, state.getLog(records.getInt()));
                 default -> throw new IllegalStateException("unknown journal record: type=" + type);
             }
@@ -75,11 +84,10 @@ final class StateRecords {
         return buffer;
     }
 
-    int getRecordBytes() {
-        return buffer.position() - reservedLength;
-    }
+    /** Returns the length that the records would have with entries of fixed length, which is what they take in memory. */
+ int getRecordBytes() { return buffer.position() - reservedLength + savedBytes; }
 
-    void clearRecords() {
+    void clearRecords() { savedBytes = 0;
         buffer.clear().position(reservedLength);
     }
 
@@ -95,22 +103,33 @@ final class StateRecords {
 
     /** The record replaces the entries from firstSequence on. */
     void putEntries(PairLog log, long firstSequence, DirectBuffer entries, int offset, int entryCount) {
-        int length = entryCount * ENTRY_LENGTH;
-        beginRecord(ENTRIES, length).putInt(log.getPairId());
-        buffer.putLong(firstSequence).putLong(log.getCommittedSequence()).putInt(entryCount);
-        entries.getBytes(offset, buffer, length);
+        int length = codec.encodeEntries(entries, offset, entryCount);
+ putPayload(log, firstSequence, codec.getPayload(), length, entryCount);
+ }
+
+ /** As {@link #putEntries}, for entries that are already compact. */
+ void putPayload(PairLog log, long firstSequence, DirectBuffer payload, int length, int entryCount) {
+ savedBytes += Math.max(0, entryCount * ENTRY_LENGTH - length);
+        beginRecord(COMPACT_ENTRIES, length).putInt(log.getPairId());
+        buffer.putLong(firstSequence).putLong(log.getCommittedSequence()).putInt(length);
+        payload.getBytes(0, buffer, length);
     }
 
-    private static void applyEntries(ByteBuffer records, DirectBuffer view, PairLog log) {
+    private static void applyEntries(ByteBuffer records, DirectBuffer view, PairLog log, @Nullable EntryCodec codec) {
         long firstSequence = records.getLong();
         long committedSequence = records.getLong();
-        int entryCount = records.getInt();
-        log.replaceSuffix(firstSequence, view, records.position(), entryCount);
-        log.advanceCommit(committedSequence);
-        records.position(records.position() + entryCount * ENTRY_LENGTH);
+        int length = records.getInt() * (codec == null ? ENTRY_LENGTH : 1);
+ if (codec == null) {
+ log.replaceSuffix(firstSequence, view, records.position(), length / ENTRY_LENGTH);
+ } else {
+ int entryCount = codec.decodeEntries(view, records.position(), length);
+ log.replaceSuffix(firstSequence, codec.getEntries(), 0, entryCount);
+ }
+ log.advanceCommit(committedSequence);
+ records.position(records.position() + length);
     }
 
-    /** Only archive files of version 1 have this record. */
+    
     private static void applyArchivedPrefix(ByteBuffer records, PairLog log) {
         long sequence = records.getLong();
         LogPosition[] epochStarts = new LogPosition[records.getInt()];

@@ -1,6 +1,7 @@
 package io.beacon.simulation;
 
 import io.beacon.cluster.Member;
+import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.runtime.DiskFile;
@@ -17,7 +18,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Knows which entries each journal disk has synced. It learns the entries from the writers' appends, and finds them in
- * the synced bytes by their content, so it depends neither on a replica's replies nor on the file format.
+ * the synced bytes by their content, so it does not depend on a replica's replies. Of the file format it knows only that a run of compact entries follows its length, and that its first entry ends with the whole timestamp.
  */
 final class DurabilityOracle {
     private static final int TIMESTAMP_OFFSET = EntryDecoder.timestampNanosEncodingOffset();
@@ -27,7 +28,8 @@ final class DurabilityOracle {
     /** By timestamp. Competing writers give different entries the same sequence, but their timestamps differ. */
     private final Map<EntryKey, Map<Long, Long>> hashesByKey = new HashMap<>();
 
-    private final LongHashSet timestamps = new LongHashSet();
+    private final EntryCodec codec = new EntryCodec();
+ private final LongHashSet timestamps = new LongHashSet();
 
     /** One bit per journal member. */
     private final Long2LongHashMap diskMasksByHash = new Long2LongHashMap(0);
@@ -46,14 +48,38 @@ final class DurabilityOracle {
 
     void recordSync(Member journal, byte[] bytes) {
         UnsafeBuffer buffer = new UnsafeBuffer(bytes);
-        for (int offset = 0; offset + Records.ENTRY_LENGTH <= bytes.length; offset++) {
-            if (bytes[offset + TIMESTAMP_OFFSET + Long.BYTES - 1] == timestampPrefix
-                    && timestamps.contains(buffer.getLong(offset + TIMESTAMP_OFFSET))) {
-                long hash = Fingerprints.hashBytes(0, buffer, offset, Records.ENTRY_LENGTH);
-                diskMasksByHash.put(hash, diskMasksByHash.get(hash) | 1L << journal.index());
-            }
-        }
-    }
+        for (int end = Long.BYTES; end <= bytes.length; end++) {
+ if (bytes[end - 1] == timestampPrefix && timestamps.contains(buffer.getLong(end - Long.BYTES))) {
+ for (int start = Math.max(Integer.BYTES, end - EntryCodec.MAX_ENCODED_LENGTH); start < end; start++) {
+ int length = buffer.getInt(start - Integer.BYTES);
+ if (length >= end - start && length <= bytes.length - start && isEntry(buffer, start, end)) {
+ recordSyncedRun(journal, buffer, start, length);
+ }
+ }
+ }
+ }
+ }
+
+ /** Compares the ten lengths in the entry's header with its end. */
+ private static boolean isEntry(DirectBuffer buffer, int start, int end) {
+ int position = start + Integer.BYTES;
+ for (int index = 0; index < 10 && position <= end; index++) {
+ int code = (buffer.getInt(start) >>> (3 * index)) & 7;
+ position += code == 7 ? Long.BYTES : code;
+ }
+ return position == end && buffer.getInt(start) >>> 27 == 7;
+ }
+
+ private void recordSyncedRun(Member journal, DirectBuffer buffer, int start, int length) {
+ int entryCount;
+ try { entryCount = codec.decodeEntries(buffer, start, length); } catch (IllegalArgumentException e) {
+ return; // The bytes only resemble a run, or it is torn.
+ }
+ for (int index = 0; index < entryCount; index++) {
+ long hash = Fingerprints.hashBytes(0, codec.getEntries(), index * Records.ENTRY_LENGTH, Records.ENTRY_LENGTH);
+ diskMasksByHash.put(hash, diskMasksByHash.get(hash) | 1L << journal.index());
+ }
+ }
 
     /**
      * A starting replica rewrites the content of its segments, also what was never synced, in compressed form. That
