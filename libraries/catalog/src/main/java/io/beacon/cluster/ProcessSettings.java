@@ -41,6 +41,9 @@ public record ProcessSettings(
                     case ZOOKEEPER -> 0;
                 };
         long batchMicros = Math.max(minBatchMicros, minBatchMicros * CORES_PER_NODE * otherNodeCount / coreCount);
+        if (role == Role.JOURNAL && batchMicros == minBatchMicros) {
+            batchMicros = 0; // A sync already collects a batch, so the sleep saves no CPU. See journal/commit-path.md.
+        }
         return new ProcessSettings(0, 0, 0, (int) Math.min(batchMicros, MAX_DEFAULT_BATCH_MICROS), List.of());
     }
 }

@@ -23,12 +23,12 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 @SuppressWarnings({"deprecation", "removal"}) // Bounds are checked once per payload. See journal/entry-encoding.md.
 public final class EntryCodec {
- static {
- if (ByteOrder.nativeOrder() != ByteOrder.LITTLE_ENDIAN) {
- throw new IllegalStateException("expected a little-endian processor: nativeOrder=" + ByteOrder.nativeOrder());
- }
- }
-
+    static {
+        if (ByteOrder.nativeOrder() != ByteOrder.LITTLE_ENDIAN) {
+            throw new IllegalStateException(
+                    "expected a little-endian processor: nativeOrder=" + ByteOrder.nativeOrder());
+        }
+    }
 
     private static final int GATEWAY_OFFSET = EntryDecoder.gatewayIdEncodingOffset();
     private static final int SESSION_OFFSET = EntryDecoder.sessionIdEncodingOffset();
@@ -55,13 +55,15 @@ public final class EntryCodec {
 
     private static final long[] LENGTHS_BY_CODE = {0, 1, 2, 3, 4, 5, 6, 8};
 
-/** What each value adds to the cursor, by the value's index and its number of leading zero bits. */
-private static final long[] CURSOR_STEPS = IntStream.range(0, VALUE_COUNT * (Long.SIZE + 1)).mapToLong(index -> {
- int code = Math.min(MAX_CODE, Long.BYTES - index % (Long.SIZE + 1) / Byte.SIZE);
- return LENGTHS_BY_CODE[code] | ((long) code << (Integer.SIZE + CODE_BITS * (index / (Long.SIZE + 1))));
-}).toArray();
+    /** What each value adds to the cursor, by the value's index and its number of leading zero bits. */
+    private static final long[] CURSOR_STEPS = IntStream.range(0, VALUE_COUNT * (Long.SIZE + 1))
+            .mapToLong(index -> {
+                int code = Math.min(MAX_CODE, Long.BYTES - index % (Long.SIZE + 1) / Byte.SIZE);
+                return LENGTHS_BY_CODE[code] | ((long) code << (Integer.SIZE + CODE_BITS * (index / (Long.SIZE + 1))));
+            })
+            .toArray();
 
- private final UnsafeBuffer payload = new UnsafeBuffer(new byte[0]);
+    private final UnsafeBuffer payload = new UnsafeBuffer(new byte[0]);
     private final UnsafeBuffer entries = new UnsafeBuffer(new byte[ENTRY_LENGTH]);
 
     /** Returns the result of {@link #encodeEntries}, from offset 0. It is valid until the next conversion. */
@@ -77,11 +79,11 @@ private static final long[] CURSOR_STEPS = IntStream.range(0, VALUE_COUNT * (Lon
     /** Returns the length of the payload. */
     public int encodeEntries(DirectBuffer source, int firstOffset, int entryCount) {
         byte[] bytes = reservePayload(Math.multiplyExact(entryCount, MAX_ENCODED_LENGTH));
- int position = 0;
+        int position = 0;
         source.boundsCheck(firstOffset, entryCount * ENTRY_LENGTH);
-byte[] sourceArray = source.byteArray();
-long firstAddress = source.addressOffset() + firstOffset;
-long previousEnums = 0;
+        byte[] sourceArray = source.byteArray();
+        long firstAddress = source.addressOffset() + firstOffset;
+        long previousEnums = 0;
         long previousLogin = 0;
         int previousAccountDistance = 0;
         long previousTimestamp = 0;
@@ -106,7 +108,7 @@ long previousEnums = 0;
             cursor = writeValue(bytes, cursor, 8, UNSAFE.getLong(sourceArray, address + RELATED_OFFSET));
             cursor = writeValue(bytes, cursor, 9, timestamp ^ previousTimestamp);
             UNSAFE.putInt(bytes, ARRAY_BASE_OFFSET + position, (int) (cursor >>> Integer.SIZE));
- position = (int) cursor;
+            position = (int) cursor;
             previousEnums = enums;
             previousLogin = login;
             previousAccountDistance = accountDistance;
@@ -124,8 +126,8 @@ long previousEnums = 0;
     /** Returns the number of entries. */
     public int decodeEntries(DirectBuffer source, int sourceOffset, int length) {
         byte[] bytes = reservePayload(Math.addExact(length, MAX_ENCODED_LENGTH));
- source.getBytes(sourceOffset, bytes, 0, length);
- long position = 0;
+        source.getBytes(sourceOffset, bytes, 0, length);
+        long position = 0;
         byte[] target = entries.byteArray();
         long enums = 0;
         long login = 0;
@@ -138,31 +140,35 @@ long previousEnums = 0;
                 entries.wrap(target);
             }
             int codes = UNSAFE.getInt(bytes, ARRAY_BASE_OFFSET + position);
- position += Integer.BYTES;
+            position += Integer.BYTES;
             enums ^= interleaveNibbles(readValue(bytes, position, codes, 0));
-position += getLength(codes, 0);
+            position += getLength(codes, 0);
             login ^= readValue(bytes, position, codes, 1);
-position += getLength(codes, 1);
+            position += getLength(codes, 1);
             int sessionId = (int) readValue(bytes, position, codes, 2);
-position += getLength(codes, 2);
+            position += getLength(codes, 2);
             accountDistance ^= (int) readValue(bytes, position, codes, 3);
-position += getLength(codes, 3);
+            position += getLength(codes, 3);
             UNSAFE.putLong(target, ARRAY_BASE_OFFSET + offset, enums);
             UNSAFE.putInt(target, ARRAY_BASE_OFFSET + offset + GATEWAY_OFFSET, (int) (login >>> GENERATION_BITS));
             UNSAFE.putInt(target, ARRAY_BASE_OFFSET + offset + SESSION_OFFSET, sessionId);
             UNSAFE.putInt(target, ARRAY_BASE_OFFSET + offset + ACCOUNT_OFFSET, sessionId + accountDistance);
-            UNSAFE.putLong(target, ARRAY_BASE_OFFSET + offset + REQUEST_OFFSET, (login << COUNTER_BITS) | readValue(bytes, position, codes, 4));
-position += getLength(codes, 4);
-            UNSAFE.putLong(target, ARRAY_BASE_OFFSET + offset + CLIENT_ORDER_OFFSET, readValue(bytes, position, codes, 5));
-position += getLength(codes, 5);
+            UNSAFE.putLong(
+                    target,
+                    ARRAY_BASE_OFFSET + offset + REQUEST_OFFSET,
+                    (login << COUNTER_BITS) | readValue(bytes, position, codes, 4));
+            position += getLength(codes, 4);
+            UNSAFE.putLong(
+                    target, ARRAY_BASE_OFFSET + offset + CLIENT_ORDER_OFFSET, readValue(bytes, position, codes, 5));
+            position += getLength(codes, 5);
             UNSAFE.putLong(target, ARRAY_BASE_OFFSET + offset + PRICE_OFFSET, readValue(bytes, position, codes, 6));
-position += getLength(codes, 6);
+            position += getLength(codes, 6);
             UNSAFE.putLong(target, ARRAY_BASE_OFFSET + offset + QUANTITY_OFFSET, readValue(bytes, position, codes, 7));
-position += getLength(codes, 7);
+            position += getLength(codes, 7);
             UNSAFE.putLong(target, ARRAY_BASE_OFFSET + offset + RELATED_OFFSET, readValue(bytes, position, codes, 8));
-position += getLength(codes, 8);
+            position += getLength(codes, 8);
             timestamp ^= readValue(bytes, position, codes, 9);
-position += getLength(codes, 9);
+            position += getLength(codes, 9);
             UNSAFE.putLong(target, ARRAY_BASE_OFFSET + offset + TIMESTAMP_OFFSET, timestamp);
         }
         if (position != length) {
@@ -194,14 +200,17 @@ position += getLength(codes, 9);
     }
 
     /** The cursor has the position in its low half and the entry's length codes in its high half. Returns the next one. */
- private static long writeValue(byte[] bytes, long cursor, int valueIndex, long value) {
- UNSAFE.putLong(bytes, ARRAY_BASE_OFFSET + (int) cursor, value);
- return cursor + CURSOR_STEPS[valueIndex * (Long.SIZE + 1) + Long.numberOfLeadingZeros(value)];
- }
+    private static long writeValue(byte[] bytes, long cursor, int valueIndex, long value) {
+        UNSAFE.putLong(bytes, ARRAY_BASE_OFFSET + (int) cursor, value);
+        return cursor + CURSOR_STEPS[valueIndex * (Long.SIZE + 1) + Long.numberOfLeadingZeros(value)];
+    }
 
- private static long readValue(byte[] bytes, long position, int codes, int valueIndex) {
- return UNSAFE.getLong(bytes, ARRAY_BASE_OFFSET + position) & MASKS_BY_CODE[(codes >>> (CODE_BITS * valueIndex)) & MAX_CODE];
- }
+    private static long readValue(byte[] bytes, long position, int codes, int valueIndex) {
+        return UNSAFE.getLong(bytes, ARRAY_BASE_OFFSET + position)
+                & MASKS_BY_CODE[(codes >>> (CODE_BITS * valueIndex)) & MAX_CODE];
+    }
 
- private static long getLength(int codes, int valueIndex) { return LENGTHS_BY_CODE[(codes >>> (CODE_BITS * valueIndex)) & MAX_CODE]; }
+    private static long getLength(int codes, int valueIndex) {
+        return LENGTHS_BY_CODE[(codes >>> (CODE_BITS * valueIndex)) & MAX_CODE];
+    }
 }

@@ -50,6 +50,11 @@ public interface Environment {
 
     Worker createWorker(String name);
 
+    /** Returns a worker that polls briefly before it sleeps, which saves a wake-up while tasks follow each other closely. */
+    default Worker createPollingWorker(String name) {
+        return createWorker(name);
+    }
+
     /** step does a bounded amount of work, and returns true if more remains. */
     Stage createStage(String name, Poller step);
 

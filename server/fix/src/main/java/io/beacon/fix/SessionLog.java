@@ -41,7 +41,7 @@ final class SessionLog implements LogWriter.Listener {
     private record DurableActions(long lastSequence, List<Runnable> actions) {}
 
     /** Above every pairId. A sessionId is below 10^9, so the sum fits an int. */
-    private static final int FIRST_LOG_ID = 1 << 30;
+    private static final int FIRST_LOG_ID = JournalClient.FIRST_SESSION_LOG_ID;
 
     /** Checkpoints take at most a ninth of the log, and recovery reads at most ten times their size. */
     private static final int CHECKPOINT_INTERVAL_FACTOR = 8;

@@ -12,7 +12,6 @@ import io.beacon.protocol.codec.JournalFenceGrantedEncoder;
 import io.beacon.protocol.codec.JournalPromiseConflictEncoder;
 import io.beacon.runtime.Connection;
 import java.util.function.BooleanSupplier;
-import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The voting part of a replica: it grants promises and accepts appends. */
@@ -67,7 +66,7 @@ final class Acceptor {
     }
 
     void onAppend(Outbox outbox, JournalAppendDecoder append, ReceivedEntries entries) {
- int entryCount = entries.getEntryCount();
+        int entryCount = entries.getEntryCount();
         PairLog log = storage.getState().getLog(append.pairId());
         long ownerId = append.ownerId();
         int streamId = append.streamId();

@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.agrona.DirectBuffer;
 
 /**
  * Copies logs from the peers. Each copy has a target entry; any peer that holds the target holds the same log up to it.

@@ -124,14 +124,16 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
             }
         }
         appendedSinceNoticeTimer = true;
- long lastSequence = getLastSequence() + entryCount;
- // One frame at a time goes to all replicas, so that it is encoded once.
- while (getLastSequence() < lastSequence) {
- int count = entries.getContiguousCount(entries.getNextSequence(), lastSequence);
- entries.appendRecords(source, offset, count);
- offset += count * ENTRY_LENGTH;
- for (int index = 0; index < followers.length; index++) { streamEntries(index); }
- }
+        long lastSequence = getLastSequence() + entryCount;
+        // One frame at a time goes to all replicas, so that it is encoded once.
+        while (getLastSequence() < lastSequence) {
+            int count = entries.getContiguousCount(entries.getNextSequence(), lastSequence);
+            entries.appendRecords(source, offset, count);
+            offset += count * ENTRY_LENGTH;
+            for (int index = 0; index < followers.length; index++) {
+                streamEntries(index);
+            }
+        }
     }
 
     @Override
@@ -299,10 +301,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
                 releasableSequence = Math.min(releasableSequence, follower.streaming ? follower.sentSequence : 0);
             }
         }
-        entries.removeBefore(Math.max(
-                        releasableSequence,
-                        committedSequence - channel.getRetainedEntryCount())
-                + 1);
+        entries.removeBefore(Math.max(releasableSequence, committedSequence - channel.getRetainedEntryCount()) + 1);
         for (Follower follower : followers) {
             if (follower.streaming && follower.sentSequence + 1 < entries.getFirstSequence()) {
                 stopStream(follower);

@@ -64,11 +64,11 @@ final class JournalStorage {
     private boolean skipping;
     private boolean incomplete;
     private @Nullable String writeFailureMessage;
-    
-/** The segment's length with entries of fixed length. It decides when the segment is full, and so bounds the memory. */
- private long filledBytes;
 
- private long closedBytes;
+    /** The segment's length with entries of fixed length. It decides when the segment is full, and so bounds the memory. */
+    private long filledBytes;
+
+    private long closedBytes;
     private long syncCount;
     private long syncStartNanos;
     private long totalSyncNanos;
@@ -239,12 +239,9 @@ final class JournalStorage {
      * Stores the entries that follow previousSequence, which the log holds. Entries that it already holds are skipped,
      * so a duplicate truncates nothing. committedSequence refers to the log from which the entries come.
      */
-    void storeEntries(
-            PairLog log,
-            long previousSequence,
-            ReceivedEntries received, long committedSequence) {
- DirectBuffer entries = received.getEntries();
- int entryCount = received.getEntryCount();
+    void storeEntries(PairLog log, long previousSequence, ReceivedEntries received, long committedSequence) {
+        DirectBuffer entries = received.getEntries();
+        int entryCount = received.getEntryCount();
         int duplicateCount = log.countDuplicates(previousSequence, entries, 0, entryCount);
         int newCount = entryCount - duplicateCount;
         long firstSequence = previousSequence + 1 + duplicateCount;
@@ -254,8 +251,13 @@ final class JournalStorage {
         }
         log.advanceCommit(Math.min(committedSequence, previousSequence + entryCount));
         if (newCount > 0 && duplicateCount == 0) {
- openBatch.putPayload(log, firstSequence, received.getPayload(), received.getPayload().capacity(), newCount);
- } else if (newCount > 0) {
+            openBatch.putPayload(
+                    log,
+                    firstSequence,
+                    received.getPayload(),
+                    received.getPayload().capacity(),
+                    newCount);
+        } else if (newCount > 0) {
             openBatch.putEntries(log, firstSequence, entries, newOffset, newCount);
         }
     }
@@ -323,7 +325,7 @@ final class JournalStorage {
         syncCount++;
         totalSyncNanos += environment.getMonotonicNanos() - syncStartNanos;
         position += sealedBatch.getBuffer().position();
- filledBytes += SegmentFormat.BATCH_HEADER_LENGTH + sealedBatch.getRecordBytes();
+        filledBytes += SegmentFormat.BATCH_HEADER_LENGTH + sealedBatch.getRecordBytes();
         if (closingContent != null) {
             long chargedBytes =
                     position + CHANGED_LOG_BYTES * closingContent.pairs().size();
@@ -340,7 +342,7 @@ final class JournalStorage {
 
     private void activateSegment(Segment prepared) {
         segment = prepared;
- filledBytes = SegmentFormat.HEADER_LENGTH;
+        filledBytes = SegmentFormat.HEADER_LENGTH;
         position = SegmentFormat.HEADER_LENGTH;
         nextSegment = null;
         preparer.prepareSegment(() -> isSegmentFilledTo(8), next -> nextSegment = next);

@@ -1,9 +1,7 @@
 package io.beacon.journal;
 
-import io.beacon.protocol.EntryCodec;
-import static io.beacon.protocol.Records.ENTRY_LENGTH;
-
 import io.beacon.journal.JournalFiles.DamageException;
+import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.JournalReadDecoder;
@@ -49,7 +47,7 @@ final class ReadServer {
     private final LongConsumer onDamagedArchive;
     private final MessageBuffer message = new MessageBuffer();
     private final EntryCodec codec = new EntryCodec();
- private final JournalReadResultEncoder resultEncoder = new JournalReadResultEncoder();
+    private final JournalReadResultEncoder resultEncoder = new JournalReadResultEncoder();
     private final ExpandableArrayBuffer memoryEntries = new ExpandableArrayBuffer();
     private final ExpandableArrayBuffer archiveEntries = new ExpandableArrayBuffer();
     /** Reads whose first entry is not committed yet. */
@@ -207,6 +205,6 @@ final class ReadServer {
                 .epochCommittedSequence(
                         history.getEpochEnd(read.firstSequence(), read.log().getCommittedSequence()));
         int length = codec.encodeEntries(entries, 0, entryCount);
- read.connection().send(message.getBuffer(), message.getLength(), codec.getPayload(), 0, length);
+        read.connection().send(message.getBuffer(), message.getLength(), codec.getPayload(), 0, length);
     }
 }

@@ -1,7 +1,7 @@
 package io.beacon.journal;
 
-import io.beacon.protocol.EntryCodec;
 import io.beacon.cluster.Member;
+import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
@@ -29,7 +29,7 @@ final class ReaderChannel implements ReplicaLinks.Listener {
     private final int readEntryCount;
     private final MessageBuffer message = new MessageBuffer();
     private final EntryCodec codec = new EntryCodec();
- private final JournalReadEncoder readEncoder = new JournalReadEncoder();
+    private final JournalReadEncoder readEncoder = new JournalReadEncoder();
     private final JournalReadResultDecoder resultDecoder = new JournalReadResultDecoder();
     private final Int2ObjectHashMap<CommittedLogReader> readersById = new Int2ObjectHashMap<>();
     private final List<Runnable> reconnectListeners = new ArrayList<>();
@@ -115,7 +115,7 @@ final class ReaderChannel implements ReplicaLinks.Listener {
             }
             if (result.failed() == BooleanType.FALSE) {
                 int entryCount = codec.decodeFramePayload(buffer, offset, length);
- reader.onEntries((int) result.requestId(), result.firstSequence(), codec.getEntries(), 0, entryCount);
+                reader.onEntries((int) result.requestId(), result.firstSequence(), codec.getEntries(), 0, entryCount);
             } else {
                 reader.onFailure((int) result.requestId());
             }

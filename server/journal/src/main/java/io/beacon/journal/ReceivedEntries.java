@@ -1,9 +1,10 @@
 package io.beacon.journal;
 
-import org.agrona.DirectBuffer;
 import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.Messages;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+
 /** The entries of the frame that was decoded last, both at their fixed length and as they arrived. */
 final class ReceivedEntries {
     private final EntryCodec codec = new EntryCodec();
@@ -18,9 +19,15 @@ final class ReceivedEntries {
         return this;
     }
 
-    int getEntryCount() { return entryCount; }
+    int getEntryCount() {
+        return entryCount;
+    }
 
-    DirectBuffer getEntries() { return codec.getEntries(); }
+    DirectBuffer getEntries() {
+        return codec.getEntries();
+    }
 
-    DirectBuffer getPayload() { return payload; }
+    DirectBuffer getPayload() {
+        return payload;
+    }
 }

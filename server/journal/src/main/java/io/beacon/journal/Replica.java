@@ -1,6 +1,5 @@
 package io.beacon.journal;
 
-import io.beacon.protocol.EntryCodec;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
@@ -50,7 +49,7 @@ final class Replica {
     private final PeerComparison comparison;
     private final MessageBuffer message = new MessageBuffer();
     private final ReceivedEntries received = new ReceivedEntries();
- private final JournalAppendDecoder appendDecoder = new JournalAppendDecoder();
+    private final JournalAppendDecoder appendDecoder = new JournalAppendDecoder();
     private final JournalCommitNoticeDecoder noticeDecoder = new JournalCommitNoticeDecoder();
     private final JournalReadDecoder readDecoder = new JournalReadDecoder();
     private final JournalReadResultDecoder resultDecoder = new JournalReadResultDecoder();
@@ -181,7 +180,11 @@ final class Replica {
             }
             int templateId = Messages.getTemplateId(buffer, offset);
             switch (templateId) {
-                case JournalAppendDecoder.TEMPLATE_ID -> acceptor.onAppend(outbox, Messages.wrapMessage(appendDecoder, buffer, offset), received.decodeFrame(buffer, offset, length));
+                case JournalAppendDecoder.TEMPLATE_ID ->
+                    acceptor.onAppend(
+                            outbox,
+                            Messages.wrapMessage(appendDecoder, buffer, offset),
+                            received.decodeFrame(buffer, offset, length));
                 case JournalCommitNoticeDecoder.TEMPLATE_ID ->
                     onCommitNotice(Messages.wrapMessage(noticeDecoder, buffer, offset));
                 case JournalReadDecoder.TEMPLATE_ID ->
@@ -227,7 +230,9 @@ final class Replica {
         public void onFrame(int peerIndex, DirectBuffer buffer, int offset, int length) {
             int templateId = Messages.getTemplateId(buffer, offset);
             if (templateId == JournalReadResultDecoder.TEMPLATE_ID) {
-                catchUp.onReadResult(Messages.wrapMessage(resultDecoder, buffer, offset), received.decodeFrame(buffer, offset, length));
+                catchUp.onReadResult(
+                        Messages.wrapMessage(resultDecoder, buffer, offset),
+                        received.decodeFrame(buffer, offset, length));
             } else if (templateId == JournalRecoveryStateDecoder.TEMPLATE_ID) {
                 JournalRecoveryStateDecoder answer =
                         Messages.wrapMessage(new JournalRecoveryStateDecoder(), buffer, offset);

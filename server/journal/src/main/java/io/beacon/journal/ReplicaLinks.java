@@ -2,8 +2,6 @@ package io.beacon.journal;
 
 import io.beacon.cluster.Member;
 import io.beacon.protocol.MessageBuffer;
-import io.beacon.protocol.Messages;
-import io.beacon.protocol.Records;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
@@ -45,8 +43,6 @@ final class ReplicaLinks {
             }));
         }
     }
-
-    
 
     int getLinkCount() {
         return links.size();

@@ -1,16 +1,16 @@
 package io.beacon.journal;
 
-import io.beacon.protocol.EntryCodec;
-import org.jspecify.annotations.Nullable;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.RecordQueue;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A growing buffer of records that change a {@link ReplicaState}. A write-ahead log batch and the state section of an
@@ -21,16 +21,16 @@ final class StateRecords {
     private static final byte PROMISE = 2;
     private static final byte COMPACT_ENTRIES = 5;
 
- // Only files of version 1 have the next two.
- private static final byte ENTRIES = 3;
+    // Only files of version 1 have the next two.
+    private static final byte ENTRIES = 3;
     private static final byte ARCHIVED_PREFIX = 4;
-    
-private static final int MAX_FIXED_LENGTH = 32;
+
+    private static final int MAX_FIXED_LENGTH = 32;
 
     private final int reservedLength;
     private final EntryCodec codec = new EntryCodec();
- private ByteBuffer buffer;
- private int savedBytes;
+    private ByteBuffer buffer;
+    private int savedBytes;
 
     /** The records start after reservedLength bytes, which are left for a header. */
     private StateRecords(int reservedLength, int capacity, boolean direct) {
@@ -64,7 +64,7 @@ private static final int MAX_FIXED_LENGTH = 32;
     /** Applies the remaining bytes of records, whose checksum the caller has verified. */
     static void applyRecords(ByteBuffer records, ReplicaState state) {
         DirectBuffer view = new UnsafeBuffer(records);
- EntryCodec codec = new EntryCodec();
+        EntryCodec codec = new EntryCodec();
         while (records.hasRemaining()) {
             byte type = records.get();
             switch (type) {
@@ -72,7 +72,8 @@ private static final int MAX_FIXED_LENGTH = 32;
                 case PROMISE ->
                     state.getLog(records.getInt())
                             .setPromise(new Promise(records.getLong(), records.getLong(), records.getInt()));
-                case ENTRIES, COMPACT_ENTRIES -> applyEntries(records, view, state.getLog(records.getInt()), type == ENTRIES ? null : codec);
+                case ENTRIES, COMPACT_ENTRIES ->
+                    applyEntries(records, view, state.getLog(records.getInt()), type == ENTRIES ? null : codec);
                 case ARCHIVED_PREFIX -> applyArchivedPrefix(records, state.getLog(records.getInt()));
                 default -> throw new IllegalStateException("unknown journal record: type=" + type);
             }
@@ -85,9 +86,12 @@ private static final int MAX_FIXED_LENGTH = 32;
     }
 
     /** Returns the length that the records would have with entries of fixed length, which is what they take in memory. */
- int getRecordBytes() { return buffer.position() - reservedLength + savedBytes; }
+    int getRecordBytes() {
+        return buffer.position() - reservedLength + savedBytes;
+    }
 
-    void clearRecords() { savedBytes = 0;
+    void clearRecords() {
+        savedBytes = 0;
         buffer.clear().position(reservedLength);
     }
 
@@ -104,12 +108,12 @@ private static final int MAX_FIXED_LENGTH = 32;
     /** The record replaces the entries from firstSequence on. */
     void putEntries(PairLog log, long firstSequence, DirectBuffer entries, int offset, int entryCount) {
         int length = codec.encodeEntries(entries, offset, entryCount);
- putPayload(log, firstSequence, codec.getPayload(), length, entryCount);
- }
+        putPayload(log, firstSequence, codec.getPayload(), length, entryCount);
+    }
 
- /** As {@link #putEntries}, for entries that are already compact. */
- void putPayload(PairLog log, long firstSequence, DirectBuffer payload, int length, int entryCount) {
- savedBytes += Math.max(0, entryCount * ENTRY_LENGTH - length);
+    /** As {@link #putEntries}, for entries that are already compact. */
+    void putPayload(PairLog log, long firstSequence, DirectBuffer payload, int length, int entryCount) {
+        savedBytes += Math.max(0, entryCount * ENTRY_LENGTH - length);
         beginRecord(COMPACT_ENTRIES, length).putInt(log.getPairId());
         buffer.putLong(firstSequence).putLong(log.getCommittedSequence()).putInt(length);
         payload.getBytes(0, buffer, length);
@@ -119,17 +123,16 @@ private static final int MAX_FIXED_LENGTH = 32;
         long firstSequence = records.getLong();
         long committedSequence = records.getLong();
         int length = records.getInt() * (codec == null ? ENTRY_LENGTH : 1);
- if (codec == null) {
- log.replaceSuffix(firstSequence, view, records.position(), length / ENTRY_LENGTH);
- } else {
- int entryCount = codec.decodeEntries(view, records.position(), length);
- log.replaceSuffix(firstSequence, codec.getEntries(), 0, entryCount);
- }
- log.advanceCommit(committedSequence);
- records.position(records.position() + length);
+        if (codec == null) {
+            log.replaceSuffix(firstSequence, view, records.position(), length / ENTRY_LENGTH);
+        } else {
+            int entryCount = codec.decodeEntries(view, records.position(), length);
+            log.replaceSuffix(firstSequence, codec.getEntries(), 0, entryCount);
+        }
+        log.advanceCommit(committedSequence);
+        records.position(records.position() + length);
     }
 
-    
     private static void applyArchivedPrefix(ByteBuffer records, PairLog log) {
         long sequence = records.getLong();
         LogPosition[] epochStarts = new LogPosition[records.getInt()];

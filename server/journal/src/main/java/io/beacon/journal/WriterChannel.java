@@ -1,10 +1,8 @@
 package io.beacon.journal;
 
-import io.beacon.runtime.Connection;
-import io.beacon.protocol.EntryCodec;
-import org.jspecify.annotations.Nullable;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.RecordQueue;
@@ -19,6 +17,7 @@ import io.beacon.protocol.codec.JournalFenceGrantedDecoder;
 import io.beacon.protocol.codec.JournalPromiseConflictDecoder;
 import io.beacon.protocol.codec.JournalReadEncoder;
 import io.beacon.protocol.codec.JournalWriterHelloEncoder;
+import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** What all writers of one client share: the links to the replicas, timers and memory. Routes replies by ownerId. */
 final class WriterChannel implements ReplicaLinks.Listener {
@@ -49,7 +49,7 @@ final class WriterChannel implements ReplicaLinks.Listener {
 
     private static final int RETENTION_MEMORY_DIVISOR = 32;
 
-private final Environment environment;
+    private final Environment environment;
     private final JournalClientSettings settings;
     private final ReplicaLinks links;
     private final RecordQueue.ChunkPool pool;
@@ -64,18 +64,18 @@ private final Environment environment;
     private final List<IntHashSet> acceptedPairIds = new ArrayList<>();
 
     private final EntryCodec codec = new EntryCodec();
- private final Runnable noticeTask = this::sendCommitNotices;
+    private final Runnable noticeTask = this::sendCommitNotices;
 
     /** Empty until the first writer starts. */
     private final MessageBuffer hello = new MessageBuffer();
 
     // The entries whose payload the codec holds.
- private @Nullable RecordQueue encodedQueue;
- private long encodedSequence;
- private int encodedEntryCount;
- private int encodedLength;
+    private @Nullable RecordQueue encodedQueue;
+    private long encodedSequence;
+    private int encodedEntryCount;
+    private int encodedLength;
 
- WriterChannel(Environment environment, List<Member> replicas, JournalClientSettings settings) {
+    WriterChannel(Environment environment, List<Member> replicas, JournalClientSettings settings) {
         this.environment = environment;
         this.settings = settings;
         pool = new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, settings.memoryChunkShift());
@@ -147,23 +147,25 @@ private final Environment environment;
     }
 
     /** Returns how many committed entries a writer may keep for a lagging replica. */
- int getRetainedEntryCount() {
- long usedBytes = pool.getUsedRecordCount() * Records.ENTRY_LENGTH;
- return usedBytes > environment.getDirectMemoryLimitBytes() / RETENTION_MEMORY_DIVISOR ? 0 : settings.retainedEntryCount();
- }
+    int getRetainedEntryCount() {
+        long usedBytes = pool.getUsedRecordCount() * Records.ENTRY_LENGTH;
+        return usedBytes > environment.getDirectMemoryLimitBytes() / RETENTION_MEMORY_DIVISOR
+                ? 0
+                : settings.retainedEntryCount();
+    }
 
- /** Sends the current message, followed by adjacent entries of a queue in which no entry is ever replaced. */
- void sendEntries(Connection connection, RecordQueue queue, long sequence, int entryCount) {
- if (queue != encodedQueue || sequence != encodedSequence || entryCount != encodedEntryCount) {
- encodedQueue = queue;
- encodedSequence = sequence;
- encodedEntryCount = entryCount;
- encodedLength = codec.encodeEntries(queue.getBuffer(sequence), queue.getOffset(sequence), entryCount);
- }
- connection.send(message.getBuffer(), message.getLength(), codec.getPayload(), 0, encodedLength);
- }
+    /** Sends the current message, followed by adjacent entries of a queue in which no entry is ever replaced. */
+    void sendEntries(Connection connection, RecordQueue queue, long sequence, int entryCount) {
+        if (queue != encodedQueue || sequence != encodedSequence || entryCount != encodedEntryCount) {
+            encodedQueue = queue;
+            encodedSequence = sequence;
+            encodedEntryCount = entryCount;
+            encodedLength = codec.encodeEntries(queue.getBuffer(sequence), queue.getOffset(sequence), entryCount);
+        }
+        connection.send(message.getBuffer(), message.getLength(), codec.getPayload(), 0, encodedLength);
+    }
 
- MessageBuffer getMessage() {
+    MessageBuffer getMessage() {
         return message;
     }
 

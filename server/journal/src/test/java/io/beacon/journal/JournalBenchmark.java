@@ -1,10 +1,10 @@
 package io.beacon.journal;
 
-import io.beacon.cluster.ProcessSettings;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.ProcessSettings;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
@@ -43,7 +43,7 @@ public final class JournalBenchmark {
 
     private static final Recorder LATENCIES = new Recorder(2);
     private static final LongAdder READ_COUNT = new LongAdder();
- private static final LongAdder FOLLOWED_COUNT = new LongAdder();
+    private static final LongAdder FOLLOWED_COUNT = new LongAdder();
 
     private JournalBenchmark() {}
 
@@ -98,8 +98,9 @@ public final class JournalBenchmark {
     private static void runReplica(Path directory, int firstPort, int index) throws IOException {
         Catalog catalog = createCatalog(firstPort);
         NettyEnvironment environment = NettyEnvironment.start("journal", directory);
-        environment.setBatchNanos(TimeUnit.MICROSECONDS.toNanos(ProcessSettings.createDefault(Role.JOURNAL, 0, 1).batchMicros()));
- Member member = catalog.members().get(index);
+        environment.setBatchNanos(TimeUnit.MICROSECONDS.toNanos(
+                ProcessSettings.createDefault(Role.JOURNAL, 0, 1).batchMicros()));
+        Member member = catalog.members().get(index);
         environment.execute(() -> {
             JournalNode node = new JournalNode(environment, catalog, member, JournalSettings.createDefault());
             node.start();
@@ -140,10 +141,11 @@ public final class JournalBenchmark {
         }
         loads.forEach(load -> load.started.join());
         for (int index = 0; index < 2; index++) {
- NettyEnvironment environment = NettyEnvironment.start("follower-" + index);
- environment.execute(() -> new JournalClient(environment, catalog, 0).read(0, 1, (sequence, entries, offset, entryCount) -> FOLLOWED_COUNT.add(entryCount)));
- }
- NettyEnvironment readerEnvironment = NettyEnvironment.start("reader");
+            NettyEnvironment environment = NettyEnvironment.start("follower-" + index);
+            environment.execute(() -> new JournalClient(environment, catalog, 0)
+                    .read(0, 1, (sequence, entries, offset, entryCount) -> FOLLOWED_COUNT.add(entryCount)));
+        }
+        NettyEnvironment readerEnvironment = NettyEnvironment.start("reader");
         for (int second = 1; second <= seconds; second++) {
             if (second == seconds - 1) {
                 readerEnvironment.execute(
@@ -158,7 +160,8 @@ public final class JournalBenchmark {
                     latencies.getValueAtPercentile(50),
                     latencies.getValueAtPercentile(99),
                     latencies.getMaxValue(),
-                    FOLLOWED_COUNT.sumThenReset(), READ_COUNT.sumThenReset());
+                    FOLLOWED_COUNT.sumThenReset(),
+                    READ_COUNT.sumThenReset());
         }
     }
 

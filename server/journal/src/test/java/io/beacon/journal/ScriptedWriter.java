@@ -1,9 +1,9 @@
 package io.beacon.journal;
 
-import io.beacon.protocol.EntryCodec;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
@@ -124,8 +124,8 @@ final class ScriptedWriter implements ReplicaLinks.Listener {
         group.world.runFor(4 * SimulatedGroup.SECOND);
         group.waitUntil("the link is open", () -> links.isConnected(replicaIndex));
         replies.clear();
- EntryCodec codec = new EntryCodec();
- int length = codec.encodeEntries(new UnsafeBuffer(payload), 0, payload.length / ENTRY_LENGTH);
+        EntryCodec codec = new EntryCodec();
+        int length = codec.encodeEntries(new UnsafeBuffer(payload), 0, payload.length / ENTRY_LENGTH);
         process.execute(() -> links.getConnection(replicaIndex)
                 .send(message.getBuffer(), message.getLength(), codec.getPayload(), 0, length));
         return group.world.runUntil(() -> !replies.isEmpty(), 2 * SimulatedGroup.SECOND) ? replies.get(0) : NO_REPLY;

@@ -29,7 +29,7 @@ final class DurabilityOracle {
     private final Map<EntryKey, Map<Long, Long>> hashesByKey = new HashMap<>();
 
     private final EntryCodec codec = new EntryCodec();
- private final LongHashSet timestamps = new LongHashSet();
+    private final LongHashSet timestamps = new LongHashSet();
 
     /** One bit per journal member. */
     private final Long2LongHashMap diskMasksByHash = new Long2LongHashMap(0);
@@ -49,37 +49,40 @@ final class DurabilityOracle {
     void recordSync(Member journal, byte[] bytes) {
         UnsafeBuffer buffer = new UnsafeBuffer(bytes);
         for (int end = Long.BYTES; end <= bytes.length; end++) {
- if (bytes[end - 1] == timestampPrefix && timestamps.contains(buffer.getLong(end - Long.BYTES))) {
- for (int start = Math.max(Integer.BYTES, end - EntryCodec.MAX_ENCODED_LENGTH); start < end; start++) {
- int length = buffer.getInt(start - Integer.BYTES);
- if (length >= end - start && length <= bytes.length - start && isEntry(buffer, start, end)) {
- recordSyncedRun(journal, buffer, start, length);
- }
- }
- }
- }
- }
+            if (bytes[end - 1] == timestampPrefix && timestamps.contains(buffer.getLong(end - Long.BYTES))) {
+                for (int start = Math.max(Integer.BYTES, end - EntryCodec.MAX_ENCODED_LENGTH); start < end; start++) {
+                    int length = buffer.getInt(start - Integer.BYTES);
+                    if (length >= end - start && length <= bytes.length - start && isEntry(buffer, start, end)) {
+                        recordSyncedRun(journal, buffer, start, length);
+                    }
+                }
+            }
+        }
+    }
 
- /** Compares the ten lengths in the entry's header with its end. */
- private static boolean isEntry(DirectBuffer buffer, int start, int end) {
- int position = start + Integer.BYTES;
- for (int index = 0; index < 10 && position <= end; index++) {
- int code = (buffer.getInt(start) >>> (3 * index)) & 7;
- position += code == 7 ? Long.BYTES : code;
- }
- return position == end && buffer.getInt(start) >>> 27 == 7;
- }
+    /** Compares the ten lengths in the entry's header with its end. */
+    private static boolean isEntry(DirectBuffer buffer, int start, int end) {
+        int position = start + Integer.BYTES;
+        for (int index = 0; index < 10 && position <= end; index++) {
+            int code = (buffer.getInt(start) >>> (3 * index)) & 7;
+            position += code == 7 ? Long.BYTES : code;
+        }
+        return position == end && buffer.getInt(start) >>> 27 == 7;
+    }
 
- private void recordSyncedRun(Member journal, DirectBuffer buffer, int start, int length) {
- int entryCount;
- try { entryCount = codec.decodeEntries(buffer, start, length); } catch (IllegalArgumentException e) {
- return; // The bytes only resemble a run, or it is torn.
- }
- for (int index = 0; index < entryCount; index++) {
- long hash = Fingerprints.hashBytes(0, codec.getEntries(), index * Records.ENTRY_LENGTH, Records.ENTRY_LENGTH);
- diskMasksByHash.put(hash, diskMasksByHash.get(hash) | 1L << journal.index());
- }
- }
+    private void recordSyncedRun(Member journal, DirectBuffer buffer, int start, int length) {
+        int entryCount;
+        try {
+            entryCount = codec.decodeEntries(buffer, start, length);
+        } catch (IllegalArgumentException e) {
+            return; // The bytes only resemble a run, or it is torn.
+        }
+        for (int index = 0; index < entryCount; index++) {
+            long hash =
+                    Fingerprints.hashBytes(0, codec.getEntries(), index * Records.ENTRY_LENGTH, Records.ENTRY_LENGTH);
+            diskMasksByHash.put(hash, diskMasksByHash.get(hash) | 1L << journal.index());
+        }
+    }
 
     /**
      * A starting replica rewrites the content of its segments, also what was never synced, in compressed form. That

@@ -44,7 +44,7 @@ final class SafetyMonitor implements FrameObserver {
     private final SimulatedWorld world;
     private final Int2ObjectHashMap<PairRecord> pairs = new Int2ObjectHashMap<>();
     private final EntryCodec entryCodec = new EntryCodec();
- private final JournalAppendDecoder append = new JournalAppendDecoder();
+    private final JournalAppendDecoder append = new JournalAppendDecoder();
     private final EpochEntryDecoder epochEntry = new EpochEntryDecoder();
     private final OutcomeBatchDecoder batch = new OutcomeBatchDecoder();
     private final ExecutionReportDecoder report = new ExecutionReportDecoder();
@@ -118,9 +118,9 @@ final class SafetyMonitor implements FrameObserver {
         checkOwner(sender, pairId, epoch);
         Long2LongHashMap sealSequences = getPair(pairId).sealSequencesByEpoch;
         long sequence = append.previousSequence();
- int entryCount = entryCodec.decodeFramePayload(buffer, offset, length);
- for (int index = 0; index < entryCount * Records.ENTRY_LENGTH; index += Records.ENTRY_LENGTH) {
- durability.recordAppend(pairId, ++sequence, entryCodec.getEntries(), index);
+        int entryCount = entryCodec.decodeFramePayload(buffer, offset, length);
+        for (int index = 0; index < entryCount * Records.ENTRY_LENGTH; index += Records.ENTRY_LENGTH) {
+            durability.recordAppend(pairId, ++sequence, entryCodec.getEntries(), index);
             if (sequence > sealSequences.get(epoch)) {
                 throw new Violation(
                         "append after the seal: " + describeEpoch(pairId, epoch) + ", sequence=" + sequence);

@@ -38,9 +38,12 @@ class GatewayLossTest {
                 return;
             }
             EntryCodec codec = new EntryCodec();
- int entryCount = codec.decodeFramePayload(buffer, offset, length);
- for (int index = 0; index < entryCount; index++) {
- if (new EntryDecoder().wrap(codec.getEntries(), index * Records.ENTRY_LENGTH).entryType() == EntryType.GATEWAY_LOST) {
+            int entryCount = codec.decodeFramePayload(buffer, offset, length);
+            for (int index = 0; index < entryCount; index++) {
+                if (new EntryDecoder()
+                                .wrap(codec.getEntries(), index * Records.ENTRY_LENGTH)
+                                .entryType()
+                        == EntryType.GATEWAY_LOST) {
                     lossAppendNanos.add(run.world.getMonotonicNanos());
                 }
             }
