@@ -51,9 +51,8 @@ final class AccountLevels {
         long key = OrderBook.getOrderKey(order);
         long root = loadTree(account, OrderRecord.getSide(order));
         long level = tree.findOrAddLevel(key);
-        QuantitySum.addToStored(nodes.prepareWrite(level) + PriceTree.LEVEL_SUM, quantity, orderCount);
-        if (!PriceTree.isInStaleLeaf(level)) {
-            tree.markLeafStale(key);
+        if (QuantitySum.addToStored(nodes.prepareWrite(level) + PriceTree.LEVEL_SUM, quantity, orderCount)) {
+            tree.markLevelStale(key);
         }
         int levelOrderCount = QuantitySum.getOrderCount(level + PriceTree.LEVEL_SUM);
         if (levelOrderCount == 0) {

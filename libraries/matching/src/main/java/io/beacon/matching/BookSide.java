@@ -24,6 +24,7 @@ final class BookSide {
 
     private static final int MIN_CACHED_LEVEL_COUNT = 16;
     private static final int MAX_CACHED_LEVEL_COUNT = 16_384;
+    private static final long ADDRESS_MASK = (1L << 56) - 1;
 
     private final PriceTree tree;
     private long bestKey = NO_KEY;
@@ -33,8 +34,8 @@ final class BookSide {
     /** Spaces the cleanups, so that a tree with a smaller share of empty levels has fewer of them. */
     private int cleanupCredit;
 
-    /** Pairs of key and address. It is derived data, and each address is verified before it is used. */
-    private long[] cache = createCache(MIN_CACHED_LEVEL_COUNT);
+    /** Addresses, each below a tag of its key. It is derived data, and each address is verified before it is used. */
+    private long[] cache = new long[MIN_CACHED_LEVEL_COUNT];
 
     BookSide(PriceTree tree) {
         this.tree = tree;
@@ -65,23 +66,20 @@ final class BookSide {
 
     /** Returns the address of the level with key, valid until a level is added or removed. A new one needs an order. */
     long findOrAddLevel(long key) {
-        long[] entries = cache;
-        int index = getCacheIndex(entries, key);
-        long level = entries[index + 1];
-        return entries[index] == key && PriceTree.isLevel(level, key) ? level : searchTree(key);
+        long level = cache[getCacheIndex(key)] & ADDRESS_MASK;
+        return level != NO_LEVEL && PriceTree.isLevel(level, key) ? level : searchTree(key);
     }
 
     /** Returns a readable address at which the level with key once was, or NO_LEVEL. */
     long findCachedLevel(long key) {
-        int index = getCacheIndex(cache, key);
-        return cache[index] == key ? cache[index + 1] : NO_LEVEL;
+        long entry = cache[getCacheIndex(key)] ^ getCacheTag(key);
+        return (entry & ~ADDRESS_MASK) == 0 ? entry : NO_LEVEL;
     }
 
-    /** Changes the sum of a writable level, whose key is key. */
-    void addToLevel(long level, long key, long quantity, int orderCount) {
-        QuantitySum.addToStored(level + PriceTree.LEVEL_SUM, quantity, orderCount);
-        if (!PriceTree.isInStaleLeaf(level)) {
-            tree.markLeafStale(key);
+    /** Changes the sum of a writable level. */
+    void addToLevel(long level, long quantity, int orderCount) {
+        if (QuantitySum.addToStored(level + PriceTree.LEVEL_SUM, quantity, orderCount)) {
+            tree.markLevelStale(getLong(level));
         }
     }
 
@@ -120,27 +118,22 @@ final class BookSide {
         tree.readFields(fields);
     }
 
-    private static long[] createCache(int levelCount) {
-        long[] entries = new long[2 * levelCount];
-        // The only entry that a key could match before it is written.
-        entries[0] = NO_KEY;
-        return entries;
+    private static long getCacheTag(long key) {
+        return Hashes.mixBits(key) & ~ADDRESS_MASK;
     }
 
-    private static int getCacheIndex(long[] entries, long key) {
-        return ((int) key << 1) & (entries.length - 2);
+    private int getCacheIndex(long key) {
+        return (int) key & (cache.length - 1);
     }
 
     private long searchTree(long key) {
         int levelCount = tree.getLevelCount();
-        if (cache.length < 2 * Math.min(levelCount, MAX_CACHED_LEVEL_COUNT)) {
-            cache = createCache(cache.length);
+        if (cache.length < Math.min(levelCount, MAX_CACHED_LEVEL_COUNT)) {
+            cache = new long[2 * cache.length];
         }
         long level = tree.findOrAddLevel(key);
         emptyLevelCount += tree.getLevelCount() - levelCount;
-        int index = getCacheIndex(cache, key);
-        cache[index] = key;
-        cache[index + 1] = level;
+        cache[getCacheIndex(key)] = level | getCacheTag(key);
         return level;
     }
 

@@ -85,8 +85,12 @@ final class EntryProcessor {
         }
         outcomes.beginEntry(entry);
         long locator = book.locateKey(EntryRecord.getAccountId(entry), EntryRecord.getClientOrderId(entry));
-        int sessionIndex = sessionProcessor.findOrAddSession(entry);
-        long session = sessions.getAddress(sessionIndex);
+        int sessionIndex = sessions.findCachedSession(EntryRecord.getSessionId(entry));
+        long session = sessionIndex == NO_RECORD ? 0 : sessions.getAddress(sessionIndex);
+        if (sessionIndex == NO_RECORD || SessionTable.getSessionId(session) != EntryRecord.getSessionId(entry)) {
+            sessionIndex = sessions.searchIndex(EntryRecord.getSessionId(entry), EntryRecord.getAccountId(entry));
+            session = sessions.getAddress(sessionIndex);
+        }
         if (!sessionProcessor.admitEntry(entry, session)) {
             return false;
         }

@@ -50,6 +50,10 @@ final class HashIndex extends PageTable {
 
     private long intKeySeed;
     private long longKeySeed;
+    /** A record that findRecord found in its home bucket, or NO_RECORD, and the address of its tag. */
+    private int foundIndex;
+
+    private long foundTag;
     private int directoryDepth;
     private int[] directory = new int[1];
     private int[] keyCounts = new int[1];
@@ -98,6 +102,8 @@ final class HashIndex extends PageTable {
             int index = getRecordIndex(bucket, getFirstSlot(slots));
             long record = records.getAddress(index);
             if (getLongKey(record) == longKey && getInt(record + intKeyOffset) == likelyField) {
+                foundIndex = index;
+                foundTag = bucket + getFirstSlot(slots);
                 return index;
             }
         } else if (getInt(bucket + BUCKET_OVERFLOW_COUNT) == 0) {
@@ -136,11 +142,10 @@ final class HashIndex extends PageTable {
 
     void removeRecord(long locator, int index) {
         keyCounts[getPageNumber(locator)]--;
-        long bucket = getHomeBucket(locator);
-        long slots = findSlots(bucket, getTag(locator));
-        if (slots != 0 && getRecordIndex(bucket, getFirstSlot(slots)) == index) {
+        if (index == foundIndex) {
+            foundIndex = NO_RECORD;
             prepareLineWrite(getHomeIndex(locator));
-            putByte(bucket + getFirstSlot(slots), 0);
+            putByte(foundTag, 0);
         } else {
             probeAndRemove(locator, index);
         }
@@ -304,6 +309,7 @@ final class HashIndex extends PageTable {
 
     private void splitPage(int pageNumber) {
         long page = getPageAddress(pageNumber);
+        foundIndex = NO_RECORD;
         int keyCount = collectKeys(page);
         int depth = getInt(page + PAGE_DEPTH) + 1;
         int prefix = getInt(page + PAGE_PREFIX) << 1;

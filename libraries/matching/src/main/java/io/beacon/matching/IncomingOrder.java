@@ -84,6 +84,7 @@ final class IncomingOrder {
     private void checkNextOrder() {
         if (nextCheckedIndex == NO_RECORD
                 || (checkedOrderCount++ == MAX_UNCHECKED_STEP_COUNT
+                        && book.isSummed()
                         && liquidityCheck.isUnfillable(taker, makerSide, limitKey))) {
             cancelTaker(OutcomeReason.UNFILLED);
             return;

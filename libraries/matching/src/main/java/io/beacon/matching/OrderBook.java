@@ -25,6 +25,9 @@ import java.nio.ByteBuffer;
  * (accountId, clientOrderId). Parameters named index are record indexes; order and account are addresses.
  */
 final class OrderBook extends RecordPool {
+    /** A FILL_OR_KILL order visits a smaller book faster than its other commands could maintain the sums. */
+    static final int MIN_SUMMED_ORDER_COUNT = 8_192;
+
     final SessionTable sessions;
     final LevelSegments segments;
     final AccountLevels accountLevels;
@@ -36,6 +39,7 @@ final class OrderBook extends RecordPool {
     private final BookSide[] bookSides;
 
     private long orderCount;
+    private boolean summed;
     private long orderHashSum;
     /** Priority follows orderId except for replaced orders, so the state hash also covers each loss of priority. */
     private long priorityHash;
@@ -55,6 +59,11 @@ final class OrderBook extends RecordPool {
 
     long getOrderCount() {
         return orderCount;
+    }
+
+    /** Returns whether the levels, segments and accounts have sums. */
+    boolean isSummed() {
+        return summed;
     }
 
     long getStateHash() {
@@ -203,7 +212,7 @@ final class OrderBook extends RecordPool {
 
     @Override
     void writeFields(ByteBuffer fields) {
-        fields.putLong(orderCount).putLong(orderHashSum).putLong(priorityHash);
+        fields.putLong(orderCount).putLong(orderHashSum).putLong(priorityHash).putInt(summed ? 1 : 0);
         super.writeFields(fields);
         treeNodes.writeFields(fields);
         segments.writeFields(fields);
@@ -220,6 +229,7 @@ final class OrderBook extends RecordPool {
         orderCount = fields.getLong();
         orderHashSum = fields.getLong();
         priorityHash = fields.getLong();
+        summed = fields.getInt() != 0;
         super.readFields(fields);
         treeNodes.readFields(fields);
         segments.readFields(fields);
@@ -261,39 +271,63 @@ final class OrderBook extends RecordPool {
             treeNodes.prepareWrite(level);
             prepareListWrites(account, lastInLevel, NO_RECORD, lastInAccount, NO_RECORD);
         }
-        long quantity = OrderRecord.getRemainingQuantity(order);
-        // The address of NO_RECORD is a page header, which has zeros here.
-        int segmentIndex = OrderRecord.getSegmentIndex(getAddress(lastInLevel));
-        if (segmentIndex != NO_RECORD
-                || QuantitySum.getOrderCount(level + PriceTree.LEVEL_SUM) >= LevelSegments.MAX_ORDER_COUNT) {
-            segmentIndex = segments.addOrder(segmentIndex, quantity);
-        }
-        putInt(order + OrderRecord.SEGMENT_AND_PARITY, segmentIndex | SessionTable.getListingParity(account));
-        bookSide.addToLevel(level, key, quantity, 1);
+        putInt(order + OrderRecord.SEGMENT_AND_PARITY, SessionTable.getListingParity(account));
         putInt(order + PREVIOUS_IN_LEVEL, lastInLevel);
         putInt(order + NEXT_IN_LEVEL, NO_RECORD);
-        putInt(getLinkAddress(lastInLevel, NEXT_IN_LEVEL, level + LEVEL_FIRST_ORDER), index);
+        replaceLink(lastInLevel, NEXT_IN_LEVEL, level + LEVEL_FIRST_ORDER, NO_RECORD, index);
         putInt(level + LEVEL_LAST_ORDER, index);
         bookSide.onOrderAdded(key, (lastInLevel - 1) >>> 31);
         putInt(order + PREVIOUS_IN_ACCOUNT, lastInAccount);
         putInt(order + NEXT_IN_ACCOUNT, NO_RECORD);
-        putInt(getLinkAddress(lastInAccount, NEXT_IN_ACCOUNT, account + ACCOUNT_FIRST_ORDER), index);
+        replaceLink(lastInAccount, NEXT_IN_ACCOUNT, account + ACCOUNT_FIRST_ORDER, NO_RECORD, index);
         putInt(account + ACCOUNT_LAST_ORDER, index);
         putInt(account + ACCOUNT_ORDER_COUNT, getInt(account + ACCOUNT_ORDER_COUNT) + 1);
+        if (summed) {
+            addToSums(index, order, account, level);
+        } else if (orderCount >= MIN_SUMMED_ORDER_COUNT) {
+            computeSums();
+        }
+    }
+
+    private void computeSums() {
+        summed = true;
+        for (int side = EntryRecord.BUY; side <= EntryRecord.SELL; side++) {
+            int index = hasOrderWithin(side, 0) ? getBestOrder(side) : NO_RECORD;
+            for (; index != NO_RECORD; index = findNextOrder(getAddress(index))) {
+                long order = getWritableAddress(index);
+                long level = getBookSide(side).findOrAddLevel(getOrderKey(order));
+                addToSums(index, order, getAccount(order), treeNodes.prepareWrite(level));
+            }
+        }
+    }
+
+    /** order and level are writable, and no later order of the level is in the sums. */
+    private void addToSums(int index, long order, long account, long level) {
+        int side = getSide(order);
+        long quantity = OrderRecord.getRemainingQuantity(order);
+        // The address of NO_RECORD is a page header, which has zeros here.
+        int segmentIndex = OrderRecord.getSegmentIndex(getAddress(getInt(order + PREVIOUS_IN_LEVEL)));
+        if (segmentIndex != NO_RECORD
+                || QuantitySum.getOrderCount(level + PriceTree.LEVEL_SUM) >= LevelSegments.MAX_ORDER_COUNT) {
+            long field = order + OrderRecord.SEGMENT_AND_PARITY;
+            putInt(field, getInt(field) | segments.addOrder(segmentIndex, quantity));
+        }
+        getBookSide(side).addToLevel(level, quantity, 1);
         if (SessionTable.isIndexed(account, side)) {
             accountLevels.addToLevel(account, index, quantity, 1);
         }
     }
 
     private void reduceQuantity(int index, long account, long quantity) {
-        long order = getAddress(index);
-        BookSide bookSide = getBookSide(getSide(order));
-        long key = getOrderKey(order);
-        bookSide.addToLevel(treeNodes.prepareWrite(bookSide.findOrAddLevel(key)), key, -quantity, 0);
-        subtractFromSegmentAndAccount(index, order, account, quantity, 0);
+        if (summed) {
+            long order = getAddress(index);
+            long level = getBookSide(getSide(order)).findOrAddLevel(getOrderKey(order));
+            subtractFromSums(index, order, account, treeNodes.prepareWrite(level), quantity, 0);
+        }
     }
 
-    private void subtractFromSegmentAndAccount(int index, long order, long account, long quantity, int orderCount) {
+    private void subtractFromSums(int index, long order, long account, long level, long quantity, int orderCount) {
+        getBookSide(getSide(order)).addToLevel(level, -quantity, -orderCount);
         if (OrderRecord.getSegmentIndex(order) != NO_RECORD) {
             segments.addToSegment(OrderRecord.getSegmentIndex(order), -quantity, -orderCount);
         }
@@ -315,18 +349,18 @@ final class OrderBook extends RecordPool {
             treeNodes.prepareWrite(level);
             prepareListWrites(account, previous, next, previousInAccount, nextInAccount);
         }
-        putInt(getLinkAddress(previousInAccount, NEXT_IN_ACCOUNT, account + ACCOUNT_FIRST_ORDER), nextInAccount);
-        putInt(getLinkAddress(nextInAccount, PREVIOUS_IN_ACCOUNT, account + ACCOUNT_LAST_ORDER), previousInAccount);
+        replaceLink(previousInAccount, NEXT_IN_ACCOUNT, account + ACCOUNT_FIRST_ORDER, index, nextInAccount);
+        replaceLink(nextInAccount, PREVIOUS_IN_ACCOUNT, account + ACCOUNT_LAST_ORDER, index, previousInAccount);
         putInt(account + ACCOUNT_ORDER_COUNT, getInt(account + ACCOUNT_ORDER_COUNT) - 1);
         if (!scanQueue.isEmpty()) {
             sessions.extensions.excludeFromScan(
                     SessionTable.getAccountIndex(account), index, previousInAccount, nextInAccount);
         }
-        long quantity = OrderRecord.getRemainingQuantity(order);
-        subtractFromSegmentAndAccount(index, order, account, quantity, 1);
-        bookSide.addToLevel(level, key, -quantity, -1);
-        putInt(getLinkAddress(previous, NEXT_IN_LEVEL, level + LEVEL_FIRST_ORDER), next);
-        putInt(getLinkAddress(next, PREVIOUS_IN_LEVEL, level + LEVEL_LAST_ORDER), previous);
+        if (summed) {
+            subtractFromSums(index, order, account, level, OrderRecord.getRemainingQuantity(order), 1);
+        }
+        replaceLink(previous, NEXT_IN_LEVEL, level + LEVEL_FIRST_ORDER, index, next);
+        replaceLink(next, PREVIOUS_IN_LEVEL, level + LEVEL_LAST_ORDER, index, previous);
         bookSide.onOrderRemoved(level, key, ((previous | next) - 1) >>> 31);
     }
 
@@ -339,10 +373,12 @@ final class OrderBook extends RecordPool {
         prepareLineWrite(fourthIndex);
     }
 
-    /** Returns the address of the neighbor's link, or listEnd if there is no neighbor. It has no branch. */
-    private long getLinkAddress(int neighborIndex, int linkOffset, long listEnd) {
-        long link = getAddress(neighborIndex) + linkOffset;
-        long absentMask = (neighborIndex - 1L) >> 63;
-        return link ^ ((link ^ listEnd) & absentMask);
+    /**
+     * Changes the neighbor's link, or listEnd if there is no neighbor, from oldIndex to newIndex. It has no branch: the
+     * links of NO_RECORD are unused bytes of a page header.
+     */
+    private void replaceLink(int neighborIndex, int linkOffset, long listEnd, int oldIndex, int newIndex) {
+        putInt(getAddress(neighborIndex) + linkOffset, newIndex);
+        putInt(listEnd, getInt(listEnd) ^ ((oldIndex ^ newIndex) & ((neighborIndex - 1) >> 31)));
     }
 }

@@ -12,7 +12,7 @@ import java.util.Arrays;
 /**
  * The price levels of one side, in a B+ tree. Keys are from 0 to MAX_KEY, and a better price has a higher key.
  *
- * <p>A node has 15 slots of 32 bytes in ascending key order, then one slot with the count and a stale flag.
+ * <p>A node has 15 slots of 32 bytes in ascending key order, then one slot with the count.
  * Unused slots have the key Long.MAX_VALUE. A leaf slot is a level: key, first order, last order, {@link QuantitySum}.
  * An inner slot is a lower bound, a child, a stale flag and the sum of the child; the bound of its slot 0 is ignored. No
  * node is empty, except a leaf that is the root.
@@ -34,7 +34,6 @@ final class PriceTree {
     private static final int SLOT_CHILD = 8;
     private static final int MAX_SLOT_COUNT = NODE_LENGTH / SLOT_LENGTH - 1;
     private static final int NODE_SLOT_COUNT = MAX_SLOT_COUNT * SLOT_LENGTH + 8;
-    private static final int NODE_STALE_FLAG = NODE_SLOT_COUNT + Integer.BYTES;
     private static final int SLOT_STALE_FLAG = 12;
     /** SLOT_STALE_FLAG in the word at SLOT_CHILD. */
     private static final long STALE_CHILD = 1L << Integer.SIZE;
@@ -130,7 +129,7 @@ final class PriceTree {
             return slot;
         }
         levelCount++;
-        markPathStale(getNode(slot));
+        markPathStale();
         return insertSlot(0, slotKey < key ? slot + SLOT_LENGTH : slot, key, 0);
     }
 
@@ -138,7 +137,7 @@ final class PriceTree {
     void removeLevel(long key) {
         long slot = findSlot(key);
         levelCount--;
-        markPathStale(getNode(slot));
+        markPathStale();
         removeSlot(slot);
         mergeNodes(getNode(slot));
     }
@@ -148,7 +147,7 @@ final class PriceTree {
         long leaf = getNode(findSlot(key));
         int slotCount = getSlotCount(leaf);
         int keptCount = 0;
-        markPathStale(leaf);
+        markPathStale();
         prepareWriteFrom(leaf);
         for (int slotIndex = 0; slotIndex < slotCount; slotIndex++) {
             long slot = getSlot(leaf, slotIndex);
@@ -164,13 +163,10 @@ final class PriceTree {
         return slotCount - keptCount;
     }
 
-    static boolean isInStaleLeaf(long level) {
-        return getInt(getNode(level) + NODE_STALE_FLAG) != 0;
-    }
-
-    /** Must follow a change of the sum of the level with key, unless that level is in a stale leaf. */
-    void markLeafStale(long key) {
-        markPathStale(getNode(findSlot(key)));
+    /** Must follow the first change of the sum of the level with key after its inclusion in a total. */
+    void markLevelStale(long key) {
+        findSlot(key);
+        markPathStale();
     }
 
     /** Adds the quantities of all levels whose key is at least minKey to sum. */
@@ -220,12 +216,7 @@ final class PriceTree {
         firstFreeLeaf = fields.getInt();
     }
 
-    /** The slots on the path to a stale leaf are stale. */
-    private void markPathStale(long leaf) {
-        if (isInStaleLeaf(leaf)) {
-            return;
-        }
-        prepareWriteFrom(leaf + NODE_STALE_FLAG);
+    private void markPathStale() {
         for (int slotHeight = 1; slotHeight <= height; slotHeight++) {
             putInt(nodes.prepareWrite(path[slotHeight]) + SLOT_STALE_FLAG, 1);
         }
@@ -243,9 +234,8 @@ final class PriceTree {
                 long child = getChild(slot);
                 if (nodeHeight > 1) {
                     recomputeStaleSlots(child, nodeHeight - 1);
-                } else {
-                    putInt(nodes.prepareWrite(child + NODE_STALE_FLAG), 0);
                 }
+                prepareWriteFrom(child);
                 putInt(nodes.prepareWrite(slot) + SLOT_STALE_FLAG, 0);
                 QuantitySum.storeTotal(slot + LEVEL_SUM, child + LEVEL_SUM, getSlotCount(child), SLOT_LENGTH);
             }
@@ -299,10 +289,8 @@ final class PriceTree {
         return getSlot(node, getSlotCount(node) - 1);
     }
 
-    /** Also sets the stale flag of the node, which only matters in a leaf. */
     private void prepareWriteFrom(long slot) {
         nodes.prepareRangeWrite(slot, (int) (getNode(slot) + NODE_LENGTH - slot));
-        putInt(getNode(slot) + NODE_STALE_FLAG, 1);
     }
 
     private int createNode(int nodeHeight) {

@@ -5,8 +5,9 @@ import static io.beacon.matching.NativeMemory.getLong;
 import static io.beacon.matching.NativeMemory.putLong;
 
 /**
- * An exact sum of remaining quantities, which can exceed 64 bits. A stored sum takes 16 bytes: a 96-bit quantity, and
- * then the number of its orders. An instance is an accumulator.
+ * An exact sum of remaining quantities, which can exceed 64 bits. A stored sum takes 16 bytes: a 96-bit quantity, the
+ * number of its orders in 31 bits, and a flag that is set from its inclusion in a total until its next change.
+ * An instance is an accumulator.
  */
 final class QuantitySum {
     private static final int HIGH_BITS = 8;
@@ -15,24 +16,27 @@ final class QuantitySum {
     private long lowBits;
     private long highBits;
 
-    /** Adds quantity and orderCount, which may be negative, to the stored sum at the address sum. */
-    static void addToStored(long sum, long quantity, int orderCount) {
+    /** Adds quantity and orderCount, which may be negative, to the stored sum at the address sum. Returns its previous flag. */
+    static boolean addToStored(long sum, long quantity, int orderCount) {
         long previous = getLong(sum);
         long highWord = ((long) orderCount << Integer.SIZE) + (quantity >> 63) + computeCarry(previous, quantity);
         putLong(sum, previous + quantity);
-        putLong(sum + HIGH_BITS, getLong(sum + HIGH_BITS) + highWord);
+        long previousHighWord = getLong(sum + HIGH_BITS);
+        putLong(sum + HIGH_BITS, (previousHighWord & Long.MAX_VALUE) + highWord);
+        return previousHighWord < 0;
     }
 
-    /** Stores at sum the total of sumCount stored sums, which start at firstSum and are stride bytes apart. */
+    /** Stores at sum the total of sumCount writable sums, which start at firstSum and are stride bytes apart. */
     static void storeTotal(long sum, long firstSum, int sumCount, int stride) {
         long lowWord = 0;
         long highWord = 0;
         for (long added = firstSum; added < firstSum + (long) sumCount * stride; added += stride) {
             highWord += getLong(added + HIGH_BITS) + computeCarry(lowWord, getLong(added));
             lowWord += getLong(added);
+            putLong(added + HIGH_BITS, getLong(added + HIGH_BITS) | Long.MIN_VALUE);
         }
         putLong(sum, lowWord);
-        putLong(sum + HIGH_BITS, highWord);
+        putLong(sum + HIGH_BITS, highWord & Long.MAX_VALUE);
     }
 
     static void clearStored(long sum) {
@@ -41,7 +45,7 @@ final class QuantitySum {
     }
 
     static int getOrderCount(long sum) {
-        return getInt(sum + ORDER_COUNT);
+        return getInt(sum + ORDER_COUNT) & Integer.MAX_VALUE;
     }
 
     void clear() {

@@ -222,7 +222,8 @@ final class SessionTable extends RecordPool {
         accountsById.readFields(fields);
     }
 
-    private int searchIndex(int sessionId, int accountId) {
+    /** Does what findOrAddSession does for a session that is not cached. */
+    int searchIndex(int sessionId, int accountId) {
         if (cache.length < Math.min(2L * getEndIndex(), MAX_CACHE_LENGTH)) {
             cache = new int[2 * cache.length];
         }

@@ -92,7 +92,8 @@ final class EntryGenerator {
             default ->
                 createCommand(random.nextInt(profile.sessionCount()))
                         .entryType(EntryType.NEW_ORDER)
-                        .orderType(OrderType.POST_ONLY);
+                        .orderType(OrderType.POST_ONLY)
+                        .quantity(1 + random.nextInt(20));
         };
     }
 
@@ -123,6 +124,7 @@ final class EntryGenerator {
         boolean isBuy = random.nextBoolean();
         OrderType orderType =
                 random.nextInt(5) > 0 ? OrderType.GOOD_TILL_CANCELLED : OrderType.get((short) random.nextInt(2, 6));
+        int maxQuantity = orderType == OrderType.FILL_OR_KILL && type == EntryType.NEW_ORDER ? 40_000 : 400;
         long distance = random.nextLong(profile.levelCount() + 1) * (random.nextInt(10) == 0 ? -1 : 1);
         long price = profile.levelCount() + 1 + (isBuy ? -distance : distance);
         return Entries.createEntry(type)
@@ -136,7 +138,7 @@ final class EntryGenerator {
                 .requestSequence(++requestSequences[session])
                 .clientOrderId(createClientOrderId())
                 .price(orderType == OrderType.MARKET ? 0 : price)
-                .quantity(1 + random.nextInt(random.nextInt(30) == 0 ? 400 : 20))
+                .quantity(1 + random.nextInt(random.nextInt(30) == 0 ? maxQuantity : 20))
                 .relatedId(random.nextBoolean() ? 0 : createClientOrderId())
                 .timestampNanos(random.nextLong());
     }

@@ -33,10 +33,11 @@ class LiquidityCheckTest {
         try (PairState state = new PairState(1, new PageAllocator())) {
             for (int sequence = 100; sequence <= ENTRY_COUNT; sequence += random.nextInt(1 << random.nextInt(1, 14))) {
                 Journals.applyUntil(state, journal, sequence);
-                if (!state.hasQueuedScans()) {
+                if (state.getBook().isSummed() && !state.hasQueuedScans()) {
                     verifyRandomTaker(state.getBook(), profile, random);
                 }
             }
+            assertThat(state.getBook().isSummed()).isTrue();
         }
     }
 

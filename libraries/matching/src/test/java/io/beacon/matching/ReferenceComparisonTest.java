@@ -55,7 +55,7 @@ class ReferenceComparisonTest {
     void shouldMatchReferenceOnLargeAccounts(@ForAll long seed) throws SnapshotException {
         SplittableRandom random = new SplittableRandom(seed);
         Profile profile = new Profile(6, random.nextInt(1, 4), 20_000, 1L << random.nextInt(12), 8_000);
-        journal = new EntryGenerator(random, profile).createEntriesWithRefills(40_000, 8_000, 2_000);
+        journal = new EntryGenerator(random, profile).createEntriesWithRefills(51_000, 15_000, 2_000);
         compareJournal(random);
     }
 

@@ -25,7 +25,7 @@ public class AlternatingBenchmark extends SingleShotBenchmark {
     private static final int INTERVALS_PER_ITERATION = MatchingBenchmark.COMMAND_COUNT / INTERVAL_COMMAND_COUNT;
     private static final int MEASURED_INTERVAL_COUNT = MatchingBenchmark.ITERATION_COUNT * INTERVALS_PER_ITERATION;
 
-    @Param({"SMALL", "SMALL_MANY_ACCOUNTS", "LOGNORMAL", "DEEP", "SPARSE", "SINGLE_PRICE"})
+    @Param({"SMALL", "SMALL_MANY_ACCOUNTS", "LOGNORMAL", "DEEP", "DEEP_LOGNORMAL", "SPARSE", "SINGLE_PRICE"})
     public BookShape book;
 
     /** The measured intervals overwrite those of the warm-up. */

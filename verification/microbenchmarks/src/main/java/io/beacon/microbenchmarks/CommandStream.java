@@ -18,6 +18,7 @@ import io.beacon.protocol.codec.Side;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -50,7 +51,7 @@ public final class CommandStream {
         restingIndexById = new int[entryCount + 1];
         pricesById = new long[entryCount + 1];
         tradeChecksums = new long[entryCount + 1];
-        encodeConfiguration();
+        encodeConfiguration(entries);
         RecordQueue outcomes = createOutcomeQueue();
         try (PairState state = new PairState(PAIR_ID, new PageAllocator())) {
             for (int sequence = 1; sequence <= entryCount; sequence++) {
@@ -93,7 +94,7 @@ public final class CommandStream {
         }
     }
 
-    private void encodeConfiguration() {
+    static void encodeConfiguration(MutableDirectBuffer entries) {
         new ConfigurationEntryEncoder()
                 .wrap(entries, 0)
                 .entryType(EntryType.PAIR_CONFIGURATION)
