@@ -26,6 +26,9 @@ final class BookSide {
     private static final int MAX_CACHED_LEVEL_COUNT = 16_384;
     private static final long ADDRESS_MASK = (1L << 56) - 1;
 
+    /** Recomputing all sums of this many levels takes about 2 ms. */
+    private static final int MAX_LAZY_LEVEL_COUNT = 65_536;
+
     private final PriceTree tree;
     private long bestKey = NO_KEY;
     private int emptyLevelCount;
@@ -80,6 +83,13 @@ final class BookSide {
     void addToLevel(long level, long quantity, int orderCount) {
         if (QuantitySum.addToStored(level + PriceTree.LEVEL_SUM, quantity, orderCount)) {
             tree.markLevelStale(getLong(level));
+        }
+    }
+
+    /** Shortens the next query of a large tree. */
+    void recomputeSumsAhead(int maxLeafCount) {
+        if (tree.getLevelCount() > MAX_LAZY_LEVEL_COUNT) {
+            tree.recomputeSums(maxLeafCount);
         }
     }
 

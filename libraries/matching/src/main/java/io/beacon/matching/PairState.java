@@ -79,6 +79,11 @@ public final class PairState implements AutoCloseable {
             remainingBudget = processor.applyEntries(firstEntry, groupSize, remainingBudget);
             completedCount += (int) (getAppliedSequence() - previousSequence);
         }
+        // A matcher that gets such small batches has idle time.
+        if (entryCount < EntryPrefetcher.GROUP_SIZE / 2 && !hasOpenSnapshot()) {
+            book.getBookSide(EntryRecord.BUY).recomputeSumsAhead(EntryPrefetcher.GROUP_SIZE);
+            book.getBookSide(EntryRecord.SELL).recomputeSumsAhead(EntryPrefetcher.GROUP_SIZE);
+        }
         return completedCount;
     }
 

@@ -169,14 +169,19 @@ final class PriceTree {
         markPathStale();
     }
 
+    /** Recomputes the sums of about maxLeafCount stale leaves, and those above them. */
+    void recomputeSums(int maxLeafCount) {
+        if (height > 0) {
+            recomputeStaleSlots(nodes.getAddress(root), height, maxLeafCount);
+        }
+    }
+
     /** Adds the quantities of all levels whose key is at least minKey to sum. */
     void sumLevelsFrom(long minKey, QuantitySum sum) {
         if (root == NO_RECORD || minKey > MAX_KEY) {
             return;
         }
-        if (height > 0) {
-            recomputeStaleSlots(nodes.getAddress(root), height);
-        }
+        recomputeSums(Integer.MAX_VALUE);
         long firstLevel = findSlot(minKey);
         for (long level = firstLevel; level <= getLastSlot(getNode(firstLevel)); level += SLOT_LENGTH) {
             if (getLong(level) >= minKey) {
@@ -222,24 +227,30 @@ final class PriceTree {
         }
     }
 
-    private void recomputeStaleSlots(long node, int nodeHeight) {
+    /** Returns the unused part of maxLeafCount. If that is negative, the node may still have stale slots. */
+    private int recomputeStaleSlots(long node, int nodeHeight, int maxLeafCount) {
         int staleCount = 0;
         for (long slot = getLastSlot(node); slot >= node; slot -= SLOT_LENGTH) {
             staleChildren[staleCount] = getChild(slot);
             staleCount += getInt(slot + SLOT_STALE_FLAG);
         }
         childLoader.loadNodes(staleChildren, staleCount);
+        int remainingCount = maxLeafCount - (nodeHeight == 1 ? staleCount : 0);
         for (long slot = getLastSlot(node); slot >= node; slot -= SLOT_LENGTH) {
             if (getInt(slot + SLOT_STALE_FLAG) != 0) {
                 long child = getChild(slot);
                 if (nodeHeight > 1) {
-                    recomputeStaleSlots(child, nodeHeight - 1);
+                    remainingCount = recomputeStaleSlots(child, nodeHeight - 1, remainingCount);
+                    if (remainingCount < 0) {
+                        return remainingCount;
+                    }
                 }
                 prepareWriteFrom(child);
                 putInt(nodes.prepareWrite(slot) + SLOT_STALE_FLAG, 0);
                 QuantitySum.storeTotal(slot + LEVEL_SUM, child + LEVEL_SUM, getSlotCount(child), SLOT_LENGTH);
             }
         }
+        return remainingCount;
     }
 
     /** Returns the last slot of key's leaf whose key is not above key, or its slot 0. Sets path. */

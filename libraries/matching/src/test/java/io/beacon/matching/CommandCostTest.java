@@ -44,6 +44,18 @@ class CommandCostTest {
     }
 
     @Test
+    void shouldKeepSumsExactWhenTheyAreRecomputedInParts() {
+        createLargeAccount();
+        QuantitySum actual = new QuantitySum();
+        QuantitySum expected = new QuantitySum();
+
+        state.getBook().getBookSide(EntryRecord.SELL).getTree().sumLevelsFrom(0, actual);
+
+        expected.addQuantity(ORDER_COUNT);
+        assertThat(actual).usingRecursiveComparison().isEqualTo(expected);
+    }
+
+    @Test
     void shouldFillOrderWhenTheSumOfTheBookExceeds64Bits() {
         applyEntry(Entries.createUnlimitedConfiguration());
         for (int index = 0; index < 24; index++) {

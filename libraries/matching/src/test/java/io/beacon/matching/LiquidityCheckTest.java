@@ -33,6 +33,7 @@ class LiquidityCheckTest {
         try (PairState state = new PairState(1, new PageAllocator())) {
             for (int sequence = 100; sequence <= ENTRY_COUNT; sequence += random.nextInt(1 << random.nextInt(1, 14))) {
                 Journals.applyUntil(state, journal, sequence);
+                state.getBook().getBookSide(EntryRecord.BUY).getTree().recomputeSums(random.nextInt(100));
                 if (state.getBook().isSummed() && !state.hasQueuedScans()) {
                     verifyRandomTaker(state.getBook(), profile, random);
                 }
