@@ -186,6 +186,7 @@ public final class SurgeDetector {
     private double subtractDeferredWork(Sample sample) {
         double usualRate = hot ? peakDemand.getValue() : baseline.isMeasured() ? baseline.getRate() : 0;
         double excessCount = sample.offeredWorkCount() - usualRate * sample.intervalNanos() / 1e9;
+        deferredWorkCount = Math.min(deferredWorkCount, usualRate * DEFERRAL_DECAY_NANOS / 1e9);
         double lateCount = Math.max(0, Math.min(excessCount, deferredWorkCount));
         deferredWorkCount =
                 Math.max(0, deferredWorkCount - excessCount) / (1 + sample.intervalNanos() / DEFERRAL_DECAY_NANOS);
@@ -219,6 +220,7 @@ public final class SurgeDetector {
         subsidedNanos = Math.max(0, subsidedNanos + subsidedStepNanos);
         if (subsidedNanos >= SURGE_END_NANOS) {
             hot = false;
+            deferredWorkCount = 0;
             aboveThresholdNanos = 0;
         }
     }

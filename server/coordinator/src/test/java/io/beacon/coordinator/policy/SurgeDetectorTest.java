@@ -57,6 +57,8 @@ class SurgeDetectorTest {
         addSamples(usualPerSecond, 500);
 
         assertThat(detector.getBaselineRate()).isEqualTo(usualPerSecond);
+        addSamples(200_000, 200);
+        assertThat(detector.getState()).isEqualTo(State.SURGING);
     }
 
     @Test
