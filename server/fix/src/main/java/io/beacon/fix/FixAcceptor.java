@@ -51,13 +51,16 @@ final class FixAcceptor {
         environment.listen(address, ConnectionKind.CLIENT_STREAM, () -> new FixConnection(this));
     }
 
-    /** Returns false if the thread has its maximum of connections. */
+    /** At the maximum of connections, closes the oldest one without a Logon, or returns false if there is none. */
     boolean addConnection(FixConnection connection) {
         if (poller == null) {
             poller = environment.addPoller(this::pollConnections);
             environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), this::onTick);
         }
-        return connections.size() < settings.maxConnectionCount() && connections.add(connection);
+        if (connections.size() >= settings.maxConnectionCount()) {
+ connections.stream().filter(FixConnection::isAwaitingLogon).findFirst().ifPresent(oldest -> { connections.remove(oldest); oldest.closeConnection(); });
+ }
+ return connections.size() < settings.maxConnectionCount() && connections.add(connection);
     }
 
     void removeConnection(FixConnection connection) {

@@ -104,7 +104,9 @@ final class FixConnection implements ConnectionHandler {
         }
     }
 
-    void schedulePoll() {
+    boolean isAwaitingLogon() { return connectedSessionId == 0; }
+
+ void schedulePoll() {
         if (!pollScheduled) {
             pollScheduled = true;
             acceptor.schedulePoll(this);
