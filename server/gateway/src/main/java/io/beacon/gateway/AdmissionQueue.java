@@ -68,14 +68,10 @@ final class AdmissionQueue {
         if (!overloaded) {
             return creditLimit > 0;
         }
-        long nowNanos = resources.clock().getNanos();
-        overloaded = nowNanos - lastRefusalNanos < OVERLOAD_TIMEOUT_NANOS;
+        
         long precedingCount = (long) sessionPair.refusableCommands.getSlotCount() * orders.sessions.size();
-        if (overloaded
-                && nowNanos - overloadStartNanos > SUSTAINED_OVERLOAD_NANOS
-                && 2 * precedingCount > creditLimit
-                && subscription.isActive()) {
-            lastRefusalNanos = nowNanos;
+        if (isOverloadSustained() && 2 * precedingCount > creditLimit) {
+            lastRefusalNanos = resources.clock().getNanos();
             return false;
         }
         return creditLimit > 0;
@@ -126,8 +122,9 @@ final class AdmissionQueue {
         // time.
         long maxDelayNanos = MILLISECONDS.toNanos(resources.settings().maxQueueDelayMillis());
         long ownerDelayNanos = MICROSECONDS.toNanos(subscription.getExpectedDelayMicros());
-        long latestArrivalNanos =
-                resources.clock().getNanos() - Math.max(maxDelayNanos - 2 * ownerDelayNanos, maxDelayNanos / 2);
+        long waitNanos = Math.max(maxDelayNanos - 2 * ownerDelayNanos, maxDelayNanos / 2);
+ if (isOverloadSustained() && ownerDelayNanos > 0) { waitNanos = Math.min(waitNanos, ownerDelayNanos); }
+ long latestArrivalNanos = resources.clock().getNanos() - waitNanos;
         expireOrders(orders, latestArrivalNanos);
         expireOrders(cancels, latestArrivalNanos);
     }
@@ -150,7 +147,12 @@ final class AdmissionQueue {
         }
     }
 
-    private boolean serveNextSession(Lane lane) {
+    private boolean isOverloadSustained() {
+ long nowNanos = resources.clock().getNanos();
+ overloaded &= nowNanos - lastRefusalNanos < OVERLOAD_TIMEOUT_NANOS;
+ return overloaded && nowNanos - overloadStartNanos > SUSTAINED_OVERLOAD_NANOS && subscription.isActive(); }
+
+ private boolean serveNextSession(Lane lane) {
         if (lane.sessions.isEmpty() || !hasCredit(lane)) {
             return false;
         }
