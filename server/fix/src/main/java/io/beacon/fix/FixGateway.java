@@ -10,7 +10,7 @@ import io.beacon.cluster.PairIndex;
 import io.beacon.fixprotocol.CustomTags;
 import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.fixprotocol.QuickFixSessions;
-import io.beacon.gateway.GatewayNode;
+import io.beacon.gateway.GatewayShard;
 import io.beacon.gateway.GatewaySettings;
 import io.beacon.journal.JournalClient;
 import io.beacon.journal.JournalClientSettings;
@@ -31,7 +31,7 @@ public final class FixGateway {
      * What the FIX threads of one process share.
      *
      * @param catalogSource returns the newest catalog that the process has; any thread may call it
-     * @param accessSource likewise returns {@link GatewayNode#findConfirmedAccessLists} of a running shard
+     * @param accessSource likewise returns {@link GatewayShard#findConfirmedAccessLists} of a running shard
      */
     public record Context(
             Member self,
@@ -62,7 +62,7 @@ public final class FixGateway {
         }
     }
 
-    private record Backend(GatewayNode node, JournalClient journal, PairIndex pairs) {}
+    private record Backend(GatewayShard node, JournalClient journal, PairIndex pairs) {}
 
     /** Session logs never move, so their group must not depend on the number of groups. */
     private static final int JOURNAL_GROUP = 0;
@@ -98,7 +98,7 @@ public final class FixGateway {
     private Backend getOrStartBackend() {
         if (backend == null) {
             Catalog catalog = context.catalogSource().get();
-            GatewayNode node = new GatewayNode(
+            GatewayShard node = new GatewayShard(
                     environment,
                     catalog,
                     context.self(),

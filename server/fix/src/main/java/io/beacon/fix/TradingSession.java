@@ -7,7 +7,7 @@ import io.beacon.cluster.PairIndex;
 import io.beacon.fixprotocol.CustomTags;
 import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.gateway.CommandFields;
-import io.beacon.gateway.GatewayNode;
+import io.beacon.gateway.GatewayShard;
 import io.beacon.gateway.PairCursor;
 import io.beacon.gateway.Session;
 import io.beacon.gateway.SessionTransport;
@@ -31,7 +31,7 @@ final class TradingSession implements FixApplication, SessionTransport {
     private record NumberedCommand(long requestSequence, Request request) {}
 
     private final FixSession session;
-    private final GatewayNode node;
+    private final GatewayShard node;
     private final String apiKey;
     private final boolean cancelOnDisconnect;
     private final TradingState state;
@@ -52,7 +52,7 @@ final class TradingSession implements FixApplication, SessionTransport {
             FixSession session,
             int accountId,
             InboundMessage logon,
-            GatewayNode node,
+            GatewayShard node,
             PairIndex pairs,
             FixSettings settings) {
         this.session = session;

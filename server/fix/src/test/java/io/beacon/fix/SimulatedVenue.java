@@ -14,7 +14,7 @@ import io.beacon.coordinator.CoordinatorNode;
 import io.beacon.coordinator.CoordinatorSettings;
 import io.beacon.feed.FeedNode;
 import io.beacon.feed.FeedSettings;
-import io.beacon.gateway.GatewayNode;
+import io.beacon.gateway.GatewayShard;
 import io.beacon.gateway.GatewaySettings;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
@@ -177,8 +177,8 @@ final class SimulatedVenue implements AutoCloseable {
             default -> {
                 long incarnation = world.getRandom().nextLong(1, Long.MAX_VALUE);
                 GatewaySettings gatewaySettings = GatewaySettings.createDefault();
-                GatewayNode shard =
-                        new GatewayNode(environment, catalog, member, apiKeys, gatewaySettings, 0, incarnation);
+                GatewayShard shard =
+                        new GatewayShard(environment, catalog, member, apiKeys, gatewaySettings, 0, incarnation);
                 shard.start();
                 new FixGateway(
                                 environment,

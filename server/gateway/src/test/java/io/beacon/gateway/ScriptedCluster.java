@@ -41,7 +41,7 @@ final class ScriptedCluster {
     final ApiKeys apiKeys = new ApiKeys("test cluster secret".getBytes(UTF_8));
     final List<ScriptedPartition> partitions = new ArrayList<>();
     final List<ScriptedFeed> feeds = new ArrayList<>();
-    final GatewayNode[] gateways = new GatewayNode[GATEWAY_COUNT];
+    final GatewayShard[] gateways = new GatewayShard[GATEWAY_COUNT];
     final SimulatedProcess[] gatewayProcesses = new SimulatedProcess[GATEWAY_COUNT];
     final SimulatedProcess clientProcess;
     final List<Integer> revokedSessionIds = new ArrayList<>();
@@ -115,7 +115,7 @@ final class ScriptedCluster {
         Catalog catalog = createCatalog();
         Member member = catalog.getMembers(Role.GATEWAY).get(index);
         gatewayProcesses[index] = world.startProcess(member.host(), environment -> {
-            gateways[index] = new GatewayNode(environment, catalog, member, apiKeys, settings);
+            gateways[index] = new GatewayShard(environment, catalog, member, apiKeys, settings);
             gateways[index].start();
         });
     }

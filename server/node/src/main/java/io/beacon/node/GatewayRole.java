@@ -5,7 +5,7 @@ import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Role;
 import io.beacon.fix.FixGateway;
 import io.beacon.fix.FixSettings;
-import io.beacon.gateway.GatewayNode;
+import io.beacon.gateway.GatewayShard;
 import io.beacon.gateway.GatewaySettings;
 import io.beacon.websocket.WebSocketAdapter;
 import io.beacon.websocket.WebSocketSettings;
@@ -19,7 +19,7 @@ final class GatewayRole implements NodeRole {
     private final GatewaySettings settings;
     private final FixSettings fixSettings;
     private final WebSocketSettings webSocketSettings;
-    private final AtomicReference<@Nullable GatewayNode> anyShard = new AtomicReference<>();
+    private final AtomicReference<@Nullable GatewayShard> anyShard = new AtomicReference<>();
 
     GatewayRole(ClusterFile file) {
         this.file = file;
@@ -45,7 +45,7 @@ final class GatewayRole implements NodeRole {
     private void startShard(NodeContext context, int shardIndex, long incarnation) {
         context.startEnvironment("gateway-shard-" + shardIndex, environment -> {
             environment.shortenBulkReads();
-            GatewayNode node = new GatewayNode(
+            GatewayShard node = new GatewayShard(
                     environment,
                     context.getCatalog(),
                     context.getMember(),
@@ -81,7 +81,7 @@ final class GatewayRole implements NodeRole {
     }
 
     private @Nullable AccessLists findAccessLists() {
-        GatewayNode shard = anyShard.get();
+        GatewayShard shard = anyShard.get();
         return shard == null ? null : shard.findConfirmedAccessLists();
     }
 }

@@ -1,7 +1,7 @@
 package io.beacon.websocket;
 
 import io.beacon.cluster.PairIndex;
-import io.beacon.gateway.GatewayNode;
+import io.beacon.gateway.GatewayShard;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
@@ -14,7 +14,7 @@ import io.beacon.websocketprotocol.JsonOutput;
  */
 public final class WebSocketAdapter {
     final Environment environment;
-    final GatewayNode shard;
+    final GatewayShard shard;
     final WebSocketSettings settings;
     final JsonInput input = new JsonInput();
     final JsonOutput output = new JsonOutput();
@@ -22,7 +22,7 @@ public final class WebSocketAdapter {
     final RequestDecoder decoder;
     final ReportEncoder encoder;
 
-    public WebSocketAdapter(Environment environment, GatewayNode shard, WebSocketSettings settings) {
+    public WebSocketAdapter(Environment environment, GatewayShard shard, WebSocketSettings settings) {
         this.environment = environment;
         this.shard = shard;
         this.settings = settings;

@@ -16,7 +16,7 @@ import io.beacon.coordinator.CoordinatorNode;
 import io.beacon.coordinator.CoordinatorSettings;
 import io.beacon.feed.FeedNode;
 import io.beacon.feed.FeedSettings;
-import io.beacon.gateway.GatewayNode;
+import io.beacon.gateway.GatewayShard;
 import io.beacon.gateway.GatewaySettings;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
@@ -44,7 +44,7 @@ final class SimulatedVenue {
     final Catalog catalog;
     final ApiKeys apiKeys = new ApiKeys("test cluster secret".getBytes(UTF_8));
     final SimulatedProcess clientProcess;
-    final GatewayNode[] gateways = new GatewayNode[2];
+    final GatewayShard[] gateways = new GatewayShard[2];
     final MarketDataServer[] marketDataServers = new MarketDataServer[3];
 
     private final Map<Member, SimulatedProcess> processes = new HashMap<>();
@@ -170,8 +170,8 @@ final class SimulatedVenue {
                 coordinator.start();
             }
             default -> {
-                GatewayNode shard =
-                        new GatewayNode(environment, catalog, member, apiKeys, GatewaySettings.createDefault());
+                GatewayShard shard =
+                        new GatewayShard(environment, catalog, member, apiKeys, GatewaySettings.createDefault());
                 gateways[member.index()] = shard;
                 shard.start();
                 WebSocketSettings settings = applyOverrides(WebSocketSettings.createDefault(), webSocketOverrides);

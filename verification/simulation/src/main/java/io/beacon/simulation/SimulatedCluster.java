@@ -10,7 +10,7 @@ import io.beacon.coordinator.CoordinatorNode;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.feed.FeedNode;
-import io.beacon.gateway.GatewayNode;
+import io.beacon.gateway.GatewayShard;
 import io.beacon.journal.JournalNode;
 import io.beacon.partition.MigrationObserver;
 import io.beacon.partition.PartitionNode;
@@ -46,7 +46,7 @@ final class SimulatedCluster {
     private final Map<Member, SimulatedProcess> processes = new LinkedHashMap<>();
     private final Map<Member, JournalNode> journals = new LinkedHashMap<>();
     private final Map<Member, PartitionNode> partitions = new LinkedHashMap<>();
-    private final Map<Member, List<GatewayNode>> gatewayShards = new LinkedHashMap<>();
+    private final Map<Member, List<GatewayShard>> gatewayShards = new LinkedHashMap<>();
     private final Map<Member, CoordinatorNode> coordinators = new LinkedHashMap<>();
     private final List<MigrationObserver> migrationObservers = new ArrayList<>();
     private final DurabilityOracle durability;
@@ -163,8 +163,8 @@ final class SimulatedCluster {
                         + ", transientBytes=" + node.getTransientBytes();
             }
         }
-        for (Map.Entry<Member, List<GatewayNode>> entry : gatewayShards.entrySet()) {
-            for (GatewayNode shard : entry.getValue()) {
+        for (Map.Entry<Member, List<GatewayShard>> entry : gatewayShards.entrySet()) {
+            for (GatewayShard shard : entry.getValue()) {
                 if (shard.getBufferedRecordCount() != 0) {
                     return entry.getKey().getName() + " has bufferedRecordCount=" + shard.getBufferedRecordCount();
                 }
@@ -214,11 +214,11 @@ final class SimulatedCluster {
 
     private void startGatewayShards(SimulatedProcess process, Member member) {
         long incarnation = world.getRandom().nextLong(1, Long.MAX_VALUE);
-        List<GatewayNode> shards = new ArrayList<>();
+        List<GatewayShard> shards = new ArrayList<>();
         gatewayShards.put(member, shards);
         for (int count = 0; count < plan.gateway().shardCount(); count++) {
             process.startEnvironment(environment -> {
-                GatewayNode shard = new GatewayNode(
+                GatewayShard shard = new GatewayShard(
                         environment, catalog, member, apiKeys, plan.gateway(), shards.size(), incarnation);
                 shards.add(shard);
                 shard.start();

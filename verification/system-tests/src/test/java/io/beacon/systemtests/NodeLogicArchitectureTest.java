@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 /** The simulator can control node logic only if every class that a node reaches gets the outside from Environment. */
 class NodeLogicArchitectureTest {
     private static final Pattern ROOT_CLASS =
-            Pattern.compile("io\\.beacon\\.\\w+\\.(\\w+Node|CheckpointServer|ClientSession|OutcomeSubscriber)");
+            Pattern.compile("io\\.beacon\\.\\w+\\.(\\w+Node|CheckpointServer|GatewayShard|ClientSession|OutcomeSubscriber)");
     private static final Pattern FORBIDDEN_TARGET = Pattern.compile(String.join(
             "|",
             "java\\.net\\.",
@@ -66,7 +66,7 @@ class NodeLogicArchitectureTest {
         assertThat(roots)
                 .map(JavaClass::getSimpleName)
                 .contains(
-                        "GatewayNode", "PartitionNode", "JournalNode", "FeedNode", "CoordinatorNode", "ClientSession");
+                        "GatewayShard", "PartitionNode", "JournalNode", "FeedNode", "CoordinatorNode", "ClientSession");
         assertThat(findViolations(roots)).isEmpty();
     }
 

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * runs {@link GatewaySettings#shardCount} shards, each on its own environment; they share only the client port. Every
  * method is called on the environment's thread.
  */
-public final class GatewayNode {
-    private static final Logger LOG = LoggerFactory.getLogger(GatewayNode.class);
+public final class GatewayShard {
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayShard.class);
     private static final Metric CONNECTIONS = Metric.createGauge("gateway_sessions", "Open client sessions.");
     private static final Metric BUFFERED_RECORDS =
             Metric.createGauge("gateway_buffered_records", "Unresolved commands and held reports.");
@@ -45,7 +45,7 @@ public final class GatewayNode {
     private Consumer<Catalog> catalogListener = catalog -> {};
 
     /** Creates the only shard of a gateway. */
-    public GatewayNode(
+    public GatewayShard(
             Environment environment, Catalog catalog, Member self, ApiKeys apiKeys, GatewaySettings settings) {
         this(
                 environment,
@@ -58,7 +58,7 @@ public final class GatewayNode {
     }
 
     /** Creates one of several shards. incarnation identifies the process, and is the same for all its shards. */
-    public GatewayNode(
+    public GatewayShard(
             Environment environment,
             Catalog catalog,
             Member self,
@@ -109,7 +109,7 @@ public final class GatewayNode {
 
             @Override
             public @Nullable String getNotReadyReason() {
-                return GatewayNode.this.getNotReadyReason();
+                return GatewayShard.this.getNotReadyReason();
             }
 
             @Override
