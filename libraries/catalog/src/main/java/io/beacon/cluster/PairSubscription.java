@@ -172,7 +172,7 @@ public final class PairSubscription {
                 .orderCount(orderCount)
                 .cancelCount(cancelCount)
                 .offeredCount(offeredCount);
-        links.sendCommandBatch(connection, entries, 0, entryCount * ENTRY_LENGTH);
+        links.sendCommandBatch(connection, entries, entryCount);
         if (nextCommandNumber == 0) {
             connection.flush(); // Resent commands are late already, so they bypass write pacing.
         }

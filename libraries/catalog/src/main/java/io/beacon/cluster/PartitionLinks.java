@@ -1,4 +1,5 @@
 package io.beacon.cluster;
+import io.beacon.protocol.EntryCodec;
 
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
@@ -40,7 +41,8 @@ public final class PartitionLinks {
     private final MessageBuffer message = new MessageBuffer();
     private final SubscribeEncoder subscribeEncoder = new SubscribeEncoder();
     private final CommandBatchEncoder commandBatchEncoder = new CommandBatchEncoder();
-    private final PingEncoder pingEncoder = new PingEncoder();
+    private final EntryCodec entryCodec = new EntryCodec();
+ private final PingEncoder pingEncoder = new PingEncoder();
     private final RouteDecoder routeDecoder = new RouteDecoder();
     private final OutcomeBatchDecoder outcomeBatchDecoder = new OutcomeBatchDecoder();
     private final SubscriptionRejectedDecoder rejectionDecoder = new SubscriptionRejectedDecoder();
@@ -170,8 +172,7 @@ public final class PartitionLinks {
         return message.beginMessage(commandBatchEncoder);
     }
 
-    void sendCommandBatch(Connection connection, DirectBuffer entries, int offset, int length) {
-        connection.send(message.getBuffer(), message.getLength(), entries, offset, length);
+    void sendCommandBatch(Connection connection, DirectBuffer entries, int entryCount) { int length = entryCodec.encodeEntries(entries, 0, entryCount); connection.send(message.getBuffer(), message.getLength(), entryCodec.getPayload(), 0, length);
     }
 
     /** Returns true if the route is newer than the stored one. */

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * in the {@link AdmissionQueue}.
  */
 final class PairChannel implements PairSubscription.Listener {
-    private static final int MAX_BATCH_ENTRY_COUNT = 16_384;
+    /** Keeps the buffers of the codec, of which a partition has one per link, small enough for the processor's cache. */
+ private static final int MAX_BATCH_ENTRY_COUNT = 512;
 
     private final Router router;
     private final ShardResources resources;

@@ -1,4 +1,5 @@
 package io.beacon.gateway;
+import io.beacon.protocol.EntryCodec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -183,10 +184,9 @@ final class ScriptedPartition {
                         && subscription.subscriptionId == batch.subscriptionId()
                         && batch.epoch() == subscription.pair.epoch) {
                     assertThat(batch.firstCommandNumber()).isEqualTo(subscription.nextCommandNumber);
-                    int entryOffset = Messages.getPayloadOffset(buffer, offset);
-                    for (; entryOffset < offset + length; entryOffset += Records.ENTRY_LENGTH) {
+                    EntryCodec codec = new EntryCodec(); int entryCount = codec.decodeFramePayload(buffer, offset, length); for (int index = 0; index < entryCount; index++) {
                         byte[] entry = new byte[Records.ENTRY_LENGTH];
-                        buffer.getBytes(entryOffset, entry);
+                        codec.getEntries().getBytes(index * Records.ENTRY_LENGTH, entry);
                         subscription.pair.uncommittedEntries.add(entry);
                         subscription.nextCommandNumber++;
                     }

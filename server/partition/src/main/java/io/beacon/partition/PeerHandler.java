@@ -1,4 +1,6 @@
 package io.beacon.partition;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.EntryCodec;
 
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.lifecycle.OwnedPair;
@@ -33,7 +35,8 @@ final class PeerHandler implements ConnectionHandler {
     private final RouteAnnouncer routes;
     private final CommandBatchDecoder batchDecoder = new CommandBatchDecoder();
     private final SubscribeDecoder subscribeDecoder = new SubscribeDecoder();
-    private final PingEncoder ping = new PingEncoder();
+    private final EntryCodec entryCodec = new EntryCodec();
+ private final PingEncoder ping = new PingEncoder();
     private @Nullable TargetMigration migration;
 
     PeerHandler(PartitionContext context, PairTable pairs, PageAccounting pages, RouteAnnouncer routes) {
@@ -85,8 +88,7 @@ final class PeerHandler implements ConnectionHandler {
         Messages.wrapMessage(batchDecoder, buffer, offset);
         OwnedPair owner = pairs.findOwnedPair(batchDecoder.pairId());
         if (owner != null) {
-            int payloadOffset = Messages.getPayloadOffset(buffer, offset);
-            owner.onCommandBatch(connection, batchDecoder, buffer, payloadOffset, offset + length - payloadOffset);
+            int entryCount = entryCodec.decodeFramePayload(buffer, offset, length); owner.onCommandBatch(connection, batchDecoder, entryCodec.getEntries(), 0, entryCount * Records.ENTRY_LENGTH);
         }
     }
 
