@@ -1,6 +1,5 @@
 package io.beacon.cluster;
 
-import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static io.beacon.protocol.Records.NEWEST_CURSOR;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 

@@ -1,6 +1,6 @@
 package io.beacon.cluster;
-import io.beacon.protocol.EntryCodec;
 
+import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
@@ -42,7 +42,7 @@ public final class PartitionLinks {
     private final SubscribeEncoder subscribeEncoder = new SubscribeEncoder();
     private final CommandBatchEncoder commandBatchEncoder = new CommandBatchEncoder();
     private final EntryCodec entryCodec = new EntryCodec();
- private final PingEncoder pingEncoder = new PingEncoder();
+    private final PingEncoder pingEncoder = new PingEncoder();
     private final RouteDecoder routeDecoder = new RouteDecoder();
     private final OutcomeBatchDecoder outcomeBatchDecoder = new OutcomeBatchDecoder();
     private final SubscriptionRejectedDecoder rejectionDecoder = new SubscriptionRejectedDecoder();
@@ -172,7 +172,9 @@ public final class PartitionLinks {
         return message.beginMessage(commandBatchEncoder);
     }
 
-    void sendCommandBatch(Connection connection, DirectBuffer entries, int entryCount) { int length = entryCodec.encodeEntries(entries, 0, entryCount); connection.send(message.getBuffer(), message.getLength(), entryCodec.getPayload(), 0, length);
+    void sendCommandBatch(Connection connection, DirectBuffer entries, int entryCount) {
+        int length = entryCodec.encodeEntries(entries, 0, entryCount);
+        connection.send(message.getBuffer(), message.getLength(), entryCodec.getPayload(), 0, length);
     }
 
     /** Returns true if the route is newer than the stored one. */

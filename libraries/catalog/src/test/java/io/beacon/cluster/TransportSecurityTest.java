@@ -94,6 +94,38 @@ class TransportSecurityTest {
         assertThat(client.call(connection::getQueuedBytes).join()).isZero();
     }
 
+    /** Single records bypass the pipeline, until the socket accepts only a part of one. */
+    @Test
+    void shouldKeepOrderOfSingleTlsRecordsWhenSocketFills() throws Exception {
+        NetworkSecurity security = createTlsNode("ca", LOOPBACK, VALID);
+        startEchoServer(ConnectionKind.CLIENT, security);
+        Recorder recorder = connectClient(address, ConnectionKind.CLIENT, security);
+        Connection connection = recorder.opened.join();
+        Random random = new Random(1);
+        List<byte[]> frames = random.ints(2000, 1, 1000).mapToObj(byte[]::new).toList();
+        frames.forEach(random::nextBytes);
+        CompletableFuture<Long> queuedBytes = new CompletableFuture<>();
+        server.execute(queuedBytes::join);
+
+        client.execute(() -> {
+            for (int index = 0; index < 20 * frames.size(); index++) {
+                byte[] frame = frames.get(index % frames.size());
+                connection.send(new UnsafeBuffer(frame), frame.length);
+                connection.flush();
+            }
+            queuedBytes.complete(connection.getQueuedBytes());
+        });
+
+        assertThat(queuedBytes.join()).isPositive();
+        for (int index = 0; index < 20 * frames.size(); index++) {
+            assertThat(recorder.frames.take()).isEqualTo(frames.get(index % frames.size()));
+        }
+        for (byte[] frame : frames.subList(0, 100)) {
+            client.execute(() -> connection.send(new UnsafeBuffer(frame), frame.length));
+            assertThat(recorder.frames.take()).isEqualTo(frame);
+        }
+    }
+
     @Test
     void shouldRefuseNodeWithAnotherSecret() {
         startEchoServer(ConnectionKind.INTERNAL, PLAINTEXT_NODE);

@@ -33,11 +33,18 @@ final class BufferPool {
     /** Memory that both Netty and Agrona can address. The last release returns it to the pool. */
     final class PooledBuffer extends UnpooledDirectByteBuf {
         final UnsafeBuffer view;
+        private final ByteBuffer byteBuffer;
 
         private PooledBuffer(ByteBuffer memory) {
             super(ByteBufAllocator.DEFAULT, memory, memory.capacity());
             view = new UnsafeBuffer(memory);
+            byteBuffer = memory.duplicate();
             clear();
+        }
+
+        /** Returns a view of the first length bytes, which is valid until the next call. */
+        ByteBuffer getByteBuffer(int length) {
+            return byteBuffer.clear().limit(length);
         }
 
         @Override

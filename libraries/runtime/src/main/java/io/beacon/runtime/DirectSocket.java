@@ -1,5 +1,7 @@
 package io.beacon.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import io.beacon.runtime.BufferPool.PooledBuffer;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
@@ -10,7 +12,9 @@ import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
+import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +26,18 @@ import org.jspecify.annotations.Nullable;
 final class DirectSocket implements EpollIoHandle {
     private static final int READABLE = EpollIoOps.EPOLLIN.value();
 
+    private final EpollSocketChannel channel;
     private final Socket socket;
     private final IoHandle channelHandle;
     private final NettyConnection connection;
     /** Null while Netty has to read. */
     private @Nullable ReadAllocator allocator;
 
+    private @Nullable DirectTlsHandler tls;
+    private @Nullable BufferPool tlsBuffers;
+
     DirectSocket(EpollSocketChannel channel, NettyConnection connection) {
+        this.channel = channel;
         socket = (Socket) channel.fd();
         channelHandle = (IoHandle) channel.unsafe();
         this.connection = connection;
@@ -43,12 +52,20 @@ final class DirectSocket implements EpollIoHandle {
         this.allocator = allocator;
     }
 
-    /** Returns the number of bytes that the socket accepted. After an error it is 0, and Netty's next write fails. */
-    int writeBytes(PooledBuffer buffer, int length) {
+    /** Each buffer of the pool must hold a whole record. */
+    void enableTls(DirectTlsHandler handler, BufferPool buffers) {
+        tls = handler;
+        tlsBuffers = buffers;
+    }
+
+    /** Returns false if the channel has to write the rest of buffer, from its reader index, or has queued output. */
+    boolean tryWriteBytes(PooledBuffer buffer, int length) {
         try {
-            return socket.isOpen() ? socket.sendAddress(buffer.view.addressOffset(), 0, length) : 0;
+            return socket.isOpen()
+                    && (tls == null ? trySendBytes(buffer, length) : tryWriteRecord(tls, buffer, length));
         } catch (IOException e) {
-            return 0;
+            channel.pipeline().fireExceptionCaught(e);
+            return false;
         }
     }
 
@@ -90,12 +107,55 @@ final class DirectSocket implements EpollIoHandle {
                 return length == 0;
             }
             buffer.writerIndex(length);
-            connection.onInput(buffer);
+            if (tls == null) {
+                connection.onInput(buffer);
+            } else {
+                decryptInput(tls, buffer);
+            }
             if (!current.shouldReadAgain(readCount, length) || allocator == null || !socket.isOpen()) {
                 return true;
             }
         }
         return false;
+    }
+
+    private void decryptInput(DirectTlsHandler handler, PooledBuffer input) {
+        PooledBuffer plaintext = requireNonNull(tlsBuffers).acquire();
+        try {
+            if (handler.tryDecryptRecord(input, plaintext)) {
+                connection.onInput(plaintext.retain());
+            }
+            if (input.isReadable()) {
+                channel.pipeline().fireChannelRead(input.retain()).fireChannelReadComplete();
+            }
+        } catch (SSLException e) {
+            channel.pipeline().fireExceptionCaught(new DecoderException(e));
+        } finally {
+            plaintext.release();
+            input.release();
+        }
+    }
+
+    private boolean tryWriteRecord(DirectTlsHandler handler, PooledBuffer plaintext, int length) throws IOException {
+        PooledBuffer record = requireNonNull(tlsBuffers).acquire();
+        try {
+            plaintext.setIndex(handler.encryptRecord(channel, plaintext, length, record), length);
+            if (record.isReadable() && !trySendBytes(record, record.writerIndex())) {
+                handler.queueRemainder(channel, record);
+                return false;
+            }
+            return !plaintext.isReadable();
+        } finally {
+            record.release();
+        }
+    }
+
+    private boolean trySendBytes(PooledBuffer buffer, int length) throws IOException {
+        int writtenLength = socket.sendAddress(buffer.view.addressOffset(), 0, length);
+        if (writtenLength < length) {
+            buffer.setIndex(writtenLength, length);
+        }
+        return writtenLength == length;
     }
 
     /** Returns -1 at the end of the stream and after an error. */

@@ -92,9 +92,7 @@ final class FrameWriter {
         if (!channelEmpty || directSocket == null || buffer == null) {
             return false;
         }
-        int writtenLength = directSocket.writeBytes(buffer, position);
-        if (writtenLength < position) {
-            buffer.setIndex(writtenLength, position);
+        if (!directSocket.tryWriteBytes(buffer, position)) {
             return false;
         }
         discardBuffer();

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -317,6 +318,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
         setup.cancelTimeout();
         setup = null;
+        ServerTls.removeHandshakeLimit(channel.pipeline());
         updateDirectAccess();
         if (kind == ConnectionKind.INTERNAL) {
             closeAccount();
@@ -331,9 +333,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         callHandler(opened -> opened.onOpen(this));
     }
 
-    /** Direct access to the socket would bypass any other handler, such as the one for TLS. */
+    /** Direct access to the socket would bypass any handler but this one and that of BoringSSL. */
     private void updateDirectAccess() {
-        if (directSocket != null && channel.pipeline().first() == this) {
+        DirectTlsHandler tls = channel.pipeline().get(DirectTlsHandler.class);
+        boolean nativeTls = tls != null && tls.engine() instanceof ReferenceCountedOpenSslEngine;
+        if (directSocket != null && channel.pipeline().toMap().size() == (nativeTls ? 2 : 1)) {
+            if (tls != null) {
+                directSocket.enableTls(tls, network.plaintextPool);
+            }
             writer.setDirectSocket(directSocket);
             ReadAllocator allocator = channel.config().getRecvByteBufAllocator();
             directSocket.setReadAllocator(channel.config().isAutoRead() ? allocator : null);

@@ -68,6 +68,12 @@ public final class ServerTls {
         return createJdkEngine().getSSLParameters();
     }
 
+    static void removeHandshakeLimit(ChannelPipeline pipeline) {
+        if (pipeline.get(HandshakeInputLimit.class) != null) {
+            pipeline.remove(HandshakeInputLimit.class);
+        }
+    }
+
     SSLEngine createJdkEngine() {
         return contexts.jdkContext().newEngine(UnpooledByteBufAllocator.DEFAULT);
     }
@@ -78,7 +84,7 @@ public final class ServerTls {
         private static final int MAX_BYTES = 64 << 10;
 
         private final SslHandler tlsHandler;
-        private int receivedBytes;
+        private long receivedBytes;
 
         HandshakeInputLimit(SslHandler tlsHandler) {
             this.tlsHandler = tlsHandler;
@@ -88,9 +94,7 @@ public final class ServerTls {
         public void channelRead(ChannelHandlerContext context, Object message) {
             receivedBytes += ((ByteBuf) message).readableBytes();
             context.fireChannelRead(message);
-            if (tlsHandler.handshakeFuture().isSuccess()) {
-                context.pipeline().remove(this);
-            } else if (receivedBytes > MAX_BYTES) {
+            if (receivedBytes > MAX_BYTES && !tlsHandler.handshakeFuture().isSuccess()) {
                 context.close();
             }
         }

@@ -95,9 +95,11 @@ public final class TlsProtocol {
 
     /** server is null on the accepting side. */
     static SslHandler createHandler(SslContext context, ByteBufAllocator allocator, @Nullable Address server) {
-        SslHandler handler = server == null
-                ? context.newHandler(allocator, HANDSHAKE_THREADS)
-                : context.newHandler(allocator, server.host(), server.port(), HANDSHAKE_THREADS);
+        SslHandler handler = new DirectTlsHandler(
+                server == null
+                        ? context.newEngine(allocator)
+                        : context.newEngine(allocator, server.host(), server.port()),
+                HANDSHAKE_THREADS);
         handler.setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_TIMEOUT_MILLIS);
         return handler;
     }

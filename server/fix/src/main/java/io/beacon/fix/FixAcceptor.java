@@ -58,9 +58,15 @@ final class FixAcceptor {
             environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), this::onTick);
         }
         if (connections.size() >= settings.maxConnectionCount()) {
- connections.stream().filter(FixConnection::isAwaitingLogon).findFirst().ifPresent(oldest -> { connections.remove(oldest); oldest.closeConnection(); });
- }
- return connections.size() < settings.maxConnectionCount() && connections.add(connection);
+            connections.stream()
+                    .filter(FixConnection::isAwaitingLogon)
+                    .findFirst()
+                    .ifPresent(oldest -> {
+                        connections.remove(oldest);
+                        oldest.closeConnection();
+                    });
+        }
+        return connections.size() < settings.maxConnectionCount() && connections.add(connection);
     }
 
     void removeConnection(FixConnection connection) {

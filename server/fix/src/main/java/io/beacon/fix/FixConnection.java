@@ -104,9 +104,11 @@ final class FixConnection implements ConnectionHandler {
         }
     }
 
-    boolean isAwaitingLogon() { return connectedSessionId == 0; }
+    boolean isAwaitingLogon() {
+        return connectedSessionId == 0;
+    }
 
- void schedulePoll() {
+    void schedulePoll() {
         if (!pollScheduled) {
             pollScheduled = true;
             acceptor.schedulePoll(this);

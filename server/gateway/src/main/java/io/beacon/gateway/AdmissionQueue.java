@@ -68,7 +68,7 @@ final class AdmissionQueue {
         if (!overloaded) {
             return creditLimit > 0;
         }
-        
+
         long precedingCount = (long) sessionPair.refusableCommands.getSlotCount() * orders.sessions.size();
         if (isOverloadSustained() && 2 * precedingCount > creditLimit) {
             lastRefusalNanos = resources.clock().getNanos();
@@ -123,8 +123,10 @@ final class AdmissionQueue {
         long maxDelayNanos = MILLISECONDS.toNanos(resources.settings().maxQueueDelayMillis());
         long ownerDelayNanos = MICROSECONDS.toNanos(subscription.getExpectedDelayMicros());
         long waitNanos = Math.max(maxDelayNanos - 2 * ownerDelayNanos, maxDelayNanos / 2);
- if (isOverloadSustained() && ownerDelayNanos > 0) { waitNanos = Math.min(waitNanos, ownerDelayNanos); }
- long latestArrivalNanos = resources.clock().getNanos() - waitNanos;
+        if (isOverloadSustained() && ownerDelayNanos > 0) {
+            waitNanos = Math.min(waitNanos, ownerDelayNanos);
+        }
+        long latestArrivalNanos = resources.clock().getNanos() - waitNanos;
         expireOrders(orders, latestArrivalNanos);
         expireOrders(cancels, latestArrivalNanos);
     }
@@ -148,11 +150,12 @@ final class AdmissionQueue {
     }
 
     private boolean isOverloadSustained() {
- long nowNanos = resources.clock().getNanos();
- overloaded &= nowNanos - lastRefusalNanos < OVERLOAD_TIMEOUT_NANOS;
- return overloaded && nowNanos - overloadStartNanos > SUSTAINED_OVERLOAD_NANOS && subscription.isActive(); }
+        long nowNanos = resources.clock().getNanos();
+        overloaded &= nowNanos - lastRefusalNanos < OVERLOAD_TIMEOUT_NANOS;
+        return overloaded && nowNanos - overloadStartNanos > SUSTAINED_OVERLOAD_NANOS && subscription.isActive();
+    }
 
- private boolean serveNextSession(Lane lane) {
+    private boolean serveNextSession(Lane lane) {
         if (lane.sessions.isEmpty() || !hasCredit(lane)) {
             return false;
         }

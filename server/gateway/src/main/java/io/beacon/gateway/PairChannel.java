@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PairChannel implements PairSubscription.Listener {
     /** Keeps the buffers of the codec, of which a partition has one per link, small enough for the processor's cache. */
- private static final int MAX_BATCH_ENTRY_COUNT = 512;
+    private static final int MAX_BATCH_ENTRY_COUNT = 512;
 
     private final Router router;
     private final ShardResources resources;

@@ -1,9 +1,9 @@
 package io.beacon.gateway;
-import io.beacon.protocol.EntryCodec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
+import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
@@ -184,7 +184,9 @@ final class ScriptedPartition {
                         && subscription.subscriptionId == batch.subscriptionId()
                         && batch.epoch() == subscription.pair.epoch) {
                     assertThat(batch.firstCommandNumber()).isEqualTo(subscription.nextCommandNumber);
-                    EntryCodec codec = new EntryCodec(); int entryCount = codec.decodeFramePayload(buffer, offset, length); for (int index = 0; index < entryCount; index++) {
+                    EntryCodec codec = new EntryCodec();
+                    int entryCount = codec.decodeFramePayload(buffer, offset, length);
+                    for (int index = 0; index < entryCount; index++) {
                         byte[] entry = new byte[Records.ENTRY_LENGTH];
                         codec.getEntries().getBytes(index * Records.ENTRY_LENGTH, entry);
                         subscription.pair.uncommittedEntries.add(entry);

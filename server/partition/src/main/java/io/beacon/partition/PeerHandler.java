@@ -1,6 +1,4 @@
 package io.beacon.partition;
-import io.beacon.protocol.Records;
-import io.beacon.protocol.EntryCodec;
 
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.lifecycle.OwnedPair;
@@ -9,7 +7,9 @@ import io.beacon.partition.lifecycle.PairLifecycle;
 import io.beacon.partition.lifecycle.PairTable;
 import io.beacon.partition.migration.TargetMigration;
 import io.beacon.partition.publisher.RouteAnnouncer;
+import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.ConsumerHelloDecoder;
 import io.beacon.protocol.codec.MigrationOfferDecoder;
@@ -36,7 +36,7 @@ final class PeerHandler implements ConnectionHandler {
     private final CommandBatchDecoder batchDecoder = new CommandBatchDecoder();
     private final SubscribeDecoder subscribeDecoder = new SubscribeDecoder();
     private final EntryCodec entryCodec = new EntryCodec();
- private final PingEncoder ping = new PingEncoder();
+    private final PingEncoder ping = new PingEncoder();
     private @Nullable TargetMigration migration;
 
     PeerHandler(PartitionContext context, PairTable pairs, PageAccounting pages, RouteAnnouncer routes) {
@@ -88,7 +88,9 @@ final class PeerHandler implements ConnectionHandler {
         Messages.wrapMessage(batchDecoder, buffer, offset);
         OwnedPair owner = pairs.findOwnedPair(batchDecoder.pairId());
         if (owner != null) {
-            int entryCount = entryCodec.decodeFramePayload(buffer, offset, length); owner.onCommandBatch(connection, batchDecoder, entryCodec.getEntries(), 0, entryCount * Records.ENTRY_LENGTH);
+            int entryCount = entryCodec.decodeFramePayload(buffer, offset, length);
+            owner.onCommandBatch(
+                    connection, batchDecoder, entryCodec.getEntries(), 0, entryCount * Records.ENTRY_LENGTH);
         }
     }
 

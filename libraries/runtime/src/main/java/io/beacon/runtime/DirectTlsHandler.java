@@ -1,0 +1,62 @@
+package io.beacon.runtime;
+
+import io.beacon.runtime.BufferPool.PooledBuffer;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.handler.ssl.SslHandler;
+import java.nio.ByteOrder;
+import java.util.concurrent.Executor;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLException;
+
+/**
+ * Lets {@link DirectSocket} encrypt or decrypt a single record between pooled buffers, without the pipeline. Netty handles
+ * every other case with the same engine: the handshake, several or incomplete records, and a full socket.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A void promise reports a failure to the pipeline.
+final class DirectTlsHandler extends SslHandler {
+    private static final int RECORD_HEADER_LENGTH = 5;
+    private static final int RECORD_LENGTH_OFFSET = 3;
+    private static final byte APPLICATION_DATA_TYPE = 0x17;
+    private static final int MAX_PLAINTEXT_LENGTH = 16 << 10;
+
+    DirectTlsHandler(SSLEngine engine, Executor handshakeExecutor) {
+        super(engine, handshakeExecutor);
+    }
+
+    /** Returns false, without an effect, unless input is exactly the next record of the stream. */
+    boolean tryDecryptRecord(PooledBuffer input, PooledBuffer plaintext) throws SSLException {
+        int length = input.writerIndex();
+        if (length <= RECORD_HEADER_LENGTH
+                || length > MAX_PLAINTEXT_LENGTH
+                || input.view.getByte(0) != APPLICATION_DATA_TYPE
+                || input.view.getShort(RECORD_LENGTH_OFFSET, ByteOrder.BIG_ENDIAN) != length - RECORD_HEADER_LENGTH
+                || actualReadableBytes() > 0) {
+            return false;
+        }
+        SSLEngineResult result =
+                engine().unwrap(input.getByteBuffer(length), plaintext.getByteBuffer(plaintext.capacity()));
+        plaintext.writerIndex(result.bytesProduced());
+        input.readerIndex(result.bytesConsumed());
+        return true;
+    }
+
+    /** Encrypts a prefix of plaintext, and returns its length. That is 0 if the pipeline has to write all of it. */
+    int encryptRecord(Channel channel, PooledBuffer plaintext, int length, PooledBuffer record) throws SSLException {
+        ChannelOutboundBuffer outbound = channel.unsafe().outboundBuffer();
+        if (length > MAX_PLAINTEXT_LENGTH || outbound == null || outbound.totalPendingWriteBytes() > 0) {
+            return 0;
+        }
+        SSLEngineResult result =
+                engine().wrap(plaintext.getByteBuffer(length), record.getByteBuffer(record.capacity()));
+        record.writerIndex(result.bytesProduced());
+        return result.bytesConsumed();
+    }
+
+    /** Queues the part of a record that the socket did not accept, before anything that this handler encrypts later. */
+    void queueRemainder(Channel channel, PooledBuffer record) {
+        channel.pipeline().context(this).writeAndFlush(Unpooled.copiedBuffer(record), channel.voidPromise());
+    }
+}
