@@ -101,6 +101,10 @@ class ThrottleTest {
         long migrationId = run.startMigration();
         run.world.runFor(6 * SECOND);
         MigrationRecord migration = run.waitUntilFinished(migrationId);
+        assertThat(migration.progress().catchUpEpochNanos()
+                        - migration.progress().snapshotEpochNanos())
+                .as("the initial lag, which SNAPSHOT_BYTES_PER_SECOND sets")
+                .isBetween(1400 * MILLISECOND, 1700 * MILLISECOND);
         loadRunning = false;
         target.setRoundDelayNanos(0);
         target.resume();
