@@ -1,6 +1,6 @@
 """Assembles each pair's outcome stream from the subscribers' recordings, and checks what needs no session's recording."""
 import struct
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from itertools import groupby, zip_longest
 from operator import attrgetter
@@ -21,6 +21,7 @@ class Streams:
 
     def __init__(self, findings):
         self.findings, self.data, self.emitters = findings, defaultdict(bytearray), {}
+        self.deliveries = defaultdict(list)  # pairId: the last sequence and Unix time of each frame that extended the stream
         self.chains = {}  # sessionId: {pairId: its acks and order reports}
         self.active_ticks = {}  # pairId: the sorted timestamps of its entries, divided by TICK_NANOS
         self.handoffs = defaultdict(list)  # pairId: the Unix times of each SEAL and of the next EPOCH_START
@@ -43,6 +44,10 @@ class Streams:
     def iterate_outcomes(self, pair_id):
         return map(p.Outcome._make, p.OUTCOME.iter_unpack(self.data[pair_id]))
 
+    def find_delivery_time(self, pair_id, sequence):
+        deliveries = self.deliveries[pair_id]
+        return deliveries[min(bisect_left(deliveries, (sequence,)), len(deliveries) - 1)][1]
+
     def compute_trading_seconds(self, pair_id, start_time, end_time):
         """Returns the part of an interval of Unix times in which the pair sequenced entries, to TICK_NANOS."""
         first_index, end_index = (bisect_right(self.active_ticks.get(pair_id, ()), unix_time * 1e9 // TICK_NANOS)
@@ -52,13 +57,18 @@ class Streams:
     def add_subscriber(self, name, records, expected_lengths=None):
         """`expected_lengths` is the least number of outcomes that the subscriber must have received on each pair."""
         cursors = Counter()
-        for template_id, block, rest in (p.split_frame(payload) for direction, _, payload in records if direction == RECEIVED):
+        for direction, unix_time, payload in records:
+            if direction != RECEIVED:
+                continue
+            template_id, block, rest = p.split_frame(payload)
             if template_id == p.DISCONNECT and not block[1]:
                 self.findings.report_violation("fatal_disconnect", f"{name} reason={block[0]} text={rest[4:]!r}")
             elif template_id == p.STREAM_OUTCOMES:
                 pair_id, partition_id, epoch = p.EMITTER.unpack_from(block)
                 self.check_emitter(pair_id, partition_id, epoch)
                 cursors[pair_id] = self.add_outcomes(name, pair_id, cursors[pair_id], p.decode_group(rest))
+                if not self.deliveries[pair_id] or cursors[pair_id] > self.deliveries[pair_id][-1][0]:
+                    self.deliveries[pair_id].append((cursors[pair_id], unix_time))
         for pair_id, length in (expected_lengths or {}).items():
             if cursors[pair_id] < length:
                 self.findings.report_violation("retracted", f"{name} {pair_id=} ends at {cursors[pair_id]}, expected {length}")
@@ -136,7 +146,8 @@ def recover_entry(head):
 
 def check_matching(streams, pair_id, findings):
     """Recovers each entry from its head outcome, and stops at the first outcome that the matcher contradicts."""
-    matcher, last_sequence, stalled_ticks = Matcher(), streams.get_lengths().get(pair_id, 0), set()
+    matcher, last_sequence = Matcher(), streams.get_lengths().get(pair_id, 0)
+    scan_delivery_time, stalled_ticks = None, set()
     for entry_sequence, group in groupby(streams.iterate_outcomes(pair_id), attrgetter("entry_sequence")):
         outcomes = list(group)
         head = next((outcome for outcome in outcomes if outcome.outcome_type in p.HEAD_TYPES), None)
@@ -155,9 +166,13 @@ def check_matching(streams, pair_id, findings):
             findings.counts.update(scan_entries=1, scan_entry_reports=len(outcomes) - 1)
         elif head is not outcomes[0]:
             findings.counts["reports_before_ack"] += head.sequence - outcomes[0].sequence
-        if head.entry_type == p.CONTINUE_SCANS or not matcher.scans.queued_account_ids:
-            stalled_ticks.clear()
-        stalled_ticks.add(head.timestamp_nanos // TICK_NANOS)
-        if len(stalled_ticks) * TICK_NANOS > SCAN_TIMEOUT_SECONDS * 1e9:
-            findings.report_violation("stalled_scan", f"{pair_id=} account_ids={matcher.scans.queued_account_ids} {head}")
-            return
+        if not matcher.scans.queued_account_ids:
+            scan_delivery_time = None
+        elif scan_delivery_time is None or head.entry_type == p.CONTINUE_SCANS:
+            # An owner without a journal quorum still sequences entries, so only a delivery shows that it knows of the scan.
+            scan_delivery_time, stalled_ticks = streams.find_delivery_time(pair_id, head.sequence), set()
+        elif head.timestamp_nanos / 1e9 > scan_delivery_time:
+            stalled_ticks.add(head.timestamp_nanos // TICK_NANOS)
+            if len(stalled_ticks) * TICK_NANOS > SCAN_TIMEOUT_SECONDS * 1e9:
+                findings.report_violation("stalled_scan", f"{pair_id=} account_ids={matcher.scans.queued_account_ids} {head}")
+                stalled_ticks.clear()
