@@ -154,6 +154,7 @@ final class LoadReports {
                     copy.commandCount - copy.sampledCommandCount,
                     copy.getOfferedWorkCount(),
                     2 * copy.getOfferedWorkCount() >= offeredWorkCount,
+                    partition.overload.isDelayed(),
                     partition.overload.isSaturated(),
                     marketBaselineRate));
             if (partition.member.spare() && copy.pair.surge.getState().isHot() && isOnlyHotPair(copy)) {

@@ -119,6 +119,31 @@ class AutomaticMigrationTest {
     }
 
     @Test
+    void shouldMoveAPairThatSaturatesItsPartitionBelowItsThreshold() {
+        cluster.getPartition(0).capacityPerSecond = 16_000;
+        cluster.runMillis(1_000);
+        cluster.getLog(1).commandsPerSecond = 11_500;
+        cluster.runMillis(200);
+
+        assertThat(cluster.getMigrations())
+                .first()
+                .extracting(MigrationRecord::pairId, MigrationRecord::trigger)
+                .containsExactly(1, Trigger.OVERLOAD);
+    }
+
+    @Test
+    void shouldMoveAPairWithRepeatedSaturatingBurstsOnlyOnce() {
+        for (int burst = 0; burst < 100; burst++) {
+            cluster.getLog(1).commandsPerSecond = 1_200_000;
+            cluster.runMillis(50);
+            cluster.getLog(1).commandsPerSecond = 3_000;
+            cluster.runMillis(100);
+        }
+
+        assertThat(cluster.getMigrations()).hasSize(1);
+    }
+
+    @Test
     void shouldMoveAHotPairOffASpareThatBecomesSlow() {
         cluster.getLog(1).commandsPerSecond = 200_000;
         cluster.runMillis(2_000);

@@ -89,4 +89,19 @@ class StandbyTest {
         cluster.runMillis(5_000);
         assertThat(cluster.getStatus().findPair(1).standbyPartitionId()).isZero();
     }
+
+    @Test
+    void shouldRetainTheStandbyThatTookAHotPairOverWhenThePairMovesOn() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(21);
+        cluster.getLog(1).sizeBytes = 200_000_000;
+        cluster.runMillis(1_000);
+        cluster.getLog(1).commandsPerSecond = 200_000;
+        cluster.waitUntil("the first move", () -> cluster.getOwnerId(1) == 3);
+
+        cluster.getProcess("partition-3").kill();
+        cluster.waitUntil("the second move", () -> cluster.getOwnerId(1) == 4);
+        assertThat(cluster.getPartition(0).getRole(1)).isEqualTo(PairRole.STANDBY);
+        cluster.runMillis(5_000);
+        assertThat(cluster.getStatus().findPair(1).standbyPartitionId()).isZero();
+    }
 }

@@ -57,6 +57,7 @@ public final class OverloadDetector {
     private double saturatedCapacity = MAX_SPEED;
     private double saturatedSpeed = MAX_SPEED;
     private boolean saturated;
+    private boolean delayed;
     private long contendedNanos;
     private long standingQueueNanos;
 
@@ -82,9 +83,9 @@ public final class OverloadDetector {
         if (backlogSampleCount == 0) {
             precedingServedRate = servedRate.getValue();
         }
-        recentDelayNanos.addPeakSample(
-                (double) Math.max(sample.queueDelayNanos(), intervalNanos - PARTITION_HEARTBEAT_INTERVAL_NANOS),
-                intervalNanos);
+        long delayNanos = Math.max(sample.queueDelayNanos(), intervalNanos - PARTITION_HEARTBEAT_INTERVAL_NANOS);
+        recentDelayNanos.addPeakSample((double) delayNanos, intervalNanos);
+        delayed = delayNanos >= getOverloadDelayNanos(sample);
         busyFraction.addSample(busy, intervalNanos);
         matchingFraction.addSample((double) sample.matchingNanos() / intervalNanos, intervalNanos);
         servedRate.addSample(sampleRate, intervalNanos);
@@ -131,6 +132,11 @@ public final class OverloadDetector {
     /** Returns whether the thread is busy while commands accumulate, or have been waiting for a long time. */
     public boolean isSaturated() {
         return saturated;
+    }
+
+    /** Returns whether the last sample had the delay of an overload. */
+    public boolean isDelayed() {
+        return delayed;
     }
 
     public PartitionLoad.Throughput getThroughput() {

@@ -24,6 +24,7 @@ public final class SurgeDetector {
      * @param commandCount the sequenced commands
      * @param offeredWorkCount the work that arrived at the gateways, including queued and refused commands
      * @param dominant whether the pair had at least half of the partition's offered work
+     * @param delayed see {@link OverloadDetector#isDelayed}
      * @param saturated see {@link OverloadDetector#isSaturated}
      * @param marketBaselineRate the median of all pairs' measured baselines, or -1
      */
@@ -33,6 +34,7 @@ public final class SurgeDetector {
             long commandCount,
             long offeredWorkCount,
             boolean dominant,
+            boolean delayed,
             boolean saturated,
             double marketBaselineRate) {}
 
@@ -87,11 +89,13 @@ public final class SurgeDetector {
         // A sample without any command during a high demand shows a stall, not the end of that demand.
         boolean stalled = sample.offeredWorkCount() == 0 && demand.getValue() >= getThresholdRate();
         if (!stalled) {
-            aboveThresholdNanos += above ? stepNanos : -2 * stepNanos;
+            // While commands wait, two reports suffice.
+            long creditNanos = sample.delayed() && dominant ? Math.max(stepNanos, confirmationNanos / 2) : stepNanos;
+            aboveThresholdNanos += above ? creditNanos : -2 * stepNanos;
             aboveThresholdNanos = Math.max(0, Math.min(aboveThresholdNanos, confirmationNanos));
         }
         if (hot) {
-            advanceSurge(above ? -stepNanos : stepNanos);
+            advanceSurge(demand.getValue() >= surgeEndRate ? -stepNanos : stepNanos);
             return false;
         }
         coolNanos += intervalNanos;

@@ -13,6 +13,7 @@ class SurgeDetectorTest {
     private final SurgeDetector detector = new SurgeDetector(PolicySettings.createDefault(), true);
     private long nowMillis;
     private long firstHotMillis = -1;
+    private boolean delayed;
     private boolean saturated;
     private double marketBaselineRate = -1;
     private long maxSequencedPerSecond = Long.MAX_VALUE;
@@ -79,6 +80,19 @@ class SurgeDetectorTest {
             addSamples(0, INTERVAL_MILLIS);
         }
         assertThat(detector.getState()).isEqualTo(State.SURGING);
+    }
+
+    @Test
+    void shouldConfirmASurgeAfterTwoReportsWithADelay() {
+        addSamples(3_000, 2_000);
+        delayed = true;
+        for (int burst = 0; burst < 100; burst++) {
+            addSamples(400_000, 25);
+            addSamples(3_000, 75);
+        }
+        addSamples(400_000, 1_000);
+
+        assertThat(firstHotMillis).isEqualTo(12_050);
     }
 
     @Test
@@ -154,6 +168,7 @@ class SurgeDetectorTest {
                     Math.min(commandsPerSecond, maxSequencedPerSecond) * INTERVAL_MILLIS / 1_000,
                     commandsPerSecond * INTERVAL_MILLIS / 1_000,
                     dominant,
+                    delayed,
                     saturated,
                     marketBaselineRate));
             if (firstHotMillis < 0 && detector.getState().isHot()) {
