@@ -119,7 +119,7 @@
     <field name="offeredCount" id="7" type="int32"/>
   </sbe:message>
 
-  <!-- Partition or feed to consumer; the payload is the selected outcomes in (previousCursor, cursor]. creditLimit
+  <!-- Partition or feed to consumer; the payload (OutcomeCodec) is the selected outcomes in (previousCursor, cursor]. creditLimit
        is the number of forwarded orders without a result that this shard may have on the pair; at 0 it refuses all.
        cancelCreditLimit is the same for the commands that cannot be refused. -->
   <sbe:message name="OutcomeBatch" id="104">
@@ -133,7 +133,6 @@
     <field name="entrySequence" id="70" type="int64"/>
     <field name="entryTimestampNanos" id="71" type="int64"/>
     <field name="creditLimit" id="7" type="int32"/>
-    <field name="refusalPermille" id="8" type="int32"/>
     <field name="cancelCreditLimit" id="21" type="int32"/>
     <!-- From forwarding a command to its result while the pair is saturated or rate limited; otherwise 0. -->
     <field name="expectedDelayMicros" id="20" type="int32"/>
@@ -173,6 +172,25 @@
     <field name="cursor" id="4" type="int64"/>
     <field name="lastSequence" id="5" type="int64"/>
     <field name="maxOutcomeCount" id="6" type="int32"/>
+  </sbe:message>
+
+  <!-- Consumer to partition: it needs no further outcomes of this subscription. -->
+  <sbe:message name="Unsubscribe" id="174">
+    <field name="pairId" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- Feed to feed: the first message. From then on the receiver forwards the owners' OutcomeBatch messages of the
+       pairs whose first feed it is, and that the sender also stores. It omits those that the sender does not read. -->
+  <sbe:message name="RelayHello" id="175">
+    <field name="feedIndex" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- Feed to each sender of RelayHello, periodically. -->
+  <sbe:message name="RelayHeartbeat" id="176"/>
+
+  <!-- Gateway to each feed that it has sent the request to: it needs no further response. -->
+  <sbe:message name="CancelRead" id="173">
+    <field name="requestId" id="1" type="int32"/>
   </sbe:message>
 
   <!-- Any node to each coordinator. detail gives the reason while the node is not ready, or is ready but degraded. -->

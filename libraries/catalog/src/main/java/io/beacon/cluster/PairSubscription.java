@@ -5,7 +5,7 @@ import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Epochs;
-import io.beacon.protocol.Messages;
+import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
@@ -202,8 +202,11 @@ public final class PairSubscription {
         }
     }
 
-    /** Ends delivery. The owner keeps sending until this consumer subscribes again or disconnects. */
+    /** Ends delivery. */
     public void close() {
+        if (connection != null) {
+            links.sendUnsubscribe(connection, pairId);
+        }
         if (state != State.CLOSED) {
             endAttempt(State.CLOSED);
             links.removeSubscription(pairId);
@@ -353,9 +356,11 @@ public final class PairSubscription {
         }
     }
 
-    private void deliverOutcomes(OutcomeBatchDecoder batch, DirectBuffer buffer, int offset, int length) {
-        int outcomeOffset = Messages.getPayloadOffset(buffer, offset);
-        int endOffset = offset + length;
+    private void deliverOutcomes(OutcomeBatchDecoder batch, DirectBuffer frame, int offset, int length) {
+        OutcomeCodec.Decoder payload = links.getOutcomeDecoder();
+        int endOffset = payload.decodeFrame(frame, offset, length) * OUTCOME_LENGTH;
+        DirectBuffer buffer = payload.getOutcomes();
+        int outcomeOffset = 0;
         while (outcomeOffset < endOffset && getSequence(buffer, outcomeOffset) <= cursor) {
             outcomeOffset += OUTCOME_LENGTH;
         }

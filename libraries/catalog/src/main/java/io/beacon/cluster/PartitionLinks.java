@@ -4,6 +4,7 @@ import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.codec.AccessUpdateDecoder;
 import io.beacon.protocol.codec.CommandBatchEncoder;
 import io.beacon.protocol.codec.ConsumerHelloEncoder;
@@ -13,6 +14,7 @@ import io.beacon.protocol.codec.ReadGatewayOutcomesEncoder;
 import io.beacon.protocol.codec.RouteDecoder;
 import io.beacon.protocol.codec.SubscribeEncoder;
 import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
+import io.beacon.protocol.codec.UnsubscribeEncoder;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
@@ -46,6 +48,7 @@ public final class PartitionLinks {
     private final RouteDecoder routeDecoder = new RouteDecoder();
     private final OutcomeBatchDecoder outcomeBatchDecoder = new OutcomeBatchDecoder();
     private final SubscriptionRejectedDecoder rejectionDecoder = new SubscriptionRejectedDecoder();
+    private final OutcomeCodec.Decoder outcomeDecoder = new OutcomeCodec.Decoder();
     private int lastSubscriptionId;
     private long pingAnswerCount;
     private int gatewayLossMillis = Integer.MAX_VALUE;
@@ -157,6 +160,15 @@ public final class PartitionLinks {
                 .gatewayId(gatewayId);
         connection.send(message.getBuffer(), message.getLength());
         return lastSubscriptionId;
+    }
+
+    OutcomeCodec.Decoder getOutcomeDecoder() {
+        return outcomeDecoder;
+    }
+
+    void sendUnsubscribe(Connection connection, int pairId) {
+        message.beginMessage(new UnsubscribeEncoder()).pairId(pairId);
+        connection.send(message.getBuffer(), message.getLength());
     }
 
     void sendOutcomeRead(Connection connection, int pairId, int requestId, long cursor) {

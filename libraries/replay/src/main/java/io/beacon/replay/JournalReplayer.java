@@ -28,7 +28,20 @@ public final class JournalReplayer {
     public static final class Pools {
         private final RecordQueue.ChunkPool entries = new RecordQueue.ChunkPool(ENTRY_LENGTH, ENTRY_CHUNK_SHIFT);
         private final ArrayDeque<Batch> freeBatches = new ArrayDeque<>();
+        private final int maxBatchCount;
+        private final int maxEntryCount;
         private int usedBatchCount;
+
+        /** For replays that should run at the matcher's speed. */
+        public Pools() {
+            this(MAX_BATCH_COUNT, WORKER_ENTRY_COUNT);
+        }
+
+        /** Each replayer holds at most maxBatchCount batches, and stops reading at maxEntryCount entries. */
+        public Pools(int maxBatchCount, int maxEntryCount) {
+            this.maxBatchCount = maxBatchCount;
+            this.maxEntryCount = maxEntryCount;
+        }
     }
 
     /** The worker owns a batch from submission to completion. */
@@ -94,7 +107,7 @@ public final class JournalReplayer {
         epoch = state.getEpoch();
         nextSubmittedSequence = state.getAppliedSequence() + 1;
         entries = new RecordQueue(pools.entries, nextSubmittedSequence);
-        int maxEntryCount = worker == null ? INLINE_ENTRY_COUNT : WORKER_ENTRY_COUNT;
+        int maxEntryCount = worker == null ? INLINE_ENTRY_COUNT : pools.maxEntryCount;
         reader = new EntryBuffer(source, state.getPairId(), state.getLastEntryMark(), entries, maxEntryCount, onLost);
     }
 
@@ -199,7 +212,7 @@ public final class JournalReplayer {
     private boolean canSubmitBatch() {
         int batchCount = pendingBatchCount + completedBatches.size();
         boolean pipelined = worker != null && pools.usedBatchCount < MAX_POOLED_BATCH_COUNT;
-        return !closed && !draining && batchCount < (pipelined ? MAX_BATCH_COUNT : 1);
+        return !closed && !draining && batchCount < (pipelined ? pools.maxBatchCount : 1);
     }
 
     private void submitBatch(long firstSequence, int entryCount, int workBudget) {

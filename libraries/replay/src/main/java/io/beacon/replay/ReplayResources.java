@@ -27,7 +27,7 @@ public final class ReplayResources {
 
     final CheckpointClient checkpoints;
     final LossReporter losses;
-    final JournalReplayer.Pools pools = new JournalReplayer.Pools();
+    final JournalReplayer.Pools pools;
     private final Environment environment;
     private final Function<PairDefinition, EntrySource> sources;
     private final long maxBytes;
@@ -44,7 +44,9 @@ public final class ReplayResources {
             CheckpointClient checkpoints,
             Function<PairDefinition, EntrySource> sources,
             LossReporter losses,
+            JournalReplayer.Pools pools,
             long maxBytes) {
+        this.pools = pools;
         this.environment = environment;
         this.checkpoints = checkpoints;
         this.sources = sources;

@@ -31,11 +31,6 @@ public final class CheckpointClient {
 
     private @Nullable Worker encoder;
 
-    /** For a catalog that does not change. */
-    public CheckpointClient(Environment environment, Catalog catalog, PageAllocator allocator) {
-        this(environment, () -> catalog, allocator);
-    }
-
     public CheckpointClient(Environment environment, Supplier<Catalog> catalogSource, PageAllocator allocator) {
         this.environment = environment;
         this.catalogSource = catalogSource;

@@ -47,7 +47,7 @@ class CheckpointTest {
         IntStream.range(0, servers.length).forEach(this::startServer);
         Catalog catalog = new Catalog(0, SERVERS, List.of(PAIR), 1, List.of(), List.of());
         clientProcess = world.startProcess(
-                "client", environment -> client = new CheckpointClient(environment, catalog, loadAllocator));
+                "client", environment -> client = new CheckpointClient(environment, () -> catalog, loadAllocator));
         world.runFor(MILLISECONDS.toNanos(100));
     }
 

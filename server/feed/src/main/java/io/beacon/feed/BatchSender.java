@@ -1,13 +1,13 @@
 package io.beacon.feed;
 
-import static io.beacon.protocol.Records.OUTCOME_LENGTH;
-
 import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.codec.OutcomeBatchEncoder;
 import io.beacon.runtime.Connection;
 
 /** Sends OutcomeBatch messages. Used on one thread. */
 final class BatchSender {
+    private final OutcomeCodec.Encoder payload = new OutcomeCodec.Encoder();
     private final MessageBuffer message = new MessageBuffer();
     private final OutcomeBatchEncoder encoder = new OutcomeBatchEncoder();
 
@@ -22,11 +22,8 @@ final class BatchSender {
                 .entrySequence(batch.entry().sequence())
                 .entryTimestampNanos(batch.entry().timestampNanos())
                 .creditLimit(0);
-        connection.send(
-                message.getBuffer(),
-                message.getLength(),
-                batch.outcomes(),
-                batch.offset(),
-                batch.outcomeCount() * OUTCOME_LENGTH);
+        payload.reset();
+        payload.appendOutcomes(batch.outcomes(), batch.offset(), batch.outcomeCount());
+        connection.send(message.getBuffer(), message.getLength(), payload.getBuffer(), 0, payload.getLength());
     }
 }

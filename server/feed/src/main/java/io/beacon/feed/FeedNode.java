@@ -85,8 +85,9 @@ public final class FeedNode {
             regenerator = new Regenerator(environment, resources.replays, settings, store);
             isPinned = regenerator::isPinned;
             chainRegenerator = new ChainRegenerator(environment, resources.replays, settings, store);
+            RelaySender relay = new RelaySender(environment);
             StreamServices shared = new StreamServices(
-                    environment, store, resources, regenerator, chainRegenerator, this::disconnectReaders);
+                    environment, store, resources, regenerator, chainRegenerator, relay, this::disconnectReaders);
             streams = new PairStreams(environment, catalogSource.get(), member, shared);
             gateways = new RecoveryServer(streams);
             subscribers = new SubscriberServer(environment, streams, apiKeys, settings.maxSubscriberCount());
@@ -94,7 +95,9 @@ public final class FeedNode {
             environment.scheduleRepeating(
                     TimeUnit.MILLISECONDS.toNanos(settings.flushIntervalMillis()), streams::flushBlocks);
             environment.listen(
-                    member.getInternalAddress(), ConnectionKind.INTERNAL, () -> new RecoveryConnection(gateways));
+                    member.getInternalAddress(),
+                    ConnectionKind.INTERNAL,
+                    () -> new RecoveryConnection(gateways, relay));
             environment.listen(member.getClientAddress(), ConnectionKind.CLIENT, subscribers::createHandler);
         }
 

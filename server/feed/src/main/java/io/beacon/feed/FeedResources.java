@@ -6,6 +6,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.journal.JournalClient;
 import io.beacon.matching.PageAllocator;
+import io.beacon.replay.JournalReplayer;
 import io.beacon.replay.ReplayResources;
 import io.beacon.runtime.Environment;
 import io.beacon.snapshot.CheckpointClient;
@@ -33,6 +34,7 @@ public final class FeedResources {
                 new CheckpointClient(environment, catalogSource, allocator),
                 this::getJournal,
                 losses,
+                new JournalReplayer.Pools(),
                 environment.getDirectMemoryLimitBytes() / 100 * REPLAY_MEMORY_PERCENT);
     }
 

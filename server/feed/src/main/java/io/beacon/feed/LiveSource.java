@@ -5,18 +5,23 @@ import io.beacon.cluster.PairSubscription;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Records;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Obtains the new outcomes of one pair: from its owner, or from the journal while no owner is heard. It never waits for
- * a gap, but continues with the outcomes that are available. Used on the environment's thread.
+ * Obtains the new outcomes of one pair: from the pair's first feed while that relays them, otherwise from the owner, and
+ * from the journal while no owner is heard. It never waits for a gap, but continues with the outcomes that are available.
+ * Used on the environment's thread.
  */
 final class LiveSource implements PairSubscription.Listener {
     interface Listener {
         /** The batch may repeat outcomes, or start after a gap. */
         void onBatch(StreamBatch batch);
+
+        /** The owner has sent the batch that was just passed to onBatch. */
+        void onOwnerBatch(StreamBatch batch);
 
         /** See {@link PairSubscription.Listener#onCursorLost}. */
         void onCursorLost();
@@ -27,13 +32,17 @@ final class LiveSource implements PairSubscription.Listener {
     /** Two of the owner's heartbeat intervals. Ticks are counted, so that a pause of this process is no silence. */
     private static final int MAX_SILENT_TICK_COUNT = 10;
 
+    private static final int MAX_RELAY_SILENT_TICK_COUNT = 7;
     private static final int MAX_STALE_TICK_COUNT = 25;
 
     private final PairDefinition pair;
     private final StreamServices services;
     private final PartitionLinks links;
     private final Listener listener;
-    private PairSubscription subscription;
+
+    /** null while the outcomes are relayed. */
+    private @Nullable PairSubscription subscription;
+
     private @Nullable JournalFollower follower;
     private long cursor;
     private EntryMark lastEntry;
@@ -77,7 +86,9 @@ final class LiveSource implements PairSubscription.Listener {
     }
 
     void onTick() {
-        silentTickCount++;
+        if (++silentTickCount > MAX_RELAY_SILENT_TICK_COUNT) {
+            leaveRelay();
+        }
         stalenessNanos = Math.min(
                 stalenessNanos + TICK_NANOS, follower == null ? Long.MAX_VALUE : follower.computeStalenessNanos());
         if (follower != null && follower.hasFailed()) {
@@ -89,44 +100,73 @@ final class LiveSource implements PairSubscription.Listener {
     }
 
     void close() {
-        subscription.close();
+        if (subscription != null) {
+            subscription.close();
+            subscription = null;
+        }
         closeFollower();
+    }
+
+    /** sameHistory is whether the stream already has the outcome at the batch's cursor, from the same entry. */
+    void onRelayBatch(StreamBatch batch, boolean sameHistory) {
+        if (sameHistory && lastEntry.timestampNanos() - batch.entry().timestampNanos() < TICK_NANOS) {
+            close();
+        } else if (batch.previousCursor() > cursor) {
+            leaveRelay();
+        }
+        if (subscription == null) {
+            recordOwnerContact();
+            deliverBatch(batch);
+        }
+    }
+
+    void leaveRelay() {
+        if (subscription == null) {
+            subscription = subscribeToOwner(cursor);
+        }
     }
 
     @Override
     public void onOutcomes(int partitionId, long epoch, DirectBuffer buffer, int offset, int outcomeCount) {
-        cursorRejected = false;
-        silentTickCount = 0;
-        stalenessNanos = 0;
-        closeFollower();
-        long lastSequence = subscription.getCursor();
-        deliverBatch(new StreamBatch(
+        recordOwnerContact();
+        PairSubscription current = Objects.requireNonNull(subscription);
+        StreamBatch batch = new StreamBatch(
                 pair.pairId(),
                 partitionId,
                 epoch,
-                lastSequence - outcomeCount,
-                lastSequence,
-                subscription.getCursorEntry(),
+                current.getCursor() - outcomeCount,
+                current.getCursor(),
+                current.getCursorEntry(),
                 buffer,
                 offset,
-                outcomeCount));
+                outcomeCount);
+        deliverBatch(batch);
+        listener.onOwnerBatch(batch);
     }
 
     @Override
     public void onCursorNotRetained(long firstRetainedSequence) {
+        PairSubscription rejected = Objects.requireNonNull(subscription);
         if (cursorRejected) {
             // The oldest retained outcome of a busy pair changes within one round trip.
-            subscription.close();
+            rejected.close();
             subscription = subscribeToOwner(Records.NEWEST_CURSOR);
         } else {
             cursorRejected = true;
-            subscription.advanceCursor(firstRetainedSequence - 1);
+            rejected.advanceCursor(firstRetainedSequence - 1);
         }
     }
 
     @Override
     public void onCursorLost() {
         listener.onCursorLost();
+    }
+
+    private void recordOwnerContact() {
+        cursorRejected = false;
+        silentTickCount = 0;
+        stalenessNanos = 0;
+        closeFollower();
     }
 
     private PairSubscription subscribeToOwner(long firstCursor) {
@@ -136,7 +176,7 @@ final class LiveSource implements PairSubscription.Listener {
     }
 
     private void onJournalBatch(StreamBatch batch) {
-        if (batch.cursor() > cursor) {
+        if (batch.cursor() > cursor && subscription != null) {
             deliverBatch(batch);
             subscription.setCursorEntry(lastEntry);
             subscription.advanceCursor(cursor);

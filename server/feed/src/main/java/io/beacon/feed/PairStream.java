@@ -1,10 +1,12 @@
 package io.beacon.feed;
 
+import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.journal.JournalClient;
 import io.beacon.protocol.EntryMark;
 import io.beacon.runtime.Environment;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +23,7 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
     private final StreamServices services;
     private final OutcomeStore store;
     private final PartitionLinks links;
+    private final List<Member> relayedFeeds;
     private final StreamIndex index;
     private final BlockAppender appender;
     private final StreamVerifier verifier;
@@ -28,7 +31,9 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
     /** null while the stored outcomes are not known to agree with the journal. */
     private @Nullable LiveSource source;
 
-    PairStream(PairDefinition pair, StreamServices services, PartitionLinks links) {
+    /** relayedFeeds receive the owner's batches through this stream. */
+    PairStream(PairDefinition pair, StreamServices services, PartitionLinks links, List<Member> relayedFeeds) {
+        this.relayedFeeds = relayedFeeds;
         this.pair = pair;
         this.services = services;
         this.links = links;
@@ -115,6 +120,27 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
 
     void flushBlock() {
         appender.flushBlock();
+    }
+
+    void onRelayBatch(StreamBatch batch) {
+        if (source != null) {
+            Block block = index.findBlock(batch.cursor());
+            boolean sameHistory = block == null
+                    ? batch.cursor() == index.getLastSequence() && batch.entry().equals(source.getLastEntry())
+                    : batch.entry().equals(EntryMark.readOutcomeMark(block.outcomes, block.getOffset(batch.cursor())));
+            source.onRelayBatch(batch, sameHistory);
+        }
+    }
+
+    void onRelayLost() {
+        if (source != null) {
+            source.leaveRelay();
+        }
+    }
+
+    @Override
+    public void onOwnerBatch(StreamBatch batch) {
+        services.relay().forwardBatch(relayedFeeds, batch);
     }
 
     @Override

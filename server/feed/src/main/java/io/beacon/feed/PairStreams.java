@@ -26,6 +26,7 @@ final class PairStreams {
 
     private final MessageBuffer message = new MessageBuffer();
     private final Int2ObjectHashMap<PairStream> streamsByPairId = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<RelayReceiver> receiversByFeedIndex = new Int2ObjectHashMap<>();
     private Catalog catalog;
 
     PairStreams(Environment environment, Catalog catalog, Member member, StreamServices services) {
@@ -68,8 +69,22 @@ final class PairStreams {
         for (PairDefinition pair : catalog.pairs()) {
             if (!streamsByPairId.containsKey(pair.pairId())
                     && catalog.getFeeds(pair.pairId()).stream().anyMatch(feed -> feed.index() == member.index())) {
-                streamsByPairId.put(pair.pairId(), new PairStream(pair, services, links));
+                addStream(pair);
             }
+        }
+    }
+
+    private void addStream(PairDefinition pair) {
+        List<Member> feeds = catalog.getFeeds(pair.pairId());
+        boolean first = feeds.get(0).index() == member.index();
+        PairStream stream = new PairStream(pair, services, links, first ? feeds.subList(1, feeds.size()) : List.of());
+        streamsByPairId.put(pair.pairId(), stream);
+        if (!first) {
+            receiversByFeedIndex
+                    .computeIfAbsent(
+                            feeds.get(0).index(),
+                            index -> new RelayReceiver(services.environment(), member, feeds.get(0)))
+                    .addStream(stream);
         }
     }
 

@@ -1,8 +1,10 @@
 package io.beacon.feed;
 
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.CancelReadDecoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
 import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
+import io.beacon.protocol.codec.RelayHelloDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import java.util.Objects;
@@ -11,15 +13,17 @@ import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The recovery reads of one gateway shard. */
+/** The recovery reads of one gateway shard. Another feed uses the same port to ask for a relay. */
 final class RecoveryConnection implements ConnectionHandler {
     private static final int MAX_QUEUED_BYTES = 1 << 20;
 
     private final RecoveryServer server;
+    private final RelaySender relay;
     private final Int2ObjectHashMap<RecoveryRead> readsByRequestId = new Int2ObjectHashMap<>();
     private @Nullable Connection connection;
 
-    RecoveryConnection(RecoveryServer server) {
+    RecoveryConnection(RecoveryServer server, RelaySender relay) {
+        this.relay = relay;
         this.server = server;
     }
 
@@ -47,6 +51,14 @@ final class RecoveryConnection implements ConnectionHandler {
                 addRead(new SessionChainRead(this, request, server.getChain(request)));
             }
 
+            case CancelReadDecoder.TEMPLATE_ID ->
+                removeRead(Messages.wrapMessage(new CancelReadDecoder(), buffer, offset)
+                        .requestId());
+            case RelayHelloDecoder.TEMPLATE_ID ->
+                relay.addFeed(
+                        Messages.wrapMessage(new RelayHelloDecoder(), buffer, offset)
+                                .feedIndex(),
+                        source);
             default -> {} // A newer gateway may send messages that this version does not know.
         }
     }

@@ -14,4 +14,5 @@ record StreamServices(
         FeedResources resources,
         Regenerator regenerator,
         ChainRegenerator chainRegenerator,
+        RelaySender relay,
         IntConsumer lossListener) {}

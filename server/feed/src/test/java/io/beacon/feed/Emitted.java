@@ -1,6 +1,7 @@
 package io.beacon.feed;
 
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
@@ -21,10 +22,11 @@ record Emitted(int partitionId, long epoch, UnsafeBuffer bytes) {
     static List<Emitted> copyBatch(DirectBuffer frame) {
         OutcomeBatchDecoder batch = Messages.wrapMessage(new OutcomeBatchDecoder(), frame, 0);
         List<Emitted> outcomes = new ArrayList<>();
-        for (int offset = Messages.getPayloadOffset(frame, 0);
-                offset < frame.capacity();
-                offset += Records.OUTCOME_LENGTH) {
-            outcomes.add(copyOutcome(batch.partitionId(), batch.epoch(), frame, offset));
+        OutcomeCodec.Decoder payload = new OutcomeCodec.Decoder();
+        int outcomeCount = payload.decodeFrame(frame, 0, frame.capacity());
+        for (int index = 0; index < outcomeCount; index++) {
+            outcomes.add(copyOutcome(
+                    batch.partitionId(), batch.epoch(), payload.getOutcomes(), index * Records.OUTCOME_LENGTH));
         }
         return outcomes;
     }

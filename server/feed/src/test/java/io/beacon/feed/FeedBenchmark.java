@@ -1,18 +1,15 @@
 package io.beacon.feed;
 
-import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
-import io.beacon.matching.PageAllocator;
-import io.beacon.matching.PairState;
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
-import io.beacon.protocol.RecordQueue;
-import io.beacon.protocol.codec.OutcomeBatchEncoder;
+import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.codec.OutcomeEncoder;
 import io.beacon.protocol.codec.RouteEncoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
@@ -23,6 +20,7 @@ import io.beacon.runtime.FreePorts;
 import io.beacon.runtime.NettyEnvironment;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
@@ -42,9 +40,10 @@ public final class FeedBenchmark {
     private static final int BATCH_COUNT = 16;
     private static final int SECONDS = 8;
 
-    private final UnsafeBuffer samples = createSamples();
+    private final UnsafeBuffer samples = new OrderFlow(1, 6000).createOutcomes(SAMPLE_COUNT);
     private final MessageBuffer message = new MessageBuffer();
-    private final OutcomeBatchEncoder batch = new OutcomeBatchEncoder();
+    private final BatchSender sender = new BatchSender();
+    private final OutcomeCodec.Encoder payload = new OutcomeCodec.Encoder();
     private final OutcomeEncoder outcome = new OutcomeEncoder();
     private final int[] subscriptionIds = new int[PAIR_COUNT];
     private Connection feed;
@@ -60,21 +59,6 @@ public final class FeedBenchmark {
         benchmark.runFeed(Path.of(arguments[0]), Long.parseLong(arguments[1]));
     }
 
-    /** Returns the matcher's outcomes for cancel-heavy flow from 6,000 sessions. */
-    private static UnsafeBuffer createSamples() {
-        RecordQueue outcomes = new RecordQueue(new RecordQueue.ChunkPool(OUTCOME_LENGTH, 12), 1);
-        UnsafeBuffer entries = new OrderFlow(1, 6000).createEntries(SAMPLE_COUNT);
-        UnsafeBuffer samples = new UnsafeBuffer(new byte[SAMPLE_COUNT * OUTCOME_LENGTH]);
-        try (PairState state = new PairState(1, new PageAllocator())) {
-            for (int i = 0; i < SAMPLE_COUNT; i++) {
-                state.applyEntries(entries, i * ENTRY_LENGTH, 1, Integer.MAX_VALUE, outcomes);
-                samples.putBytes(
-                        i * OUTCOME_LENGTH, outcomes.getBuffer(i + 1), outcomes.getOffset(i + 1), OUTCOME_LENGTH);
-            }
-        }
-        return samples;
-    }
-
     private void compareEncodings() {
         Block block = new Block(FeedSettings.createDefault().blockOutcomeCount());
         block.outcomeCount = FeedSettings.createDefault().blockOutcomeCount();
@@ -82,6 +66,18 @@ public final class FeedBenchmark {
         LZ4Compressor lz4 = LZ4Factory.fastestInstance().fastCompressor();
         ColumnCodec columns = new ColumnCodec();
         BlockCodec blocks = new BlockCodec();
+        OutcomeCodec.Decoder decoder = new OutcomeCodec.Decoder();
+        IntSupplier encodePayload = () -> {
+            payload.reset();
+            payload.appendOutcomes(block.outcomes, 0, block.outcomeCount);
+            return payload.getLength();
+        };
+        measureEncoding("link", block, encodePayload);
+        measureEncoding("link, also decoded", block, () -> {
+            decoder.decodePayload(payload.getBuffer(), 0, encodePayload.getAsInt());
+            return payload.getLength();
+        });
+        measureEncoding("copy", block, block.outcomes::capacity);
         measureEncoding("lz4", block, () -> lz4.compress(block.outcomes.byteArray(), encoded.byteArray()));
         measureEncoding("columns", block, () -> columns.encodeColumns(block.outcomes, block.outcomeCount, encoded));
         measureEncoding("columns+lz4", block, () -> blocks.encodeBlock(block, encoded, 0));
@@ -104,13 +100,17 @@ public final class FeedBenchmark {
     }
 
     private void runFeed(Path directory, long outcomesPerSecond) throws IOException, InterruptedException {
-        int port = FreePorts.findRange(2 * Member.PORT_COUNT);
+        int port = FreePorts.findRange(5 * Member.PORT_COUNT);
         Member partitionMember = new Member(Role.PARTITION, 0, "127.0.0.1", port, false);
         Member feedMember = new Member(Role.FEED, 0, "127.0.0.1", port + Member.PORT_COUNT, false);
         List<PairDefinition> pairs = IntStream.range(0, PAIR_COUNT)
                 .mapToObj(pairId -> PairDefinition.createDefault(pairId, "PAIR-" + pairId, 0, 0))
                 .toList();
-        Catalog catalog = new Catalog(0, List.of(partitionMember, feedMember), pairs, 1, List.of(), List.of());
+        List<Member> members = new ArrayList<>(List.of(partitionMember, feedMember));
+        for (int index = 0; index < Catalog.JOURNAL_GROUP_SIZE; index++) { // They are never started.
+            members.add(new Member(Role.JOURNAL, index, "127.0.0.1", port + (2 + index) * Member.PORT_COUNT, false));
+        }
+        Catalog catalog = new Catalog(0, members, pairs, 1, List.of(), List.of());
         try (FileDisk disk = FileDisk.open(directory)) {
             try (NettyEnvironment partition = NettyEnvironment.start("partition");
                     NettyEnvironment node = NettyEnvironment.start("feed", disk)) {
@@ -171,14 +171,11 @@ public final class FeedBenchmark {
             for (int i = 0; i < BATCH_COUNT; i++) {
                 outcome.wrap(samples, offset + i * OUTCOME_LENGTH).sequence(cursor + i + 1);
             }
-            message.beginMessage(batch)
-                    .pairId(pairId)
-                    .subscriptionId(subscriptionIds[pairId])
-                    .partitionId(0)
-                    .epoch(1)
-                    .previousCursor(cursor)
-                    .cursor(cursor + BATCH_COUNT);
-            feed.send(message.getBuffer(), message.getLength(), samples, offset, BATCH_COUNT * OUTCOME_LENGTH);
+            sender.sendBatch(
+                    feed,
+                    subscriptionIds[pairId],
+                    new StreamBatch(
+                            pairId, 0, 1, cursor, cursor + BATCH_COUNT, EntryMark.NONE, samples, offset, BATCH_COUNT));
         }
     }
 }

@@ -62,7 +62,7 @@ final class FeedFixture {
     SimulatedProcess feedProcess;
     FeedSettings settings = createSettings(1000);
 
-    private final OrderFlow flow;
+    final OrderFlow flow;
     private final SimulatedHost feedHost;
     private final SimulatedProcess partitionProcess;
 

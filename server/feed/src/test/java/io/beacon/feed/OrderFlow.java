@@ -1,5 +1,10 @@
 package io.beacon.feed;
 
+import static io.beacon.protocol.Records.OUTCOME_LENGTH;
+
+import io.beacon.matching.PageAllocator;
+import io.beacon.matching.PairState;
+import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.ConfigurationEntryEncoder;
@@ -12,8 +17,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Seeded entries: a configuration, then orders, some of which trade, and cancels of recent ones. */
 final class OrderFlow {
-    /** Under these rules, one mass cancel entry yields all of its reports. */
-    private static final short UNDEFERRED_RULES_VERSION = 1;
+    /** Takes effect in the first entry. */
+    short rulesVersion = Records.RULES_VERSION;
 
     private final SplittableRandom random;
     private final long[] requestCounts;
@@ -38,6 +43,17 @@ final class OrderFlow {
             }
         }
         return entries;
+    }
+
+    /** Returns the matcher's first outcomeCount outcomes for this flow, which must be unused. */
+    UnsafeBuffer createOutcomes(int outcomeCount) {
+        RecordQueue outcomes = new RecordQueue(new RecordQueue.ChunkPool(OUTCOME_LENGTH, 12), 1);
+        try (PairState state = new PairState(1, new PageAllocator())) {
+            state.applyEntries(createEntries(outcomeCount), 0, outcomeCount, Integer.MAX_VALUE, outcomes);
+        }
+        UnsafeBuffer records = new UnsafeBuffer(new byte[outcomeCount * OUTCOME_LENGTH]);
+        outcomes.copyRecords(1, outcomeCount, records);
+        return records;
     }
 
     /** Returns orderCount resting bids of session 1, then its mass cancel. */
@@ -70,9 +86,9 @@ final class OrderFlow {
         return entry;
     }
 
-    private static void encodeConfiguration(ConfigurationEntryEncoder entry) {
+    private void encodeConfiguration(ConfigurationEntryEncoder entry) {
         entry.entryType(EntryType.PAIR_CONFIGURATION)
-                .rulesVersion(UNDEFERRED_RULES_VERSION)
+                .rulesVersion(rulesVersion)
                 .maxPrice(1_000_000)
                 .minQuantity(1)
                 .maxQuantity(1_000_000)

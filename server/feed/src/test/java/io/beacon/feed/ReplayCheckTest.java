@@ -45,6 +45,7 @@ class ReplayCheckTest {
 
     @Test
     void shouldContinueEntryWhoseOutcomesFillSeveralBatches() {
+        fixture.flow.rulesVersion = 1; // Later rules defer the reports to other entries.
         runTraffic();
         fixture.addMassCancel(20_000);
         fixture.addEntries(5_000);

@@ -3,6 +3,7 @@ package io.beacon.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.CancelReadEncoder;
 import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.LoadCheckpointDecoder;
 import io.beacon.protocol.codec.ReadSessionOutcomesEncoder;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -26,7 +28,7 @@ class ResumeCostTest {
     private static final int FIRST_IDLE_SESSION_ID = 1000;
     private static final int CHECKPOINT_ENTRY_COUNT = 1000;
 
-    private final FeedFixture fixture = new FeedFixture(5, 1000);
+    private FeedFixture fixture = new FeedFixture(5, 1000);
     private TestConnection gateway;
     private int replayCount;
 
@@ -75,6 +77,34 @@ class ResumeCostTest {
     }
 
     @Test
+    void shouldServeOldOutcomeAndChainLongerThanCacheFromArchivedCheckpoints() {
+        fixture = new FeedFixture(5, 2);
+        fixture.addEntries(200_000);
+        fixture.storeCheckpoint();
+        Emitted oldOutcome = fixture.addSessionOutcome(FIRST_IDLE_SESSION_ID);
+        for (int index = 0; index < 4; index++) {
+            fixture.addEntries(150_000);
+            fixture.storeCheckpoint();
+        }
+        startFeed();
+        LongSummaryStatistics readSequences = new LongSummaryStatistics();
+        observeRequests(
+                JournalReadDecoder.TEMPLATE_ID,
+                (buffer, offset) -> readSequences.accept(Messages.wrapMessage(new JournalReadDecoder(), buffer, offset)
+                        .firstSequence()));
+
+        sendRead(1, oldOutcome);
+        assertThat(receiveOutcomes(1)).containsExactly(oldOutcome);
+        assertThat(readSequences.getMin()).isGreaterThanOrEqualTo(200_000);
+
+        List<Emitted> chain = fixture.partition.outcomes.stream()
+                .filter(outcome -> outcome.decodeOutcome().sessionId() == 2)
+                .toList();
+        sendRead(2, chain.get(chain.size() - 1));
+        assertThat(receiveOutcomes(chain.size())).hasSizeGreaterThan(150_000).isEqualTo(chain);
+    }
+
+    @Test
     void shouldServeStoredOutcomeWhileOtherReadsWaitForJournal() {
         Emitted expired = fixture.addSessionOutcome(FIRST_IDLE_SESSION_ID);
         fixture.storeCheckpoint();
@@ -90,6 +120,12 @@ class ResumeCostTest {
         sendRead(0, stored);
         fixture.runMillis(20);
         assertThat(gateway.frames).flatMap(Emitted::copyBatch).containsExactly(stored);
+
+        IntStream.rangeClosed(1, readCount)
+                .forEach(requestId ->
+                        gateway.sendMessage(new CancelReadEncoder(), request -> request.requestId(requestId)));
+        fixture.runMillis(500);
+        assertThat(fixture.feed.getRecoveryReadCount()).isZero();
     }
 
     /** The book takes about 3 MB, and a quarter of the limit is for replays. */

@@ -14,12 +14,12 @@ import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.ConsumerHelloDecoder;
-import io.beacon.protocol.codec.OutcomeBatchEncoder;
 import io.beacon.protocol.codec.OutcomeEncoder;
 import io.beacon.protocol.codec.RouteEncoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejectedEncoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
+import io.beacon.protocol.codec.UnsubscribeDecoder;
 import io.beacon.replay.JournalReplayer;
 import io.beacon.replay.OutcomeSink;
 import io.beacon.runtime.Connection;
@@ -50,6 +50,7 @@ final class TestPartition implements LogWriter.Listener {
     private final JournalReplayer replayer;
     private final OutcomeSink sink;
     private final MessageBuffer message = new MessageBuffer();
+    private final BatchSender sender = new BatchSender();
     private LogWriter writer;
     private long epoch;
     private Connection feed;
@@ -60,7 +61,7 @@ final class TestPartition implements LogWriter.Listener {
         this.pair = pair;
         this.member = member;
         journal = new JournalClient(environment, catalog, 0);
-        checkpoints = new CheckpointClient(environment, catalog, new PageAllocator());
+        checkpoints = new CheckpointClient(environment, () -> catalog, new PageAllocator());
         PairState state = new PairState(pair.pairId(), new PageAllocator());
         // The labels are this owner's own, so that the tests compare them with those that a replay derives.
         sink = (unusedPartitionId, unusedEpoch, firstSequence, buffer, offset, count) -> {
@@ -131,6 +132,9 @@ final class TestPartition implements LogWriter.Listener {
             sendRoute();
             return;
         }
+        if (Messages.getTemplateId(buffer, offset) == UnsubscribeDecoder.TEMPLATE_ID) {
+            return;
+        }
         SubscribeDecoder request = Messages.wrapMessage(new SubscribeDecoder(), buffer, offset);
         cursor = request.cursor() < 0 ? outcomes.size() : request.cursor();
         if (cursor + 1 >= firstRetainedSequence) {
@@ -175,17 +179,11 @@ final class TestPartition implements LogWriter.Listener {
                 ? EntryMark.NONE
                 : EntryMark.readOutcomeMark(
                         new UnsafeBuffer(outcomes.get((int) cursor + count - 1).bytes()), 0);
-        message.beginMessage(new OutcomeBatchEncoder())
-                .pairId(pair.pairId())
-                .subscriptionId(subscriptionId)
-                .partitionId(member.index())
-                .epoch(batchEpoch)
-                .previousCursor(cursor)
-                .cursor(cursor + count)
-                .entrySequence(entry.sequence())
-                .entryTimestampNanos(entry.timestampNanos())
-                .creditLimit(0);
-        feed.send(message.getBuffer(), message.getLength(), payload, 0, count * OUTCOME_LENGTH);
+        sender.sendBatch(
+                feed,
+                subscriptionId,
+                new StreamBatch(
+                        pair.pairId(), member.index(), batchEpoch, cursor, cursor + count, entry, payload, 0, count));
         cursor += count;
     }
 }

@@ -5,6 +5,8 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.OutcomeCodec;
+import io.beacon.protocol.codec.CancelReadEncoder;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
@@ -13,8 +15,10 @@ import io.beacon.runtime.Environment;
 import io.beacon.runtime.Link;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -34,6 +38,9 @@ final class FeedLinks {
     }
 
     private static final int MAX_TIMEOUT_DOUBLING_COUNT = 4;
+
+    /** For the readers' use during onBatch. */
+    final OutcomeCodec.Decoder outcomeDecoder = new OutcomeCodec.Decoder();
 
     private final Environment environment;
     private final long timeoutNanos;
@@ -79,6 +86,7 @@ final class FeedLinks {
         private final int pairId;
         private final int requestId;
         private final Reader reader;
+        private final Set<Connection> askedConnections = new LinkedHashSet<>();
         private int feedIndex;
         private int timeoutCount;
         private @Nullable Connection connection;
@@ -101,6 +109,7 @@ final class FeedLinks {
                 }
             }
             if (connection != null) {
+                askedConnections.add(connection);
                 reader.encodeRequest(message, requestId);
                 connection.send(message.getBuffer(), message.getLength());
             }
@@ -126,6 +135,9 @@ final class FeedLinks {
         void close() {
             suspend();
             readsByRequestId.remove(requestId);
+            message.beginMessage(new CancelReadEncoder()).requestId(requestId);
+            askedConnections.forEach(asked -> asked.send(message.getBuffer(), message.getLength()));
+            askedConnections.clear();
         }
 
         private void restartTimer() {
@@ -166,6 +178,7 @@ final class FeedLinks {
 
         private void resendRequests(@Nullable Connection previousConnection) {
             for (Read read : new ArrayList<>(readsByRequestId.values())) {
+                read.askedConnections.remove(previousConnection);
                 if (read.timer != null && read.connection == previousConnection) {
                     read.sendRequest();
                 }

@@ -3,7 +3,7 @@ package io.beacon.gateway;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
 import io.beacon.protocol.MessageBuffer;
-import io.beacon.protocol.Messages;
+import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.ReadSessionOutcomesEncoder;
@@ -27,6 +27,7 @@ final class MissedOutcomes implements FeedLinks.Reader {
     private final FeedLinks.Read read;
     private final SlotQueue outcomes = new SlotQueue();
     private final OutcomeDecoder outcome = new OutcomeDecoder();
+    private final OutcomeCodec.Decoder payload;
     private long cursor;
     /** The outcomes that the last request has still to deliver. */
     private int requestedCount;
@@ -40,6 +41,7 @@ final class MissedOutcomes implements FeedLinks.Reader {
         this.maxSlotCount = maxSlotCount;
         this.progressListener = progressListener;
         cursor = range.cursor();
+        payload = resources.feedLinks().outcomeDecoder;
         read = resources.feedLinks().openRead(range.pairId(), this);
         read.sendRequest();
     }
@@ -86,10 +88,10 @@ final class MissedOutcomes implements FeedLinks.Reader {
     @Override
     public void onBatch(OutcomeBatchDecoder batch, DirectBuffer buffer, int offset, int length) {
         long previousCursor = cursor;
-        int endOffset = offset + length;
-        int outcomeOffset = Messages.getPayloadOffset(buffer, offset);
+        int endOffset = payload.decodeFrame(buffer, offset, length) * OUTCOME_LENGTH;
+        int outcomeOffset = 0;
         for (; outcomeOffset < endOffset && outcomes.getSlotCount() < maxSlotCount; outcomeOffset += OUTCOME_LENGTH) {
-            outcome.wrap(buffer, outcomeOffset);
+            outcome.wrap(payload.getOutcomes(), outcomeOffset);
             // A refusal rests on the absence of an ack, so the chain links are checked instead of the batch's cursors.
             if (outcome.sequence() > cursor && outcome.previousSessionSequence() <= cursor) {
                 storeOutcome(batch);

@@ -1,18 +1,16 @@
 package io.beacon.gateway;
 
-import static io.beacon.protocol.Records.OUTCOME_LENGTH;
-
 import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.codec.OutcomeBatchEncoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.runtime.Connection;
 import java.util.function.Predicate;
-import org.agrona.ExpandableArrayBuffer;
 
 /** Encodes the OutcomeBatch frames of scripted partitions and feeds. */
 final class OutcomeBatches {
     private final MessageBuffer message = new MessageBuffer();
-    private final ExpandableArrayBuffer payload = new ExpandableArrayBuffer();
+    private final OutcomeCodec.Encoder payload = new OutcomeCodec.Encoder();
 
     void sendBatch(
             Connection connection,
@@ -21,11 +19,10 @@ final class OutcomeBatches {
             long previousCursor,
             long cursor,
             Predicate<OutcomeDecoder> filter) {
-        int length = 0;
+        payload.reset();
         for (OutcomeDecoder outcome : pair.outcomes.subList((int) previousCursor, (int) cursor)) {
             if (filter.test(outcome)) {
-                payload.putBytes(length, outcome.buffer(), 0, OUTCOME_LENGTH);
-                length += OUTCOME_LENGTH;
+                payload.appendOutcome(outcome.buffer(), 0);
             }
         }
         message.beginMessage(new OutcomeBatchEncoder())
@@ -40,6 +37,6 @@ final class OutcomeBatches {
                 .creditLimit(pair.creditLimit)
                 .cancelCreditLimit(pair.creditLimit + pair.extraCancelCreditCount)
                 .expectedDelayMicros(pair.expectedDelayMicros);
-        connection.send(message.getBuffer(), message.getLength(), payload, 0, length);
+        connection.send(message.getBuffer(), message.getLength(), payload.getBuffer(), 0, payload.getLength());
     }
 }

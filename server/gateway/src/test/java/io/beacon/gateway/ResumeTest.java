@@ -118,6 +118,22 @@ class ResumeTest {
     }
 
     @Test
+    void shouldCancelReadOnEachFeedThatWasAsked() {
+        client.sendOrders(1, 1);
+        client.waitForResults();
+        cluster.gatewayProcesses[0].kill();
+        counterparty.sendOrder(1, Side.SELL, 100, 1);
+        counterparty.waitForResults();
+
+        client.logIn(1);
+        cluster.runForMillis(10);
+
+        assertThat(cluster.feeds)
+                .anyMatch(feed -> feed.requestCount > 0)
+                .allMatch(feed -> feed.cancelCount == Math.min(1, feed.requestCount));
+    }
+
+    @Test
     void shouldReturnChainEndsToClientWithoutState() {
         client.sendOrders(1, 2);
         client.waitForResults();

@@ -2,6 +2,7 @@ package io.beacon.gateway;
 
 import io.beacon.cluster.Member;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.CancelReadDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
 import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
@@ -22,6 +23,7 @@ final class ScriptedFeed implements ConnectionHandler {
 
     final SimulatedProcess process;
     int requestCount;
+    int cancelCount;
 
     private final Map<Integer, ScriptedPair> pairs;
     private final OutcomeBatches batches = new OutcomeBatches();
@@ -35,6 +37,10 @@ final class ScriptedFeed implements ConnectionHandler {
 
     @Override
     public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+        if (Messages.getTemplateId(buffer, offset) == CancelReadDecoder.TEMPLATE_ID) {
+            cancelCount++;
+            return;
+        }
         requestCount++;
         if (Messages.getTemplateId(buffer, offset) == ReadSessionOutcomesDecoder.TEMPLATE_ID) {
             sendChain(connection, Messages.wrapMessage(new ReadSessionOutcomesDecoder(), buffer, offset));

@@ -18,6 +18,7 @@ import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
+import io.beacon.protocol.codec.UnsubscribeDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import org.agrona.DirectBuffer;
@@ -60,6 +61,13 @@ final class PeerHandler implements ConnectionHandler {
                 onConsumerHello(connection, Messages.wrapMessage(new ConsumerHelloDecoder(), buffer, offset));
             case ReadGatewayOutcomesDecoder.TEMPLATE_ID ->
                 onOutcomeRead(connection, Messages.wrapMessage(new ReadGatewayOutcomesDecoder(), buffer, offset));
+            case UnsubscribeDecoder.TEMPLATE_ID -> {
+                OwnedPair owner = pairs.findOwnedPair(Messages.wrapMessage(new UnsubscribeDecoder(), buffer, offset)
+                        .pairId());
+                if (owner != null) {
+                    owner.removeConsumer(connection);
+                }
+            }
             case PingEncoder.TEMPLATE_ID -> {
                 context.beginMessage(ping);
                 context.sendMessage(connection);

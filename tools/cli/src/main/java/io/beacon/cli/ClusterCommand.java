@@ -61,7 +61,7 @@ final class ClusterCommand {
             AdminClient admin = new AdminClient(file);
             try {
                 cluster.awaitReady(
-                        () -> memberNames == null ? admin.getNotReadyReason() : admin.getNotReadyReason(members),
+                        () -> memberNames == null ? findStartProblem(admin, cluster) : admin.getNotReadyReason(members),
                         Duration.ofSeconds(timeoutSeconds));
                 cluster.detach();
             } finally {
@@ -78,6 +78,16 @@ final class ClusterCommand {
         getOutput().println("Gateways: " + formatClientAddresses(file, Role.GATEWAY));
         getOutput().println("Feeds:    " + formatClientAddresses(file, Role.FEED));
         getOutput().println("Console:  " + file.formatConsoleUrl());
+    }
+
+    /** Lost entries need an operator's decision, and the command for it needs the running cluster. */
+    private static @Nullable String findStartProblem(AdminClient admin, LocalCluster cluster) {
+        String reason = admin.getNotReadyReason();
+        if (reason != null && reason.contains("beacon journal accept-loss")) {
+            cluster.detach();
+            throw new IllegalStateException("the cluster keeps running, but is not ready: " + reason);
+        }
+        return reason;
     }
 
     @Command(name = "status", description = "List the processes. Exits with 1 unless all run and the cluster is ready.")

@@ -4,6 +4,7 @@ import io.beacon.cluster.Role;
 import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
@@ -50,6 +51,7 @@ final class SafetyMonitor implements FrameObserver {
     private final ExecutionReportDecoder report = new ExecutionReportDecoder();
     private final StreamOutcomesDecoder stream = new StreamOutcomesDecoder();
     private final PartitionLoadDecoder load = new PartitionLoadDecoder();
+    private final OutcomeCodec.Decoder batchPayload = new OutcomeCodec.Decoder();
     private final OutcomeDecoder batchOutcome = new OutcomeDecoder();
     private final byte[] outcomeBytes = new byte[Records.OUTCOME_LENGTH];
     private long traceHash;
@@ -137,10 +139,9 @@ final class SafetyMonitor implements FrameObserver {
         if (sender.getHost().getName().startsWith(Role.PARTITION.getLabel())) {
             checkOwner(sender, pairId, batch.epoch());
         }
-        for (int index = Messages.getPayloadOffset(buffer, offset);
-                index < offset + length;
-                index += Records.OUTCOME_LENGTH) {
-            checkOutcome(sender, pairId, batchOutcome.wrap(buffer, index));
+        int outcomeCount = batchPayload.decodeFrame(buffer, offset, length);
+        for (int index = 0; index < outcomeCount; index++) {
+            checkOutcome(sender, pairId, batchOutcome.wrap(batchPayload.getOutcomes(), index * Records.OUTCOME_LENGTH));
         }
     }
 

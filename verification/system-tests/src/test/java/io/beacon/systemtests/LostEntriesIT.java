@@ -65,7 +65,9 @@ class LostEntriesIT {
                 Files.move(directory.resolve(journal.getName() + ".copy"), dataDirectory);
             }
 
-            cluster.processes.start();
+            TestCommands.CommandResult start = TestCommands.runCommand(cluster.file, "cluster", "start");
+            assertThat(start.exitCode()).isEqualTo(1);
+            assertThat(start.output()).contains("keeps running", "beacon journal accept-loss");
             cluster.processes.awaitReady(
                     () -> {
                         String status =

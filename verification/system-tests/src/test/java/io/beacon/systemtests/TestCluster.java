@@ -45,5 +45,6 @@ final class TestCluster implements AutoCloseable {
     @Override
     public void close() {
         processes.close();
+        processes.stop(); // Also those that `beacon cluster start` has detached.
     }
 }

@@ -107,11 +107,11 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
                 context.getEnvironment().getBusyNanos());
         sequencer = new Sequencer(context, replica, writer, admission);
         scanContinuation = new ScanContinuation(replica, sequencer);
-        publisher = new Publisher(context, services.publishing(), replica, epoch, admission);
+        publisher = new Publisher(context, services.publishing(), getPairId(), replica.getOutcomes(), epoch, admission);
         growthLimit = new GrowthLimit(getPairId(), replica.getSizeBytes());
         checkpoints.postponeStore();
 
-        regeneration = new OutcomeRegeneration(context, services.matcher(), services.publishing(), replica, epoch);
+        regeneration = new OutcomeRegeneration(context, services.publishing(), replica, epoch);
         ingress = new Ingress(
                 context,
                 replica,

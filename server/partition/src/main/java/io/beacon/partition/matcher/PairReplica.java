@@ -272,12 +272,17 @@ public final class PairReplica {
     }
 
     public long getMaxOutcomeCount() {
+        return getMaxOutcomeCount(outcomes);
+    }
+
+    /** Returns the same limit for any queue of the partition's outcome pool. */
+    public long getMaxOutcomeCount(RecordQueue queue) {
         return Math.min(
                 context.getSettings().maxRetainedOutcomeCount(),
                 MemoryBudget.computeConsumerLimit(
                         context.getBudget().outcomeCount(),
                         context.getOutcomePool().getUsedRecordCount(),
-                        outcomes.getRecordCount()));
+                        queue.getRecordCount()));
     }
 
     /** Returns whether the unapplied entries are at most maxCount, and within the memory budget. */

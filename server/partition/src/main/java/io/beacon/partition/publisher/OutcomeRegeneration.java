@@ -1,26 +1,23 @@
 package io.beacon.partition.publisher;
 
-import io.beacon.matching.PairState;
 import io.beacon.partition.context.PartitionContext;
-import io.beacon.partition.matcher.MatcherStage;
 import io.beacon.partition.matcher.PairReplica;
-import io.beacon.protocol.EntryMark;
+import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
-import io.beacon.replay.LogReader;
+import io.beacon.replay.CheckpointReplay;
+import io.beacon.replay.JournalReplayer;
 import io.beacon.runtime.Connection;
-import io.beacon.runtime.Environment;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Recomputes outcomes that the owner no longer retains, for gateways that no feed answers. It replays the journal into a
- * second copy of the book, from a checkpoint before the oldest cursor. See journal/review.md.
+ * second copy of the book on a worker, from a checkpoint before the oldest cursor. See journal/review.md.
  */
-public final class OutcomeRegeneration implements LogReader.Listener {
+public final class OutcomeRegeneration {
     private record Request(int requestId, int gatewayId, long cursor) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(OutcomeRegeneration.class);
@@ -29,33 +26,29 @@ public final class OutcomeRegeneration implements LogReader.Listener {
     private static final int MAX_IDLE_TICK_COUNT = 40;
 
     private final PartitionContext context;
-    private final MatcherStage matcher;
+
     private final PublisherResources resources;
     private final PairReplica owner;
     private final long epoch;
     private final Map<Connection, Request> requests = new LinkedHashMap<>();
-    private Environment.@Nullable Cancellable checkpointLoad;
-    private @Nullable PairReplica replica;
+    private final RecordQueue outcomes;
+    private @Nullable CheckpointReplay replay;
+    private @Nullable JournalReplayer replayer;
     private @Nullable Publisher publisher;
-    private @Nullable LogReader reader;
     private long loadingCursor;
     private int idleTickCount;
 
-    public OutcomeRegeneration(
-            PartitionContext context,
-            MatcherStage matcher,
-            PublisherResources resources,
-            PairReplica owner,
-            long epoch) {
+    public OutcomeRegeneration(PartitionContext context, PublisherResources resources, PairReplica owner, long epoch) {
+
         this.context = context;
-        this.matcher = matcher;
+        outcomes = new RecordQueue(context.getOutcomePool(), 1);
         this.resources = resources;
         this.owner = owner;
         this.epoch = epoch;
     }
 
     public boolean isRunning() {
-        return replica != null || checkpointLoad != null;
+        return replay != null;
     }
 
     /** Ignores a repeated request, whose cursor trails the batches that are in flight. */
@@ -64,9 +57,9 @@ public final class OutcomeRegeneration implements LogReader.Listener {
         if (requests.putIfAbsent(connection, request) != null) {
             return;
         }
-        if (replica != null && request.cursor() + 1 >= replica.getOutcomes().getFirstSequence()) {
+        if (replayer != null && request.cursor() + 1 >= outcomes.getFirstSequence()) {
             subscribeRequest(connection, request);
-        } else if (checkpointLoad == null || request.cursor() < loadingCursor) {
+        } else if (replay == null || replayer != null || request.cursor() < loadingCursor) {
             loadCheckpoint();
         }
     }
@@ -79,24 +72,24 @@ public final class OutcomeRegeneration implements LogReader.Listener {
 
     /** Replays and publishes for one round. Returns true if work remains that needs no further event. */
     public boolean advance() {
-        if (replica == null || publisher == null || reader == null) {
+        if (replay != null && replay.getFailure() != null) {
+            close(); // The gateways repeat their requests.
+        }
+        if (replayer == null || publisher == null) {
             return false;
         }
+        replayer.emitOutcomes((partitionId, outcomeEpoch, sequence, buffer, offset, count) ->
+                outcomes.appendRecords(buffer, offset, count));
         boolean hasWork = publisher.publishOutcomes(true);
-        // Later entries may belong to a later epoch, which this owner must not publish.
-        long lastSequence = Math.min(replica.getEntries().getNextSequence() - 1, owner.getCommittedSequence());
-        if (canApply(replica, publisher)) {
-            replica.advanceCommittedSequence(Math.min(
-                    lastSequence,
-                    replica.getAppliedSequence() + context.getSettings().roundWorkUnits()));
-            replica.submitCommittedEntries();
+        long maxOutcomeCount = owner.getMaxOutcomeCount(outcomes);
+        if (!requests.isEmpty() && outcomes.getNextSequence() - publisher.getRequiredSequence() < maxOutcomeCount) {
+            // Later entries may belong to a later epoch, which this owner must not publish.
+            replayer.submitEntries(
+                    owner.getCommittedSequence(), (int) Math.min(maxOutcomeCount, JournalReplayer.MAX_WORK_BUDGET));
         }
-
-        replica.getEntries().removeBefore(replica.getAppliedSequence() + 1);
         // A gateway whose next subscription is rejected again continues from an outcome that was already sent.
-        long firstKeptSequence = replica.getOutcomes().getNextSequence() - replica.getMaxOutcomeCount() / 2;
-        replica.getOutcomes().removeBefore(Math.min(firstKeptSequence, publisher.getRequiredSequence()));
-        reader.setPaused(!replica.canQueueEntries(context.getSettings().maxUnappliedEntryCount()));
+        outcomes.removeBefore(
+                Math.min(outcomes.getNextSequence() - maxOutcomeCount / 2, publisher.getRequiredSequence()));
         return hasWork;
     }
 
@@ -112,27 +105,6 @@ public final class OutcomeRegeneration implements LogReader.Listener {
         dropState();
     }
 
-    @Override
-    public void onEntries(long firstSequence, DirectBuffer buffer, int offset, int entryCount) {
-        if (replica != null) {
-            replica.getEntries().appendRecords(buffer, offset, entryCount);
-        }
-    }
-
-    /** The report ends this owner's epoch, unless the loss is already accepted. */
-    @Override
-    public void onEntryLost(EntryMark entry) {
-        context.getLosses().reportLoss(owner.getDefinition().pairId(), entry, "a book or checkpoint", () -> {
-            context.getCheckpoints().deleteCheckpoint(owner.getDefinition(), entry.sequence());
-            close();
-        });
-    }
-
-    private boolean canApply(PairReplica copy, Publisher copyPublisher) {
-        long unsentCount = copy.getOutcomes().getNextSequence() - copyPublisher.getRequiredSequence();
-        return !requests.isEmpty() && unsentCount < copy.getMaxOutcomeCount();
-    }
-
     private void loadCheckpoint() {
         dropState();
         loadingCursor =
@@ -141,17 +113,13 @@ public final class OutcomeRegeneration implements LogReader.Listener {
                 "regenerating outcomes for a gateway that no feed answers: pairId={}, cursor={}",
                 owner.getDefinition().pairId(),
                 loadingCursor);
-        checkpointLoad =
-                context.getCheckpoints().loadCheckpoint(owner.getDefinition(), loadingCursor, this::startReplay);
+        replay = resources.getReplays().startWorkerReplay(owner.getDefinition(), loadingCursor, this::startPublisher);
     }
 
-    private void startReplay(PairState state) {
-        checkpointLoad = null;
-        EntryMark lastEntry = state.getLastEntryMark();
-        replica = new PairReplica(context, matcher, owner.getDefinition(), state);
-        publisher = new Publisher(context, resources, replica, epoch);
-        reader = context.getJournal(owner.getDefinition())
-                .read(owner.getDefinition().pairId(), lastEntry, this);
+    private void startPublisher(JournalReplayer loaded) {
+        replayer = loaded;
+        outcomes.reset(loaded.getOutcomeSequence() + 1);
+        publisher = new Publisher(context, resources, owner.getDefinition().pairId(), outcomes, epoch);
         requests.forEach(this::subscribeRequest);
     }
 
@@ -162,18 +130,12 @@ public final class OutcomeRegeneration implements LogReader.Listener {
     }
 
     private void dropState() {
-        if (checkpointLoad != null) {
-            checkpointLoad.cancel();
+        if (replay != null) {
+            replay.close();
         }
-        if (reader != null) {
-            reader.close();
-        }
-        if (replica != null) {
-            replica.release();
-        }
-        checkpointLoad = null;
-        reader = null;
-        replica = null;
+        outcomes.reset(1);
+        replay = null;
+        replayer = null;
         publisher = null;
     }
 }

@@ -2,7 +2,6 @@ package io.beacon.partition.publisher;
 
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.context.PartitionContext;
-import io.beacon.partition.matcher.PairReplica;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
@@ -36,6 +35,7 @@ public final class Publisher {
     private final PublisherResources resources;
     private final RecordQueue outcomes;
     private final int pairId;
+    private final int maxFrameOutcomeCount;
     private final long epoch;
     private final List<Subscription> subscriptions = new ArrayList<>();
     private final List<Subscription> readyGateways = new ArrayList<>();
@@ -48,22 +48,24 @@ public final class Publisher {
     private long publishedSequence = -1;
 
     /** Creates a publisher of past outcomes, whose credits no gateway uses. */
-    Publisher(PartitionContext context, PublisherResources resources, PairReplica replica, long epoch) {
-        this(context, resources, replica, epoch, new PairAdmission(0, 0, 0));
+    Publisher(PartitionContext context, PublisherResources resources, int pairId, RecordQueue outcomes, long epoch) {
+        this(context, resources, pairId, outcomes, epoch, new PairAdmission(0, 0, 0));
     }
 
     public Publisher(
             PartitionContext context,
             PublisherResources resources,
-            PairReplica replica,
+            int pairId,
+            RecordQueue outcomes,
             long epoch,
             PairAdmission admission) {
         this.admission = admission;
         this.context = context;
         this.resources = resources;
         this.epoch = epoch;
-        outcomes = replica.getOutcomes();
-        pairId = replica.getDefinition().pairId();
+        maxFrameOutcomeCount = 1 << context.getSettings().queueChunkShift();
+        this.outcomes = outcomes;
+        this.pairId = pairId;
     }
 
     /**
@@ -83,7 +85,8 @@ public final class Publisher {
             rejectSubscription(other, SubscriptionRejection.WRONG_EPOCH);
         }
         long startCursor = cursor == Records.NEWEST_CURSOR ? outcomes.getNextSequence() - 1 : cursor;
-        Subscription subscription = new Subscription(connection, subscriptionId, gatewayId, startCursor);
+        Subscription subscription =
+                new Subscription(connection, subscriptionId, gatewayId, startCursor, resources.getFrameEncoder(0));
         subscriptions.add(subscription);
         publishedSequence = -1;
         checkRetained(subscription);
@@ -132,7 +135,7 @@ public final class Publisher {
         for (int index = 0; index < subscriptions.size(); index++) {
             Subscription subscription = subscriptions.get(index);
             if (subscription.gatewayId == Records.NO_GATEWAY_ID && canSend(subscription)) {
-                sendBatch(subscription, resources.getFrameBuffer(0), 0, 0);
+                sendBatch(subscription);
             }
         }
     }
@@ -237,7 +240,7 @@ public final class Publisher {
 
     private void publishToFeed(Subscription subscription, long lastSequence, boolean flush) {
         if (!subscription.answered) {
-            sendBatch(subscription, resources.getFrameBuffer(0), 0, 0);
+            sendBatch(subscription);
         }
         if (!flush && lastSequence - subscription.sentCursor < FEED_BATCH_COUNT) {
             if (!feedFlushScheduled) {
@@ -255,11 +258,8 @@ public final class Publisher {
             long sequence = subscription.scannedCursor + 1;
             int count = outcomes.getContiguousCount(sequence, lastSequence);
             subscription.scannedCursor += count;
-            sendBatch(
-                    subscription,
-                    outcomes.getBuffer(sequence),
-                    outcomes.getOffset(sequence),
-                    count * Records.OUTCOME_LENGTH);
+            subscription.frame.appendOutcomes(outcomes.getBuffer(sequence), outcomes.getOffset(sequence), count);
+            sendBatch(subscription);
         }
     }
 
@@ -269,7 +269,7 @@ public final class Publisher {
         for (int index = readyGateways.size() - 1; index >= 0; index--) {
             if (readyGateways.get(index).scannedCursor == cursor) {
                 Subscription subscription = readyGateways.remove(index);
-                subscription.frame.wrap(resources.getFrameBuffer(passGateways.size()));
+                subscription.frame = resources.getFrameEncoder(passGateways.size());
                 passGateways.put(subscription.gatewayId, subscription);
             }
         }
@@ -281,10 +281,10 @@ public final class Publisher {
         }
         for (Subscription subscription : passGateways.values()) {
             subscription.scannedCursor = lastSequence;
-            if (subscription.frameLength > 0
+            if (subscription.frameOutcomeCount > 0
                     || !subscription.answered
                     || (flush && subscription.sentCursor < lastSequence)) {
-                sendFrame(subscription);
+                sendBatch(subscription);
             }
         }
         passGateways.clear();
@@ -299,21 +299,16 @@ public final class Publisher {
             if (subscription == null) {
                 continue;
             }
-            subscription.frame.putBytes(subscription.frameLength, chunk, offset, Records.OUTCOME_LENGTH);
-            subscription.frameLength += Records.OUTCOME_LENGTH;
-            if (subscription.frameLength == subscription.frame.capacity()) {
+            subscription.frame.appendOutcome(chunk, offset);
+            if (++subscription.frameOutcomeCount == maxFrameOutcomeCount) {
                 subscription.scannedCursor = firstSequence + index;
-                sendFrame(subscription);
+                sendBatch(subscription);
             }
         }
     }
 
-    private void sendFrame(Subscription subscription) {
-        sendBatch(subscription, subscription.frame, 0, subscription.frameLength);
-        subscription.frameLength = 0;
-    }
-
-    private void sendBatch(Subscription subscription, UnsafeBuffer payload, int offset, int length) {
+    /** Sends the subscription's frame, and empties it. */
+    private void sendBatch(Subscription subscription) {
         // The entry of any outcome from the cursor on identifies the cursor's history.
         long sequence = Math.max(subscription.scannedCursor, outcomes.getFirstSequence());
         EntryMark entry = sequence < outcomes.getNextSequence()
@@ -331,7 +326,9 @@ public final class Publisher {
                 .creditLimit(admission.getOrderCreditLimit())
                 .cancelCreditLimit(admission.getCancelCreditLimit())
                 .expectedDelayMicros(admission.getExpectedDelayMicros());
-        context.sendMessage(subscription.connection, payload, offset, length);
+        context.sendMessage(subscription.connection, subscription.frame.getBuffer(), 0, subscription.frame.getLength());
+        subscription.frame.reset();
+        subscription.frameOutcomeCount = 0;
         subscription.sentCursor = subscription.scannedCursor;
         subscription.answered = true;
     }

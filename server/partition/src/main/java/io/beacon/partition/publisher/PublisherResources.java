@@ -1,39 +1,54 @@
 package io.beacon.partition.publisher;
 
 import io.beacon.partition.context.PartitionContext;
-import io.beacon.protocol.Records;
+import io.beacon.protocol.OutcomeCodec;
+import io.beacon.replay.JournalReplayer;
+import io.beacon.replay.ReplayResources;
 import io.beacon.runtime.Environment;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** What the publishers of one partition share. */
 public final class PublisherResources {
+    private static final int REPLAY_BATCH_COUNT = 2;
+    private static final int REPLAY_ENTRY_COUNT = 8192;
+
     private final Environment environment;
     private final RouteAnnouncer routes;
-    private final int frameLength;
-    private final List<UnsafeBuffer> frameBuffers = new ArrayList<>();
+    private final ReplayResources replays;
+
+    private final List<OutcomeCodec.Encoder> frameEncoders = new ArrayList<>();
     private final ArrayDeque<Runnable> feedFlushes = new ArrayDeque<>();
     private final Runnable flushTask = this::runFeedFlushes;
 
     public PublisherResources(PartitionContext context, RouteAnnouncer routes) {
         environment = context.getEnvironment();
         this.routes = routes;
-        frameLength = Records.OUTCOME_LENGTH << context.getSettings().queueChunkShift();
+        // The books come from the partition's allocator, whose budget ends a regeneration that does not fit.
+        replays = new ReplayResources(
+                environment,
+                context.getCheckpoints(),
+                context::getJournal,
+                context.getLosses(),
+                new JournalReplayer.Pools(REPLAY_BATCH_COUNT, REPLAY_ENTRY_COUNT),
+                Long.MAX_VALUE);
     }
 
     public RouteAnnouncer getRoutes() {
         return routes;
     }
 
-    /** Returns the buffer for the gateway at index among those of one pass. */
-    UnsafeBuffer getFrameBuffer(int index) {
-        if (index == frameBuffers.size()) {
-            frameBuffers.add(new UnsafeBuffer(ByteBuffer.allocateDirect(frameLength)));
+    ReplayResources getReplays() {
+        return replays;
+    }
+
+    /** Returns the encoder for the gateway at index among those of one pass. It is empty between passes. */
+    OutcomeCodec.Encoder getFrameEncoder(int index) {
+        if (index == frameEncoders.size()) {
+            frameEncoders.add(new OutcomeCodec.Encoder());
         }
-        return frameBuffers.get(index);
+        return frameEncoders.get(index);
     }
 
     /** Runs flush within delayNanos, together with those of the other pairs, so that a feed gets one write. */

@@ -1,8 +1,8 @@
 package io.beacon.partition.publisher;
 
 import io.beacon.partition.admission.ShardDemand;
+import io.beacon.protocol.OutcomeCodec;
 import io.beacon.runtime.Connection;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** A gateway's or feed's subscription, and for a gateway the position in its command stream. */
 public final class Subscription {
@@ -16,11 +16,12 @@ public final class Subscription {
     boolean answered;
 
     /** During a pass over the outcomes: the ones that have been selected for this gateway and not sent. */
-    final UnsafeBuffer frame = new UnsafeBuffer();
+    OutcomeCodec.Encoder frame;
 
-    int frameLength;
+    int frameOutcomeCount;
 
-    Subscription(Connection connection, int subscriptionId, int gatewayId, long cursor) {
+    Subscription(Connection connection, int subscriptionId, int gatewayId, long cursor, OutcomeCodec.Encoder frame) {
+        this.frame = frame;
         this.connection = connection;
         this.subscriptionId = subscriptionId;
         this.gatewayId = gatewayId;

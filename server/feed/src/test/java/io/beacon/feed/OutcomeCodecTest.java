@@ -1,0 +1,56 @@
+package io.beacon.feed;
+
+import static io.beacon.protocol.Records.OUTCOME_LENGTH;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.beacon.protocol.OutcomeCodec;
+import java.util.SplittableRandom;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class OutcomeCodecTest {
+    private final OutcomeCodec.Encoder encoder = new OutcomeCodec.Encoder();
+    private final OutcomeCodec.Decoder decoder = new OutcomeCodec.Decoder();
+
+    @Test
+    void shouldRestoreAnyRecords() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int round = 0; round < 2000; round++) {
+            UnsafeBuffer records = new UnsafeBuffer(new byte[random.nextInt(40) * OUTCOME_LENGTH]);
+            for (int start = 0; start < records.capacity(); start += OUTCOME_LENGTH) {
+                records.putLong(start, random.nextLong());
+                for (int offset = OUTCOME_LENGTH - Long.BYTES; offset > 0; offset -= Long.BYTES) {
+                    records.putLong(
+                            start + offset, random.nextInt(4) == 0 ? 0 : random.nextLong() >> random.nextInt(64));
+                }
+            }
+            assertRoundTrip(records);
+        }
+    }
+
+    @Test
+    void shouldEncodeMatcherOutcomesInLessThanThirtyBytes() {
+        UnsafeBuffer outcomes = new OrderFlow(1, 6000).createOutcomes(50_000);
+
+        assertRoundTrip(outcomes);
+
+        assertThat(encoder.getLength()).isLessThan(30 * 50_000);
+    }
+
+    @Test
+    void shouldRejectTruncatedPayload() {
+        assertRoundTrip(new OrderFlow(1, 5).createOutcomes(10));
+
+        assertThatThrownBy(() -> decoder.decodePayload(encoder.getBuffer(), 0, encoder.getLength() - 1))
+                .hasMessageContaining("ends inside an outcome");
+    }
+
+    private void assertRoundTrip(UnsafeBuffer records) {
+        encoder.reset();
+        encoder.appendOutcomes(records, 0, records.capacity() / OUTCOME_LENGTH);
+        byte[] decoded = new byte[decoder.decodePayload(encoder.getBuffer(), 0, encoder.getLength()) * OUTCOME_LENGTH];
+        decoder.getOutcomes().getBytes(0, decoded);
+        assertThat(decoded).isEqualTo(records.byteArray());
+    }
+}
