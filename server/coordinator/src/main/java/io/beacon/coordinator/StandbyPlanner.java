@@ -69,7 +69,7 @@ final class StandbyPlanner {
 
     /**
      * Makes the source of a starting migration the pair's standby, if it needs one and has no other. A new standby would
-     * take seconds to load the checkpoint and replay the journal. An overloaded source needs the relief instead.
+     * take seconds to load the checkpoint and replay the journal. An overloaded or delayed source needs the relief instead.
      */
     void retainSourceIfNeeded(PairCopy owner, int targetPartitionId) {
         PartitionView source = owner.partition;
@@ -82,6 +82,7 @@ final class StandbyPlanner {
                 && recoveryMillis > context.settings.recoveryTargetMillis()
                 && !control.drainingPartitionIds.contains(source.getId())
                 && !source.overload.getThroughput().overloaded()
+                && !source.overload.isDelayed()
                 && source.copies.stream().filter(PairCopy::isStandby).count()
                         < context.settings.maxStandbyCountPerPartition()) {
             LOG.info(

@@ -76,6 +76,7 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
 
     double capacityPerSecond = CAPACITY_PER_SECOND;
     long budgetBytes = 4_000_000_000L;
+    long queueDelayMillis;
     long reservedBytes;
     private final ScriptedCluster cluster;
     private final Environment environment;
@@ -184,7 +185,7 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
                     .checkpointSequence(sequence)
                     .commandCount((long) copy.commandCount)
                     .busyNanos((long) copy.busyNanos)
-                    .queueDelayNanos(MILLISECONDS.toNanos(utilization > 1 ? 20 : 0))
+                    .queueDelayNanos(MILLISECONDS.toNanos(utilization > 1 ? 20 : queueDelayMillis))
                     .commitStallNanos(copy.role == PairRole.OWNER ? nowNanos - copy.stallStartNanos : 0)
                     .restingOrderCount(0)
                     .sizeBytes(log.sizeBytes)

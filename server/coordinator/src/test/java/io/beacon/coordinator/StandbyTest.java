@@ -72,6 +72,27 @@ class StandbyTest {
     }
 
     @Test
+    void shouldMoveAStandbyOffAPartitionWithALastingDelayButNotAfterASpike() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(24);
+        cluster.waitUntilFinished(cluster.callAdmin(admin -> admin.migratePair(1, 3)));
+        cluster.getLog(1).sizeBytes = 200_000_000;
+        cluster.runMillis(1_000);
+        ScriptedPartition host =
+                cluster.getPartition(cluster.getStatus().findPair(1).standbyPartitionId());
+
+        host.queueDelayMillis = 10;
+        cluster.runMillis(300);
+        host.queueDelayMillis = 0;
+        cluster.runMillis(3_000);
+        assertThat(host.getRole(1)).isEqualTo(PairRole.STANDBY);
+
+        host.queueDelayMillis = 10;
+        cluster.runMillis(1_500);
+        assertThat(host.getRole(1)).isNull();
+        assertThat(cluster.getStatus().findPair(1).standbyPartitionId()).isIn(0, 1, 2);
+    }
+
+    @Test
     void shouldRetainAMigrationsSourceOnlyIfThePairHasNoOtherStandby() {
         ScriptedCluster cluster = ScriptedCluster.startCluster(21);
         cluster.getLog(1).sizeBytes = 200_000_000;

@@ -53,6 +53,7 @@ public final class OverloadDetector {
     private final MovingAverage servedRate = new MovingAverage(SurgeDetector.SHORT_AVERAGE_MILLIS);
     private final MovingAverage peakSpeed = new MovingAverage(SPEED_DECAY_MILLIS);
     private final MovingAverage recentDelayNanos = new MovingAverage(DELAY_DECAY_MILLIS);
+    private final MovingAverage delayedFraction = new MovingAverage(DELAY_DECAY_MILLIS);
     private double capacityDecayNanos = SPEED_DECAY_MILLIS * 1e6;
     private double saturatedCapacity = MAX_SPEED;
     private double saturatedSpeed = MAX_SPEED;
@@ -86,6 +87,7 @@ public final class OverloadDetector {
         long delayNanos = Math.max(sample.queueDelayNanos(), intervalNanos - PARTITION_HEARTBEAT_INTERVAL_NANOS);
         recentDelayNanos.addPeakSample((double) delayNanos, intervalNanos);
         delayed = delayNanos >= getOverloadDelayNanos(sample);
+        delayedFraction.addSample(delayed ? 1 : 0, Math.min(intervalNanos, SurgeDetector.MAX_SAMPLE_NANOS));
         busyFraction.addSample(busy, intervalNanos);
         matchingFraction.addSample((double) sample.matchingNanos() / intervalNanos, intervalNanos);
         servedRate.addSample(sampleRate, intervalNanos);
@@ -143,7 +145,12 @@ public final class OverloadDetector {
         boolean contended =
                 contendedNanos >= CONTENTION_CONFIRMATION_FACTOR * MILLISECONDS.toNanos(settings.confirmationMillis());
         return new PartitionLoad.Throughput(
-                peakSpeed.getValue(), saturatedSpeed, saturatedCapacity, saturated, saturated || contended);
+                peakSpeed.getValue(),
+                saturatedSpeed,
+                saturatedCapacity,
+                delayedFraction.getValue(),
+                saturated,
+                saturated || contended);
     }
 
     /** Returns the longest recent queue delay or lateness of a report. An idle partition has the latter too. */

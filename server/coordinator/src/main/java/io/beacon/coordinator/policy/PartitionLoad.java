@@ -23,8 +23,14 @@ public record PartitionLoad(
      * @param peakSpeed the highest recent speed, or 0
      * @param saturatedSpeed the speed in the latest saturation
      * @param saturatedCapacity the work served per second in the latest saturation
+     * @param delayedFraction the part of the last seconds in which it had the delay of an overload
      * @param overloaded whether the partition is saturated, or has been above the contention utilization for some time
      */
     public record Throughput(
-            double peakSpeed, double saturatedSpeed, double saturatedCapacity, boolean saturated, boolean overloaded) {}
+            double peakSpeed,
+            double saturatedSpeed,
+            double saturatedCapacity,
+            double delayedFraction,
+            boolean saturated,
+            boolean overloaded) {}
 }

@@ -32,6 +32,8 @@ final class PlacementCost {
     private static final double TARGET_DEMAND_FACTOR = 1.25;
     /** Speeds within this factor count as equal, because they also depend on the books and the commands. */
     private static final double SPEED_TOLERANCE_FACTOR = 2;
+    /** A partition that is delayed more often should not replay a standby. */
+    private static final double MAX_DELAYED_FRACTION = 0.3;
     /** Above this utilization the queue length continues along its tangent, so that overloads are comparable. */
     private static final double MAX_QUEUE_UTILIZATION = 0.9;
 
@@ -115,7 +117,8 @@ final class PlacementCost {
                         && partition.pairs.stream()
                                 .noneMatch(other -> other.state().isHot());
                 boolean sameHost = owner != null && owner.reported.host().equals(partition.reported.host());
-                yield (nextOwner ? 1 : SECOND_CHOICE_FACTOR) * (sameHost ? THIRD_CHOICE_FACTOR : 1);
+                boolean delayed = partition.getThroughput().delayedFraction() > MAX_DELAYED_FRACTION;
+                yield (nextOwner && !delayed ? 1 : SECOND_CHOICE_FACTOR) * (sameHost ? THIRD_CHOICE_FACTOR : 1);
             }
         };
     }

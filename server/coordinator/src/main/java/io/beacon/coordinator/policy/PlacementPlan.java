@@ -147,9 +147,11 @@ public final class PlacementPlan {
                 .orElse(null);
     }
 
-    /** One thread loads all pairs of a partition, so arrivals at equal cost are spread. */
+    /** One thread loads all pairs of a partition, so arrivals are spread at equal cost and similar delay. */
     private Comparator<PlannedPartition> orderByCost(PairLoad pair, Role role) {
         return Comparator.comparingDouble((PlannedPartition partition) -> computeMeanCost(pair, role, partition))
+                .thenComparingLong(
+                        partition -> Math.round(partition.getThroughput().delayedFraction() * 10))
                 .thenComparingInt(partition -> role == Role.STANDBY ? partition.standbyCount : partition.arrivingCount)
                 .thenComparingLong(partition -> partition.demand + partition.standbyDemand);
     }

@@ -356,6 +356,6 @@ class MigrationPolicyTest {
                 LONG_AGO_NANOS,
                 0,
                 Long.MAX_VALUE,
-                new PartitionLoad.Throughput(CAPACITY, measured, measured, saturated, utilization > 0.6));
+                new PartitionLoad.Throughput(CAPACITY, measured, measured, 0, saturated, utilization > 0.6));
     }
 }
