@@ -68,6 +68,7 @@ final class AdminRoutes {
                         yield admin.createKey(request.accountId(), request.privileged());
                     }
                     case "POST /v1/keys/{id}/revoke" -> admin.revokeKey(shortId);
+                    case "POST /v1/keys/{id}/revoke-after" -> admin.revokeKeysAfter(shortId);
                     case "POST /v1/accounts/{id}/disable" -> admin.setAccountDisabled(shortId, true);
                     case "POST /v1/accounts/{id}/enable" -> admin.setAccountDisabled(shortId, false);
                     default -> throw new AdminException(Kind.NOT_FOUND, "unknown route: " + method + " " + path);

@@ -219,16 +219,27 @@ public final class AdminService {
 
     public CompletableFuture<Acknowledgement> revokeKey(int sessionId) {
         Leader leader = requireLeader();
-        requireIdentifier("sessionId", sessionId);
-        if (!leader.keys.mayHaveKey(sessionId)) {
-            throw new AdminException(
-                    Kind.NOT_FOUND,
-                    "no key has sessionId=" + sessionId + "; it is the second field of the key, bk1.SESSION.ACCOUNT");
-        }
-        Catalog changed = CatalogAdditions.revokeSession(leader.catalogs.getLatest(), sessionId);
+        requireKey(leader, sessionId);
+        Catalog changed = CatalogAdditions.revokeSessions(leader.catalogs.getLatest(), List.of(sessionId));
         CompletableFuture<Acknowledgement> result = leader.requests.addRequest("every pair to cancel the key's orders");
         Runnable acknowledger = createAcknowledger(result, "the key of session " + sessionId + " is revoked");
         leader.catalogs.storeCatalog(changed, () -> leader.revocations.startRevocation(sessionId, acknowledger));
+        return result;
+    }
+
+    /** Revokes each registered key above sessionId. Owners cancel their orders once they have the catalog. */
+    public CompletableFuture<Acknowledgement> revokeKeysAfter(int sessionId) {
+        Leader leader = requireLeader();
+        if (sessionId != 0) {
+            requireKey(leader, sessionId);
+        }
+        List<Integer> sessionIds = leader.keys.listSessionsAfter(sessionId);
+        Catalog changed = CatalogAdditions.revokeSessions(leader.catalogs.getLatest(), sessionIds);
+        CompletableFuture<Acknowledgement> result = leader.requests.addRequest(STORE);
+        leader.catalogs.storeCatalog(
+                changed,
+                createAcknowledger(
+                        result, "the keys after session " + sessionId + " are revoked: keyCount=" + sessionIds.size()));
         return result;
     }
 
@@ -279,6 +290,15 @@ public final class AdminService {
             throw new AdminException(Kind.NOT_FOUND, "unknown " + name + "=" + identifier);
         }
         return value;
+    }
+
+    private static void requireKey(Leader leader, int sessionId) {
+        requireIdentifier("sessionId", sessionId);
+        if (!leader.keys.mayHaveKey(sessionId)) {
+            throw new AdminException(
+                    Kind.NOT_FOUND,
+                    "no key has sessionId=" + sessionId + "; it is the second field of the key, bk1.SESSION.ACCOUNT");
+        }
     }
 
     private static void requireIdentifier(String name, int value) {

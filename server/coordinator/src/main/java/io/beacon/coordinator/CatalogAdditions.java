@@ -36,9 +36,11 @@ final class CatalogAdditions {
         return catalog.withMembers(appendElement(catalog.members(), member));
     }
 
-    static Catalog revokeSession(Catalog catalog, int sessionId) {
+    static Catalog revokeSessions(Catalog catalog, List<Integer> sessionIds) {
         requireCapacity("revoked keys", catalog.revokedSessionIds().size(), KeyRegistry.MAX_KEY_COUNT);
-        return catalog.withRevokedSessions(appendElement(catalog.revokedSessionIds(), sessionId));
+        return catalog.withRevokedSessions(Stream.concat(catalog.revokedSessionIds().stream(), sessionIds.stream())
+                .distinct()
+                .toList());
     }
 
     static Catalog setAccountDisabled(Catalog catalog, int accountId, boolean disabled) {

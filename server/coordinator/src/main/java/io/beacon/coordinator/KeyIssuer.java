@@ -8,6 +8,7 @@ import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.catalog.KeyRegistry;
 import io.beacon.coordinator.catalog.KeyRegistry.IssuedKey;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Creates API keys and registers them. A new key is one append, and no message to any other node. */
@@ -54,6 +55,10 @@ final class KeyIssuer {
         return log.getKeys().containsSession(sessionId)
                 || log.getCatalog().keys().unregisteredRanges().stream()
                         .anyMatch(range -> range.containsSession(sessionId));
+    }
+
+    List<Integer> listSessionsAfter(int sessionId) {
+        return log.getKeys().listSessionsAfter(sessionId);
     }
 
     /** The nodes' copies of the limit keep keys revocable, and identifiers unique, after a restore of the journal. */

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 final class LeaderElection implements CoordinatorStore.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderElection.class);
 
-    /** After this long without a journal quorum, the elected coordinator resigns, because another may reach one. */
+    /** After this long without progress of the log, the elected coordinator resigns, because another may reach it. */
     private static final long JOURNAL_TIMEOUT_MILLIS = 5_000;
 
     private final Environment environment;
@@ -30,6 +30,8 @@ final class LeaderElection implements CoordinatorStore.Listener {
     private @Nullable CatalogLog log;
     private @Nullable Leader leader;
     private long lastJournalContactNanos;
+    private long lastReadSequence;
+    private boolean elected;
 
     LeaderElection(
             Environment environment,
@@ -58,12 +60,12 @@ final class LeaderElection implements CoordinatorStore.Listener {
 
     /** Call in each round. */
     void checkJournalContact() {
-        if (log == null || !log.isWaitingForJournal() || journal.isQuorumReachable()) {
+        long sequence = log == null ? 0 : log.getLastReadSequence();
+        if (!elected || (log != null && !log.isWaitingForJournal()) || sequence != lastReadSequence) {
+            lastReadSequence = sequence;
             lastJournalContactNanos = context.clock.getNanos();
         } else if (context.clock.hasElapsed(lastJournalContactNanos, JOURNAL_TIMEOUT_MILLIS)) {
-            LOG.warn(
-                    "resigning because the catalog's journal group is unreachable: coordinator={}",
-                    context.member.getName());
+            LOG.warn("resigning because the catalog's log makes no progress: coordinator={}", context.member.getName());
             lastJournalContactNanos = context.clock.getNanos();
             store.resignLeadership();
         }
@@ -71,6 +73,7 @@ final class LeaderElection implements CoordinatorStore.Listener {
 
     @Override
     public void onLeadershipAcquired(Map<String, String> records) {
+        elected = true;
         context.openingCatalogLog = true;
         log = new CatalogLog(
                 environment, journal, context.member.index(), opened -> startTerm(opened, records), this::onFenced);
@@ -78,6 +81,11 @@ final class LeaderElection implements CoordinatorStore.Listener {
 
     @Override
     public void onLeadershipLost() {
+        elected = false;
+        endTerm();
+    }
+
+    private void endTerm() {
         context.openingCatalogLog = false;
         if (log != null) {
             LOG.warn("no longer the leader: coordinator={}", context.member.getName());
@@ -100,7 +108,7 @@ final class LeaderElection implements CoordinatorStore.Listener {
     }
 
     private void onFenced() {
-        onLeadershipLost();
+        endTerm();
         store.resignLeadership();
     }
 }

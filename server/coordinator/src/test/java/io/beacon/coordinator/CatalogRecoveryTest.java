@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogRecoveryTest {
     private final ScriptedCluster cluster = ScriptedCluster.startCluster(1);
@@ -37,8 +39,9 @@ class CatalogRecoveryTest {
                 .containsExactly(42);
     }
 
-    @Test
-    void shouldAppendTheNewerCopyOfANodeToARestoredJournal() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldAppendTheNewerCopyOfANodeToARestoredJournal(boolean restartCoordinators) {
         List<Runnable> restores = cluster.fileCatalog.getMembers(Role.JOURNAL).stream()
                 .map(member -> cluster.world.getHost(member.host()).getDisk())
                 .<Runnable>map(disk -> {
@@ -55,7 +58,11 @@ class CatalogRecoveryTest {
         cluster.fileCatalog.getMembers(Role.JOURNAL).forEach(member -> cluster.getProcess(member.getName())
                 .kill());
         restores.forEach(Runnable::run);
-        Stream.of(Role.JOURNAL, Role.COORDINATOR).forEach(cluster::restartMembers);
+        cluster.restartMembers(Role.JOURNAL);
+        if (restartCoordinators) {
+            cluster.restartMembers(Role.COORDINATOR);
+        }
+        cluster.runMillis(2_000);
         cluster.waitUntilReady();
         Stream.of(Role.values()).forEach(cluster::restartMembers);
         cluster.waitUntilReady();

@@ -32,6 +32,16 @@ final class KeyCommand {
         return options.runRequest(client -> client.revokeKey(sessionId));
     }
 
+    @Command(name = "revoke-after", description = "Revoke every key that was created after a key, permanently.")
+    int revokeKeysAfter(
+            @Mixin AdminOptions options,
+            @Parameters(
+                            paramLabel = "SESSION",
+                            description = "The session of the last key that stays valid, or 0 for none.")
+                    int sessionId) {
+        return options.runRequest(client -> client.revokeKeysAfter(sessionId));
+    }
+
     @Command(name = "monitoring-token", description = "Print the read-only bearer token for metrics and the console.")
     int printMonitoringToken(@Mixin AdminOptions options) {
         String token = ReadAccess.createToken(options.cluster.readFile().readSecret());

@@ -77,6 +77,11 @@ class CatalogIT {
                 assertThat(StoredDataFixture.readOpenOrders(rotated, List.of(seller.key()), "DOGE-USD"))
                         .hasSize(1);
                 assertSellerReceivesFill(rotated, seller.key(), buyerKey);
+                assertThat(TestCommands.runCommand(
+                                        rotated.file, "key", "revoke-after", Integer.toString(revoked.sessionId()))
+                                .output())
+                        .contains("keyCount=1");
+                assertLoginFails(rotated, buyerKey, "KEY_REVOKED");
                 rotated.admin.revokeKey(seller.sessionId());
                 assertLoginFails(rotated, seller.key(), "KEY_REVOKED");
             }

@@ -3,6 +3,7 @@ package io.beacon.systemtests;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.client.BeaconClient;
 import io.beacon.cluster.Role;
@@ -31,7 +32,8 @@ class CatalogSizeIT {
         List<String> keys;
         String yaml;
         ExecutorService pool = Executors.newFixedThreadPool(THREAD_COUNT);
-        try (TestCluster cluster = new TestCluster("{partitions: 4, pairs: " + PAIR_COUNT + "}", directory)) {
+        try (TestCluster cluster = new TestCluster(
+                "{zookeepers: 1, coordinators: 1, partitions: 4, pairs: " + PAIR_COUNT + "}", directory)) {
             cluster.start();
             long startNanos = System.nanoTime();
             List<CompletableFuture<String>> responses = IntStream.rangeClosed(1, KEY_COUNT)
@@ -56,6 +58,12 @@ class CatalogSizeIT {
                     assertThat(client.getPairs()).hasSize(PAIR_COUNT);
                 }
             }
+            cluster.admin.revokeKeysAfter(0);
+            Thread.sleep(5_000);
+            assertThatThrownBy(() -> BeaconClient.connect(
+                                    cluster.getClientAddresses(Role.GATEWAY), keys.get(0), report -> {})
+                            .close())
+                    .hasMessageContaining("KEY_REVOKED");
             cluster.processes.requireAllRunning();
         }
     }

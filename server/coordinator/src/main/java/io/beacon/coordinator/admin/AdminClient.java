@@ -172,6 +172,10 @@ public final class AdminClient {
         return transport.callLeader("POST", "/v1/keys", new CreateKeyRequest(accountId, privileged), CreatedKey.class);
     }
 
+    public Acknowledgement revokeKeysAfter(int sessionId) {
+        return transport.callLeader("POST", "/v1/keys/" + sessionId + "/revoke-after", null, Acknowledgement.class);
+    }
+
     public Catalog getCatalog() {
         return transport.callLeader("GET", "/v1/catalog", null, Catalog.class);
     }

@@ -97,6 +97,10 @@ public final class CatalogLog implements RecordStore {
         return log.isWaitingForJournal();
     }
 
+    public long getLastReadSequence() {
+        return log.getLastReadSequence();
+    }
+
     public void close() {
         log.close();
     }

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.beacon.journal.JournalClient;
 import io.beacon.journal.LogWriter;
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.replay.LogReader;
 import io.beacon.runtime.Environment;
@@ -26,7 +27,7 @@ final class DocumentLog implements LogWriter.Listener {
         /** All documents of earlier terms have been delivered, and appends are allowed. */
         void onReplayed();
 
-        /** Another writer has opened the log, and this one is closed. */
+        /** Another writer has opened the log, or the journal has lost its end. This one is closed. */
         void onFenced();
     }
 
@@ -47,6 +48,8 @@ final class DocumentLog implements LogWriter.Listener {
     private final LogWriter writer;
     private final ArrayDeque<PendingAppend> pendingAppends = new ArrayDeque<>();
     private @Nullable LogReader reader;
+    private long lastReadSequence;
+    private boolean replayed;
 
     DocumentLog(Environment environment, JournalClient journal, int logId, int writerId, Listener listener) {
         this.environment = environment;
@@ -76,25 +79,44 @@ final class DocumentLog implements LogWriter.Listener {
 
     /** Returns whether the takeover, the replay or an append is incomplete. */
     boolean isWaitingForJournal() {
-        return reader != null || writer.getCommittedSequence() == 0 || !pendingAppends.isEmpty();
+        return !replayed || !pendingAppends.isEmpty();
+    }
+
+    /** Grows while the replay or the appends make progress. */
+    long getLastReadSequence() {
+        return lastReadSequence;
     }
 
     void close() {
         pendingAppends.clear();
         writer.close();
-        closeReader();
+        if (reader != null) {
+            reader.close();
+        }
     }
 
     @Override
     public void onStart(long epoch, long epochStartSequence, DirectBuffer entry, int entryOffset) {
         ByteArrayOutputStream document = new ByteArrayOutputStream();
-        reader = journal.read(logId, 1, (firstSequence, entries, offset, entryCount) -> {
-            for (int index = 0; index < entryCount && firstSequence + index < epochStartSequence; index++) {
-                replayEntry(entries, offset + index * ENTRY_LENGTH, document);
+        // The reader stays open after the replay, because a writer cannot continue a log that was restored from an old
+        // copy.
+        reader = journal.read(logId, 1, new LogReader.Listener() {
+            @Override
+            public void onEntries(long firstSequence, DirectBuffer entries, int offset, int entryCount) {
+                for (int index = 0; index < entryCount && firstSequence + index < epochStartSequence; index++) {
+                    replayEntry(entries, offset + index * ENTRY_LENGTH, document);
+                }
+                lastReadSequence = firstSequence + entryCount - 1;
+                if (!replayed && lastReadSequence >= epochStartSequence) {
+                    replayed = true;
+                    listener.onReplayed();
+                }
             }
-            if (firstSequence + entryCount > epochStartSequence) {
-                closeReader();
-                listener.onReplayed();
+
+            @Override
+            public void onEntryLost(EntryMark lostEntry) {
+                close();
+                listener.onFenced();
             }
         });
     }
@@ -129,13 +151,6 @@ final class DocumentLog implements LogWriter.Listener {
         if ((lengthAndFlag & LAST_ENTRY_FLAG) != 0) {
             listener.onDocument(document.toString(UTF_8));
             document.reset();
-        }
-    }
-
-    private void closeReader() {
-        if (reader != null) {
-            reader.close();
-            reader = null;
         }
     }
 }

@@ -7,6 +7,7 @@ import io.beacon.cluster.KeyDigests;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.ExpandableArrayBuffer;
@@ -58,6 +59,12 @@ public final class KeyRegistry {
 
     public boolean containsSession(int sessionId) {
         return Collections.binarySearch(sessionIds, sessionId) >= 0;
+    }
+
+    public List<Integer> listSessionsAfter(int sessionId) {
+        return sessionIds.stream()
+                .filter(registeredId -> registeredId > sessionId)
+                .toList();
     }
 
     public Stream<byte[]> streamDigests() {
