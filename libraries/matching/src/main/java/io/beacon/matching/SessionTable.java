@@ -74,9 +74,9 @@ final class SessionTable extends RecordPool {
         return stateHash;
     }
 
-    /** Includes the indexes. */
+    /** Includes the extensions and the indexes. */
     long getSizeBytes() {
-        return ((long) getPageCount() + sessionsById.getPageCount() + accountsById.getPageCount())
+        return ((long) getPageCount() + extensions.getPageCount() + sessionsById.getPageCount() + accountsById.getPageCount())
                 * PageAllocator.PAGE_LENGTH;
     }
 
