@@ -76,7 +76,10 @@ final class SessionTable extends RecordPool {
 
     /** Includes the extensions and the indexes. */
     long getSizeBytes() {
-        return ((long) getPageCount() + extensions.getPageCount() + sessionsById.getPageCount() + accountsById.getPageCount())
+        return ((long) getPageCount()
+                        + extensions.getPageCount()
+                        + sessionsById.getPageCount()
+                        + accountsById.getPageCount())
                 * PageAllocator.PAGE_LENGTH;
     }
 

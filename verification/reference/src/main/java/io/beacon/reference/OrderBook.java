@@ -24,6 +24,8 @@ final class OrderBook {
 
     private long insertionCount;
     private long orderCount;
+    /** The quantity of all orders ever added, up to Long.MAX_VALUE. It spares the visit for a larger fill-or-kill order. */
+    private long addedQuantity;
 
     void addOrder(Order order) {
         order.insertionNumber = ++insertionCount;
@@ -32,6 +34,7 @@ final class OrderBook {
                 .addOrder(order);
         getAccountOrders(order.session.accountId).put(order.clientOrderId, order);
         orderCount++;
+        addedQuantity += Math.min(order.quantity, Long.MAX_VALUE - addedQuantity);
     }
 
     void removeOrder(Order order) {
@@ -92,6 +95,9 @@ final class OrderBook {
     }
 
     boolean canFillCompletely(Order taker) {
+        if (taker.quantity > addedQuantity) {
+            return false;
+        }
         long missingQuantity = taker.quantity;
         for (Map.Entry<Long, PriceLevel> level : getOppositeLevels(taker).entrySet()) {
             if (!isWithinLimit(taker, taker.price, level.getKey())) {
