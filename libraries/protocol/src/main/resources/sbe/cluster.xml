@@ -203,6 +203,17 @@
     <data name="detail" id="6" type="varString"/>
   </sbe:message>
 
+  <!-- Partition to each coordinator, periodically. There is one row per journal group, in order. -->
+  <sbe:message name="PartitionReachability" id="192">
+    <field name="gatewayReachable" id="1" type="BooleanType"/>
+    <group name="journalGroups" id="2">
+      <field name="quorumReachable" id="3" type="BooleanType"/>
+    </group>
+  </sbe:message>
+
+  <!-- Leader to a journal node after each of its heartbeats, and from that node to each coordinator. -->
+  <sbe:message name="RelayedLeaderHeartbeat" id="193"/>
+
   <!-- Coordinator to each coordinator, after each NodeHeartbeat. -->
   <sbe:message name="LeaderStatus" id="127">
     <field name="contact" id="1" type="LeaderContact"/>

@@ -1,5 +1,6 @@
 package io.beacon.cluster;
 
+import io.beacon.protocol.codec.RelayedLeaderHeartbeatEncoder;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
@@ -129,8 +130,10 @@ public final class CoordinatorClient {
             } else if (Messages.getTemplateId(buffer, offset) == PingEncoder.TEMPLATE_ID) {
                 message.beginMessage(ping);
                 connection.send(message.getBuffer(), message.getLength());
-            } else {
-                listener.onMessage(buffer, offset, length);
+            } else if (Messages.getTemplateId(buffer, offset) == RelayedLeaderHeartbeatEncoder.TEMPLATE_ID) {
+message.beginMessage(new RelayedLeaderHeartbeatEncoder());
+broadcast(message.getBuffer(), message.getLength());
+} else { listener.onMessage(buffer, offset, length);
             }
         }
     }

@@ -16,29 +16,48 @@ final class CommitStalls {
     private final CoordinatorContext context;
     private final Map<Integer, Long> quorumMissingNanos = new HashMap<>();
 
+/** By journal group: when no running partition reached it. Partitions reconnect at different times after that. */
+private final Map<Integer, Long> groupUnreachableNanos = new HashMap<>();
+
     CommitStalls(CoordinatorContext context) {
         this.context = context;
     }
 
     void updateQuorums() {
         for (int group = context.view.getCatalog().getJournalGroupCount() - 1; group >= 0; group--) {
-            if (!context.failures.hasJournalQuorum(group)) {
+            if (!isGroupReachable(group)) {
+groupUnreachableNanos.put(group, context.clock.getNanos());
+}
+if (!context.failures.hasJournalQuorum(group)) {
                 quorumMissingNanos.put(group, context.clock.getNanos());
             }
         }
     }
 
-    /** Returns when the pair's journal group was last seen without a quorum, or {@link RunClock#NEVER}. */
+    private boolean isGroupReachable(int group) {
+return context.view.partitions.stream().anyMatch(partition -> context.failures.isRunning(partition) && partition.reachesJournal(group));
+}
+
+/** Returns when the pair's journal group was last seen without a quorum, or {@link RunClock#NEVER}. */
     long getQuorumMissingNanos(PairView pair) {
         return quorumMissingNanos.getOrDefault(pair.definition.journalGroup(), RunClock.NEVER);
     }
 
-    boolean isCutOff(PairCopy owner) {
+    /** Returns whether partition reaches no quorum of the pair's group, while another partition could serve the pair. */
+boolean isCutOffAlone(PartitionView partition, PairView pair) {
+return !partition.reachesJournal(pair.definition.journalGroup()) && context.failures.hasPossibleOwner(pair);
+}
+
+boolean isCutOff(PairCopy owner) {
         long timeoutNanos = MILLISECONDS.toNanos(context.settings.commitStallTimeoutMillis());
         if (owner.commitStallNanos < timeoutNanos) {
             return false;
         }
-        long nowNanos = context.clock.getNanos();
+        if (isCutOffAlone(owner.partition, owner.pair) && context.clock.hasElapsed(
+groupUnreachableNanos.getOrDefault(owner.pair.definition.journalGroup(), RunClock.NEVER), context.settings.commitStallTimeoutMillis())) {
+return true;
+}
+long nowNanos = context.clock.getNanos();
         long stallNanos = Math.min(owner.commitStallNanos, nowNanos - getQuorumMissingNanos(owner.pair));
         int othersCommitting = 0;
         int othersStalling = 0;

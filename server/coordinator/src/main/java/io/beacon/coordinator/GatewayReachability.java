@@ -56,6 +56,6 @@ final class GatewayReachability {
                 cutCount += node.unreachablePartitionIds.contains(partition.getId()) ? 1 : 0;
             }
         }
-        return 2 * cutCount > gatewayCount;
+        return gatewayCount == 0 ? !partition.gatewayReachable : 2 * cutCount > gatewayCount;
     }
 }

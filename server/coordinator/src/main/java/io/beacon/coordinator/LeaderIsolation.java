@@ -3,8 +3,8 @@ package io.beacon.coordinator;
 import io.beacon.cluster.Role;
 
 /**
- * Decides when a leader that hears no partition resigns. It may be cut off from them while it still reaches ZooKeeper,
- * and would then keep the other coordinators from ordering takeovers for as long as the cut lasts.
+ * Decides when a leader resigns because it hears no partition, or none that could serve some pair. It may be cut off
+ * from the others while it still reaches ZooKeeper, and would keep the other coordinators from ordering takeovers.
  */
 final class LeaderIsolation {
     /** If the partitions are down, no coordinator hears any, so the leader must change less and less often. */
@@ -14,6 +14,7 @@ final class LeaderIsolation {
 
     private final CoordinatorContext context;
     private long termStartNanos;
+private long contactNanos = RunClock.NEVER;
     private int doublingCount = STARTUP_DOUBLING_COUNT;
 
     LeaderIsolation(CoordinatorContext context) {
@@ -26,7 +27,9 @@ final class LeaderIsolation {
 
     /** Call in each round. Returns true if this coordinator is the leader and should resign. */
     boolean checkIsolation(boolean leading) {
-        long contactNanos = context.failures.getContactNanos();
+        if (!needsSilentPartition()) {
+contactNanos = context.failures.getContactNanos();
+}
         long timeoutMillis = 2 * context.settings.heartbeatTimeoutMillis();
         if (!context.clock.hasElapsed(contactNanos, timeoutMillis)) {
             doublingCount = 0;
@@ -38,6 +41,9 @@ final class LeaderIsolation {
             return false;
         }
         doublingCount = Math.min(doublingCount + 1, MAX_DOUBLING_COUNT);
-        return true;
-    }
+        return true; }
+
+private boolean needsSilentPartition() {
+return !context.view.partitions.stream().allMatch(context.failures::isRunning) && !context.view.pairs.stream().allMatch(context.failures::hasPossibleOwner);
+}
 }

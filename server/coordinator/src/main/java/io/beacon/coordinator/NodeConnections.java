@@ -1,5 +1,7 @@
 package io.beacon.coordinator;
 
+import io.beacon.protocol.codec.PartitionReachabilityDecoder;
+import io.beacon.protocol.codec.RelayedLeaderHeartbeatEncoder;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogFrames;
 import io.beacon.cluster.Role;
@@ -47,7 +49,8 @@ final class NodeConnections {
     private final MigrationStatusDecoder migrationStatus = new MigrationStatusDecoder();
     private final GatewayTrafficDecoder traffic = new GatewayTrafficDecoder();
     private final CatalogDistributor distributor;
-    private final MessageBuffer pingMessage = new MessageBuffer();
+    private final MessageBuffer leaderMessage = new MessageBuffer();
+private final MessageBuffer pingMessage = new MessageBuffer();
     /** Each member's open connections. A gateway has one per shard. */
     private final Map<NodeView, List<Handler>> handlersByMember = new LinkedHashMap<>();
 
@@ -60,7 +63,8 @@ final class NodeConnections {
         this.leading = leading;
         distributor = new CatalogDistributor(context.view);
         this.onChange = onChange;
-        pingMessage.beginMessage(new PingEncoder());
+        leaderMessage.beginMessage(new RelayedLeaderHeartbeatEncoder());
+pingMessage.beginMessage(new PingEncoder());
     }
 
     ConnectionHandler createHandler() {
@@ -139,7 +143,13 @@ final class NodeConnections {
                 case LossEvidenceDecoder.TEMPLATE_ID,
                         LossAcceptedDecoder.TEMPLATE_ID,
                         CommittedEntryDecoder.TEMPLATE_ID -> context.losses.onMessage(connection, buffer, offset);
-                case PingEncoder.TEMPLATE_ID -> pingOutstanding = false;
+                case RelayedLeaderHeartbeatEncoder.TEMPLATE_ID -> context.relayedLeaderHeartbeatNanos = context.clock.getNanos();
+case PartitionReachabilityDecoder.TEMPLATE_ID -> {
+if (partition != null) {
+partition.applyReachability(Messages.wrapMessage(new PartitionReachabilityDecoder(), buffer, offset));
+}
+}
+case PingEncoder.TEMPLATE_ID -> pingOutstanding = false;
                 default -> {} // From a newer version.
             }
         }
@@ -215,7 +225,10 @@ final class NodeConnections {
                 getHandlers(sender).add(this);
             }
 
-            if (sender instanceof PartitionView && context.clock.hasElapsed(pingNanos, PING_INTERVAL_MILLIS)) {
+            if (sender.member.role() == Role.JOURNAL && leading.getAsBoolean()) {
+connection.send(leaderMessage.getBuffer(), leaderMessage.getLength());
+}
+if (sender instanceof PartitionView && context.clock.hasElapsed(pingNanos, PING_INTERVAL_MILLIS)) {
                 if (pingOutstanding) {
                     // A partition that sends but does not receive gets no commands either, so it counts as silent.
                     return;

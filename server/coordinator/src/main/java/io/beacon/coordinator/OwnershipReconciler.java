@@ -1,5 +1,6 @@
 package io.beacon.coordinator;
 
+import java.util.Objects;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.policy.PlacementPlan;
 import io.beacon.protocol.Epochs;
@@ -123,7 +124,7 @@ final class OwnershipReconciler {
         PairCopy stuck = null;
         for (PairCopy copy : pair.copies) {
             if (copy.role == PairRole.TAKING_OVER && failures.isRunning(copy.partition)) {
-                if (!hasTimedOut(pair, recovery, copy.progressNanos)) {
+                if (!hasTimedOut(pair, recovery, copy.progressNanos) && !stalls.isCutOffAlone(copy.partition, pair)) {
                     return true;
                 }
                 stuck = stuck == null || copy.partition == recovery.target ? copy : stuck;
@@ -133,7 +134,7 @@ final class OwnershipReconciler {
         if (target != null
                 && failures.isRunning(target)
                 && !pair.quarantine.hasFailedOn(target.getId(), recovery.orderedNanos)) {
-            if (!hasTimedOut(pair, recovery, recovery.orderedNanos)) {
+            if (!hasTimedOut(pair, recovery, recovery.orderedNanos) && !stalls.isCutOffAlone(target, pair)) {
                 if (clock.hasElapsed(recovery.sentNanos, Instructions.REPEAT_INTERVAL_MILLIS)) {
                     sendOrder(pair, recovery, target);
                 }
@@ -214,7 +215,7 @@ final class OwnershipReconciler {
         }
         boolean suspect = pair.quarantine.isSuspect();
         IntPredicate filter =
-                partitionId -> partitionId != excludedPartitionId && !(suspect && isLoadingSuspect(partitionId));
+                partitionId -> partitionId != excludedPartitionId && Objects.requireNonNull(context.view.findPartition(partitionId)).canServePair(pair) && !(suspect && isLoadingSuspect(partitionId));
         int successorId = plan.assignSuccessor(
                 pair.getId(), suspect, filter.and(partitionId -> !pair.quarantine.hasThrownOn(partitionId)));
         if (successorId < 0) {

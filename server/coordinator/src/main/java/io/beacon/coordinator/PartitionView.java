@@ -1,5 +1,8 @@
 package io.beacon.coordinator;
 
+import io.beacon.protocol.codec.PartitionReachabilityDecoder;
+import io.beacon.protocol.codec.BooleanType;
+import java.util.BitSet;
 import io.beacon.cluster.Member;
 import io.beacon.coordinator.policy.OverloadDetector;
 import io.beacon.coordinator.policy.PolicySettings;
@@ -27,6 +30,11 @@ final class PartitionView extends NodeView {
     boolean cutOffFromGateways;
 
     long gatewayCutStartNanos;
+
+/** Whether the partition itself hears some gateway. */
+boolean gatewayReachable = true;
+
+private final BitSet unreachableJournalGroups = new BitSet();
     /** The partition's own clock at the end of the last load sample. */
     long sampledMonotonicNanos;
 
@@ -37,7 +45,24 @@ final class PartitionView extends NodeView {
         overload = new OverloadDetector(settings);
     }
 
-    int getId() {
+    void applyReachability(PartitionReachabilityDecoder report) {
+gatewayReachable = report.gatewayReachable() == BooleanType.TRUE;
+int group = 0;
+for (PartitionReachabilityDecoder.JournalGroupsDecoder row : report.journalGroups()) {
+unreachableJournalGroups.set(group++, row.quorumReachable() != BooleanType.TRUE);
+}
+}
+
+boolean reachesJournal(int group) {
+return !unreachableJournalGroups.get(group);
+}
+
+/** Any partition that reaches the journal may become the first owner, because that fences nobody. */
+boolean canServePair(PairView pair) {
+return reachesJournal(pair.definition.journalGroup()) && (gatewayReachable || pair.lastOwner == null);
+}
+
+int getId() {
         return member.index();
     }
 }

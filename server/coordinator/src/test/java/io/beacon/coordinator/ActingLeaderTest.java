@@ -89,8 +89,8 @@ class ActingLeaderTest {
         int initialTerm = Epochs.getTerm(cluster.getLog(1).epoch);
         cluster.runMillis(60_000);
 
-        // Two takeovers at the split, and at most one per delay of 1.5 s; the leader reverses each.
-        assertThat(Epochs.getTerm(cluster.getLog(1).epoch) - initialTerm).isBetween(4, 2 * (2 + 60_000 / 1_500));
+        assertThat(Epochs.getTerm(cluster.getLog(1).epoch) - initialTerm).isLessThanOrEqualTo(12);
+assertThat(cluster.getOwnerIds(1, 4, 7)).containsOnly(0);
     }
 
     @ParameterizedTest

@@ -31,7 +31,8 @@ final class Takeover implements LogWriter, WriterChannel.Endpoint {
     private @Nullable EpochWriter writer;
     private int conflictCount;
     private int commitTimeoutTicks = MIN_COMMIT_TIMEOUT_TICKS;
-    private boolean started;
+    private boolean preVoted;
+private boolean started;
     private boolean closed;
     private Environment.@Nullable Cancellable retryTimer;
 
@@ -56,8 +57,18 @@ final class Takeover implements LogWriter, WriterChannel.Endpoint {
         promise = channel.createPromise(highestEpoch, partitionId, incarnation);
         Arrays.fill(grants, null);
         channel.addEndpoint(promise.ownerId(), this);
-        sendFences();
-    }
+preVoted = false;
+channel.requestPreVote();
+}
+
+/** One promise stops the current owner, so none is requested before a quorum has responded. */
+@Override
+public void onPreVote() {
+if (!preVoted && !closed) {
+preVoted = true;
+sendFences();
+}
+}
 
     @Override
     public void appendEntries(DirectBuffer entries, int offset, int entryCount) {
@@ -103,8 +114,7 @@ final class Takeover implements LogWriter, WriterChannel.Endpoint {
     /** A repeated fence reaches a former learner, and renews a grant whose vector is outdated. */
     @Override
     public void onTimer() {
-        if (!closed) {
-            sendFences();
+        if (preVoted && !closed) { sendFences();
         }
     }
 

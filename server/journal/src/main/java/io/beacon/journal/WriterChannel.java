@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class WriterChannel implements ReplicaLinks.Listener {
     /** A fence round or a writer. */
     interface Endpoint {
+/** A quorum has responded since the last {@link WriterChannel#requestPreVote}. */
+default void onPreVote() {}
+
         void onLinkChange(int replicaIndex);
 
         void onTimer();
@@ -68,6 +71,8 @@ final class WriterChannel implements ReplicaLinks.Listener {
 
     /** Empty until the first writer starts. */
     private final MessageBuffer hello = new MessageBuffer();
+
+private boolean preVotePending;
 
     // The entries whose payload the codec holds.
     private @Nullable RecordQueue encodedQueue;
@@ -117,7 +122,21 @@ final class WriterChannel implements ReplicaLinks.Listener {
         }
     }
 
-    boolean isQuorumReachable() {
+    void requestPreVote() {
+if (!preVotePending) {
+preVotePending = true;
+probeLinks();
+}
+}
+
+private void completePreVote() {
+if (preVotePending && isQuorumReachable()) {
+preVotePending = false;
+copyEndpoints().forEach(Endpoint::onPreVote);
+}
+}
+
+boolean isQuorumReachable() {
         int connectedCount = 0;
         for (int index = 0; index < Catalog.JOURNAL_GROUP_SIZE; index++) {
             connectedCount += links.isConnected(index) && !awaitingAnswer[index] ? 1 : 0;
@@ -206,12 +225,14 @@ final class WriterChannel implements ReplicaLinks.Listener {
         }
         acceptedPairIds.get(replicaIndex).clear();
         awaitingAnswer[replicaIndex] = false;
+completePreVote();
         copyEndpoints().forEach(endpoint -> endpoint.onLinkChange(replicaIndex));
     }
 
     @Override
     public void onFrame(int replicaIndex, DirectBuffer buffer, int offset, int length) {
         awaitingAnswer[replicaIndex] = false;
+completePreVote();
         switch (Messages.getTemplateId(buffer, offset)) {
             case JournalAcksDecoder.TEMPLATE_ID -> onAcks(replicaIndex, buffer, offset, length);
             case JournalAppendRefusedDecoder.TEMPLATE_ID -> {

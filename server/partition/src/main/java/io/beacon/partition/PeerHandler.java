@@ -69,7 +69,8 @@ final class PeerHandler implements ConnectionHandler {
                 }
             }
             case PingEncoder.TEMPLATE_ID -> {
-                context.beginMessage(ping);
+                context.recordGatewayPing();
+context.beginMessage(ping);
                 context.sendMessage(connection);
             }
             case MigrationOfferDecoder.TEMPLATE_ID ->

@@ -85,8 +85,11 @@ final class RandomScenario {
         injector.stopFaults();
         network.setLatencySpikes(0, 0);
         if (choices.drawPercent(1)) {
-            pauseOwnerForMinute();
-        }
+            pauseOwnerForMinute(); } else if (choices.drawPercent(10)) {
+simulation.coverage.countEvent("fault: persistent cuts and pauses");
+LivenessCheck check = new LivenessCheck(simulation);
+check.verifyLiveness(check.drawFaults());
+}
     }
 
     private void runPeriodically(long meanIntervalNanos, Runnable action) {

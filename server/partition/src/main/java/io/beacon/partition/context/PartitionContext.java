@@ -44,7 +44,8 @@ public final class PartitionContext {
     private final CheckpointClient checkpoints;
     private final LossReporter losses;
     private final List<JournalClient> journals = new ArrayList<>();
-    private final List<JournalProbe> journalProbes = new ArrayList<>();
+    private final ReachabilityReporter reachability = new ReachabilityReporter();
+private final List<JournalProbe> journalProbes = new ArrayList<>();
 
     /** Tests whether the newest catalog revokes a sessionId. */
     private IntPredicate revocations;
@@ -83,7 +84,12 @@ public final class PartitionContext {
     /** Runs every {@link #TICK_NANOS}. */
     public void probeJournals() {
         journalProbes.forEach(JournalProbe::onTick);
-    }
+reachability.onTick(this, journalProbes);
+}
+
+public void recordGatewayPing() {
+reachability.recordGatewayPing();
+}
 
     public long getJournalSilenceNanos(PairDefinition pair) {
         return journalProbes.get(pair.journalGroup()).getSilenceNanos();

@@ -1,0 +1,148 @@
+package io.beacon.simulation;
+
+import java.util.stream.Stream;
+import static io.beacon.simulation.Choices.MILLISECOND;
+import static io.beacon.simulation.Choices.SECOND;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.JournalFenceDecoder;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Requires that every pair trades, and keeps its owner, while a set of faults persists. */
+final class LivenessCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(LivenessCheck.class);
+    private static final ApiKeys.Identity IDENTITY = new ApiKeys.Identity(499, 499, false);
+    private static final long SETTLING_NANOS = 4 * SECOND;
+    private static final long STABILITY_NANOS = 4 * SECOND;
+
+    /** Only the links between the two sides are cut. */
+    record Faults(List<Member> firstSide, List<Member> secondSide, List<Member> pausedMembers) {
+        /** Returns whether some partition reaches the gateways, a journal quorum and a majority of the coordinators. */
+        boolean canServePair(Catalog catalog, PairDefinition pair) {
+            return catalog.getMembers(Role.PARTITION).stream()
+                    .anyMatch(partition -> reachesMajority(partition, catalog.getMembers(Role.GATEWAY))
+                            && reachesMajority(partition, catalog.getJournalGroup(pair.journalGroup()))
+                            && reachesMajority(partition, catalog.getMembers(Role.COORDINATOR)));
+        }
+
+        /** A replica catches up only from its peers, so a cut between replicas can leave a group without a quorum. */
+boolean separatesJournalNodes() {
+return Stream.of(firstSide, secondSide).allMatch(side -> side.stream().anyMatch(member -> member.role() == Role.JOURNAL));
+}
+
+private boolean reachesMajority(Member member, List<Member> peers) {
+            return 2 * peers.stream().filter(peer -> canSend(member, peer) && canSend(peer, member)).count() > peers.size();
+        }
+
+        private boolean canSend(Member sender, Member receiver) {
+            return !pausedMembers.contains(sender) && !(firstSide.contains(sender) && secondSide.contains(receiver));
+        }
+
+        @Override
+        public String toString() {
+            return "cut=" + listNames(firstSide) + "|" + listNames(secondSide) + ", paused=" + listNames(pausedMembers);
+        }
+
+        private static List<String> listNames(List<Member> members) {
+            return members.stream().map(Member::getName).toList();
+        }
+    }
+
+    private final Simulation simulation;
+    private final SimulatedCluster cluster;
+    private final Trader trader;
+    private long lastClientOrderId;
+    private long fenceCount;
+
+    /** Waits for a ready cluster, and logs a trader in. */
+    LivenessCheck(Simulation simulation) {
+        this.simulation = simulation;
+        cluster = simulation.cluster;
+        simulation.waitUntilReady();
+        trader = simulation.workload.startTrader(IDENTITY);
+        simulation.waitUntil("the login of the liveness check", () -> trader.canSend() ? null : "it is pending");
+        cluster.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
+            if (Messages.getTemplateId(buffer, offset) == JournalFenceDecoder.TEMPLATE_ID
+                    && sender.getHost().getName().startsWith(Role.PARTITION.getLabel())) {
+                fenceCount++;
+            }
+        });
+    }
+
+    /** Draws faults that leave every pair a partition that can serve it. All gateways are on one side, and feeds on none. */
+    Faults drawFaults() {
+        while (true) {
+            List<List<Member>> groups = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+            groups.get(simulation.choices.drawInt(0, 2)).addAll(cluster.catalog.getMembers(Role.GATEWAY));
+            for (Member member : cluster.catalog.members()) {
+                if (member.role() != Role.GATEWAY && member.role() != Role.FEED) {
+                    groups.get(simulation.choices.drawPercent(10) ? 3 : simulation.choices.drawInt(0, 2)).add(member);
+                }
+            }
+            Faults faults = new Faults(groups.get(0), groups.get(1), groups.get(3));
+            if (!faults.separatesJournalNodes() && cluster.catalog.pairs().stream().allMatch(pair -> faults.canServePair(cluster.catalog, pair))) {
+                return faults;
+            }
+        }
+    }
+
+    /** Applies faults, checks progress and stable ownership, and ends them. Returns the longest wait for an ack. */
+    long verifyLiveness(Faults faults) {
+        LOG.info("persistent faults: {}", faults);
+        faults.firstSide().forEach(first -> faults.secondSide().forEach(second -> cluster.world.getNetwork().cut(first.host(), second.host())));
+        faults.pausedMembers().forEach(member -> cluster.getProcess(member).pause());
+
+        long maxWaitNanos = 0;
+        long startNanos = cluster.world.getMonotonicNanos();
+        long lastFenceNanos = startNanos;
+        while (cluster.world.getMonotonicNanos() - lastFenceNanos < STABILITY_NANOS) {
+            long previousFenceCount = fenceCount;
+            maxWaitNanos = Math.max(maxWaitNanos, measureAckNanos(faults));
+            if (fenceCount != previousFenceCount) {
+                lastFenceNanos = cluster.world.getMonotonicNanos();
+            }
+            if (lastFenceNanos - startNanos > maxWaitNanos + SETTLING_NANOS + STABILITY_NANOS) {
+                throw new Violation("takeovers continue under " + faults);
+            }
+        }
+
+        cluster.world.getNetwork().healAll();
+        faults.pausedMembers().forEach(member -> cluster.getProcess(member).resume());
+        return maxWaitNanos;
+    }
+
+    /** Returns how many promises the partitions have requested. */
+    long getFenceCount() {
+        return fenceCount;
+    }
+
+    /** Cancels an unknown order on each pair, which is sequenced in any trading status and changes no book. */
+    private long measureAckNanos(Faults faults) {
+        long startNanos = cluster.world.getMonotonicNanos();
+        for (int pairId : simulation.workload.getPairIds()) {
+            long previousAckCount = trader.getAckCount();
+            simulation.waitUntil("an ack of pair " + pairId + " under " + faults, 50 * MILLISECOND, () -> {
+                if (trader.getAckCount() > previousAckCount) {
+                    return null;
+                }
+                if (trader.canSend() && trader.getAckCount() + trader.getRefusalCount() == lastClientOrderId) {
+                    trader.sendCommand(new Trader.Command(pairId, EntryType.CANCEL, Side.NONE, OrderType.NONE, SelfTradePrevention.CANCEL_TAKER, ++lastClientOrderId, 0, 0, 0));
+                }
+                return String.valueOf(simulation.findClusterProblem());
+            });
+        }
+        return cluster.world.getMonotonicNanos() - startNanos;
+    }
+}

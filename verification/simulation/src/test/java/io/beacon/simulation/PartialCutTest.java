@@ -1,0 +1,49 @@
+package io.beacon.simulation;
+
+import static io.beacon.simulation.Choices.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** L is the leader, and C1 and C2 follow it. Partition P0 owns the pair, P2 the session registry, and P1 nothing. */
+class PartialCutTest {
+    private static final Map<Character, Role> ROLES = Map.of('P', Role.PARTITION, 'J', Role.JOURNAL, 'G', Role.GATEWAY);
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            L P1 | P0 P2 J1 J2 | false
+            L P1 | P0 P2 G0 G1 | false
+            L P0 | G0 G1       | true
+            L P0 | J1 J2       | true
+            L P0 | C1 C2 P1 P2 | true
+            """)
+    void shouldTradeWithinThreeSecondsAndKeepTheOwner(String firstSide, String secondSide, boolean takeoverAllowed) {
+        for (long seed = 1; seed <= 5; seed++) {
+            ScriptedRun run = new ScriptedRun(seed);
+            LivenessCheck check = new LivenessCheck(run.simulation);
+            run.world.runFor(3 * SECOND);
+
+            long maxWaitNanos = check.verifyLiveness(new LivenessCheck.Faults(parseSide(run, firstSide), parseSide(run, secondSide), List.of()));
+
+            assertThat(maxWaitNanos).isLessThan(3 * SECOND);
+            assertThat(check.getFenceCount()).isLessThanOrEqualTo(takeoverAllowed ? Long.MAX_VALUE : 0);
+            run.verifyRecovery();
+        }
+    }
+
+    private static List<Member> parseSide(ScriptedRun run, String names) {
+        Member leader = run.cluster.findLeader();
+        return Stream.of(names.split(" ")).map(name -> {
+            int index = name.equals("L") ? 0 : Integer.parseInt(name.substring(1));
+            Role role = ROLES.get(name.charAt(0));
+            return role == null ? run.cluster.getMember(Role.COORDINATOR, (leader.index() + index) % 3) : run.cluster.getMember(role, index);
+        }).toList();
+    }
+}
