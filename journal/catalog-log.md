@@ -36,6 +36,7 @@ secret and appends nothing.
 | Size | Create the keys | Restart with a new secret until ready |
 |---|---|---|
 | 400 pairs, 60,000 keys, 3 coordinators | 18 s | 7.7 s |
+| 4,000 pairs, 600,000 keys, 1 coordinator | 147 s | 12.5 s |
 
 A first run with 4,000 pairs and 3 coordinators reached its time limit after 529,000 keys in 210 s, and logged 2,126 fenced owners.
 A new leader replays the whole log; there is no checkpoint of it.

@@ -1,11 +1,11 @@
 package io.beacon.cluster;
 
-import io.beacon.protocol.codec.RelayedLeaderHeartbeatEncoder;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.NodeHeartbeatEncoder;
 import io.beacon.protocol.codec.PingEncoder;
+import io.beacon.protocol.codec.RelayedLeaderHeartbeatEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
@@ -131,9 +131,10 @@ public final class CoordinatorClient {
                 message.beginMessage(ping);
                 connection.send(message.getBuffer(), message.getLength());
             } else if (Messages.getTemplateId(buffer, offset) == RelayedLeaderHeartbeatEncoder.TEMPLATE_ID) {
-message.beginMessage(new RelayedLeaderHeartbeatEncoder());
-broadcast(message.getBuffer(), message.getLength());
-} else { listener.onMessage(buffer, offset, length);
+                message.beginMessage(new RelayedLeaderHeartbeatEncoder());
+                broadcast(message.getBuffer(), message.getLength());
+            } else {
+                listener.onMessage(buffer, offset, length);
             }
         }
     }

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ActingLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ActingLeader.class);
-private static final long RELAY_TIMEOUT_MILLIS = 3 * CoordinatorClient.OTHER_HEARTBEAT_INTERVAL_NANOS / 1_000_000;
+    private static final long RELAY_TIMEOUT_MILLIS = 3 * CoordinatorClient.OTHER_HEARTBEAT_INTERVAL_NANOS / 1_000_000;
 
     private final CoordinatorContext context;
     private final CoordinatorStore store;
@@ -60,7 +60,8 @@ private static final long RELAY_TIMEOUT_MILLIS = 3 * CoordinatorClient.OTHER_HEA
     }
 
     private boolean isLeaderMissing() {
-        return context.clock.hasElapsed(context.leaderHeardNanos, context.settings.zookeeperSessionTimeoutMillis()) && context.clock.hasElapsed(context.relayedLeaderHeartbeatNanos, RELAY_TIMEOUT_MILLIS);
+        return context.clock.hasElapsed(context.leaderHeardNanos, context.settings.zookeeperSessionTimeoutMillis())
+                && context.clock.hasElapsed(context.relayedLeaderHeartbeatNanos, RELAY_TIMEOUT_MILLIS);
     }
 
     private LeaderContact getOwnContact() {

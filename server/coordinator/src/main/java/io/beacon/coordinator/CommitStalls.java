@@ -16,8 +16,8 @@ final class CommitStalls {
     private final CoordinatorContext context;
     private final Map<Integer, Long> quorumMissingNanos = new HashMap<>();
 
-/** By journal group: when no running partition reached it. Partitions reconnect at different times after that. */
-private final Map<Integer, Long> groupUnreachableNanos = new HashMap<>();
+    /** By journal group: when no running partition reached it. Partitions reconnect at different times after that. */
+    private final Map<Integer, Long> groupUnreachableNanos = new HashMap<>();
 
     CommitStalls(CoordinatorContext context) {
         this.context = context;
@@ -26,38 +26,41 @@ private final Map<Integer, Long> groupUnreachableNanos = new HashMap<>();
     void updateQuorums() {
         for (int group = context.view.getCatalog().getJournalGroupCount() - 1; group >= 0; group--) {
             if (!isGroupReachable(group)) {
-groupUnreachableNanos.put(group, context.clock.getNanos());
-}
-if (!context.failures.hasJournalQuorum(group)) {
+                groupUnreachableNanos.put(group, context.clock.getNanos());
+            }
+            if (!context.failures.hasJournalQuorum(group)) {
                 quorumMissingNanos.put(group, context.clock.getNanos());
             }
         }
     }
 
     private boolean isGroupReachable(int group) {
-return context.view.partitions.stream().anyMatch(partition -> context.failures.isRunning(partition) && partition.reachesJournal(group));
-}
+        return context.view.partitions.stream()
+                .anyMatch(partition -> context.failures.isRunning(partition) && partition.reachesJournal(group));
+    }
 
-/** Returns when the pair's journal group was last seen without a quorum, or {@link RunClock#NEVER}. */
+    /** Returns when the pair's journal group was last seen without a quorum, or {@link RunClock#NEVER}. */
     long getQuorumMissingNanos(PairView pair) {
         return quorumMissingNanos.getOrDefault(pair.definition.journalGroup(), RunClock.NEVER);
     }
 
     /** Returns whether partition reaches no quorum of the pair's group, while another partition could serve the pair. */
-boolean isCutOffAlone(PartitionView partition, PairView pair) {
-return !partition.reachesJournal(pair.definition.journalGroup()) && context.failures.hasPossibleOwner(pair);
-}
+    boolean isCutOffAlone(PartitionView partition, PairView pair) {
+        return !partition.reachesJournal(pair.definition.journalGroup()) && context.failures.hasPossibleOwner(pair);
+    }
 
-boolean isCutOff(PairCopy owner) {
+    boolean isCutOff(PairCopy owner) {
         long timeoutNanos = MILLISECONDS.toNanos(context.settings.commitStallTimeoutMillis());
         if (owner.commitStallNanos < timeoutNanos) {
             return false;
         }
-        if (isCutOffAlone(owner.partition, owner.pair) && context.clock.hasElapsed(
-groupUnreachableNanos.getOrDefault(owner.pair.definition.journalGroup(), RunClock.NEVER), context.settings.commitStallTimeoutMillis())) {
-return true;
-}
-long nowNanos = context.clock.getNanos();
+        if (isCutOffAlone(owner.partition, owner.pair)
+                && context.clock.hasElapsed(
+                        groupUnreachableNanos.getOrDefault(owner.pair.definition.journalGroup(), RunClock.NEVER),
+                        context.settings.commitStallTimeoutMillis())) {
+            return true;
+        }
+        long nowNanos = context.clock.getNanos();
         long stallNanos = Math.min(owner.commitStallNanos, nowNanos - getQuorumMissingNanos(owner.pair));
         int othersCommitting = 0;
         int othersStalling = 0;

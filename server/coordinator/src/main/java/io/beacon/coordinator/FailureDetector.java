@@ -152,10 +152,10 @@ final class FailureDetector {
     }
 
     boolean hasPossibleOwner(PairView pair) {
-return view.partitions.stream().anyMatch(partition -> isReady(partition) && partition.canServePair(pair));
-}
+        return view.partitions.stream().anyMatch(partition -> isReady(partition) && partition.canServePair(pair));
+    }
 
-boolean hasJournalQuorum(int group) {
+    boolean hasJournalQuorum(int group) {
         int readyCount = 0;
         for (int replica = 0; replica < Catalog.JOURNAL_GROUP_SIZE; replica++) {
             NodeView node = view.findNode(Role.JOURNAL.getCode(), group * Catalog.JOURNAL_GROUP_SIZE + replica);

@@ -14,7 +14,7 @@ final class LeaderIsolation {
 
     private final CoordinatorContext context;
     private long termStartNanos;
-private long contactNanos = RunClock.NEVER;
+    private long contactNanos = RunClock.NEVER;
     private int doublingCount = STARTUP_DOUBLING_COUNT;
 
     LeaderIsolation(CoordinatorContext context) {
@@ -28,8 +28,8 @@ private long contactNanos = RunClock.NEVER;
     /** Call in each round. Returns true if this coordinator is the leader and should resign. */
     boolean checkIsolation(boolean leading) {
         if (!needsSilentPartition()) {
-contactNanos = context.failures.getContactNanos();
-}
+            contactNanos = context.failures.getContactNanos();
+        }
         long timeoutMillis = 2 * context.settings.heartbeatTimeoutMillis();
         if (!context.clock.hasElapsed(contactNanos, timeoutMillis)) {
             doublingCount = 0;
@@ -41,9 +41,11 @@ contactNanos = context.failures.getContactNanos();
             return false;
         }
         doublingCount = Math.min(doublingCount + 1, MAX_DOUBLING_COUNT);
-        return true; }
+        return true;
+    }
 
-private boolean needsSilentPartition() {
-return !context.view.partitions.stream().allMatch(context.failures::isRunning) && !context.view.pairs.stream().allMatch(context.failures::hasPossibleOwner);
-}
+    private boolean needsSilentPartition() {
+        return !context.view.partitions.stream().allMatch(context.failures::isRunning)
+                && !context.view.pairs.stream().allMatch(context.failures::hasPossibleOwner);
+    }
 }

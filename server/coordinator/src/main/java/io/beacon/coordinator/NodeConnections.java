@@ -1,7 +1,5 @@
 package io.beacon.coordinator;
 
-import io.beacon.protocol.codec.PartitionReachabilityDecoder;
-import io.beacon.protocol.codec.RelayedLeaderHeartbeatEncoder;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogFrames;
 import io.beacon.cluster.Role;
@@ -21,7 +19,9 @@ import io.beacon.protocol.codec.MigrationStatusDecoder;
 import io.beacon.protocol.codec.NodeHeartbeatDecoder;
 import io.beacon.protocol.codec.PairFailureDecoder;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
+import io.beacon.protocol.codec.PartitionReachabilityDecoder;
 import io.beacon.protocol.codec.PingEncoder;
+import io.beacon.protocol.codec.RelayedLeaderHeartbeatEncoder;
 import io.beacon.protocol.codec.UnreachablePartitionsDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
@@ -50,7 +50,7 @@ final class NodeConnections {
     private final GatewayTrafficDecoder traffic = new GatewayTrafficDecoder();
     private final CatalogDistributor distributor;
     private final MessageBuffer leaderMessage = new MessageBuffer();
-private final MessageBuffer pingMessage = new MessageBuffer();
+    private final MessageBuffer pingMessage = new MessageBuffer();
     /** Each member's open connections. A gateway has one per shard. */
     private final Map<NodeView, List<Handler>> handlersByMember = new LinkedHashMap<>();
 
@@ -64,7 +64,7 @@ private final MessageBuffer pingMessage = new MessageBuffer();
         distributor = new CatalogDistributor(context.view);
         this.onChange = onChange;
         leaderMessage.beginMessage(new RelayedLeaderHeartbeatEncoder());
-pingMessage.beginMessage(new PingEncoder());
+        pingMessage.beginMessage(new PingEncoder());
     }
 
     ConnectionHandler createHandler() {
@@ -143,13 +143,15 @@ pingMessage.beginMessage(new PingEncoder());
                 case LossEvidenceDecoder.TEMPLATE_ID,
                         LossAcceptedDecoder.TEMPLATE_ID,
                         CommittedEntryDecoder.TEMPLATE_ID -> context.losses.onMessage(connection, buffer, offset);
-                case RelayedLeaderHeartbeatEncoder.TEMPLATE_ID -> context.relayedLeaderHeartbeatNanos = context.clock.getNanos();
-case PartitionReachabilityDecoder.TEMPLATE_ID -> {
-if (partition != null) {
-partition.applyReachability(Messages.wrapMessage(new PartitionReachabilityDecoder(), buffer, offset));
-}
-}
-case PingEncoder.TEMPLATE_ID -> pingOutstanding = false;
+                case RelayedLeaderHeartbeatEncoder.TEMPLATE_ID ->
+                    context.relayedLeaderHeartbeatNanos = context.clock.getNanos();
+                case PartitionReachabilityDecoder.TEMPLATE_ID -> {
+                    if (partition != null) {
+                        partition.applyReachability(
+                                Messages.wrapMessage(new PartitionReachabilityDecoder(), buffer, offset));
+                    }
+                }
+                case PingEncoder.TEMPLATE_ID -> pingOutstanding = false;
                 default -> {} // From a newer version.
             }
         }
@@ -226,9 +228,9 @@ case PingEncoder.TEMPLATE_ID -> pingOutstanding = false;
             }
 
             if (sender.member.role() == Role.JOURNAL && leading.getAsBoolean()) {
-connection.send(leaderMessage.getBuffer(), leaderMessage.getLength());
-}
-if (sender instanceof PartitionView && context.clock.hasElapsed(pingNanos, PING_INTERVAL_MILLIS)) {
+                connection.send(leaderMessage.getBuffer(), leaderMessage.getLength());
+            }
+            if (sender instanceof PartitionView && context.clock.hasElapsed(pingNanos, PING_INTERVAL_MILLIS)) {
                 if (pingOutstanding) {
                     // A partition that sends but does not receive gets no commands either, so it counts as silent.
                     return;

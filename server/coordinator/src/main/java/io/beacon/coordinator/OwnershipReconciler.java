@@ -1,12 +1,12 @@
 package io.beacon.coordinator;
 
-import java.util.Objects;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.policy.PlacementPlan;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.PairRole;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -214,8 +214,10 @@ final class OwnershipReconciler {
             plan = placementInputs.createTakeoverPlan();
         }
         boolean suspect = pair.quarantine.isSuspect();
-        IntPredicate filter =
-                partitionId -> partitionId != excludedPartitionId && Objects.requireNonNull(context.view.findPartition(partitionId)).canServePair(pair) && !(suspect && isLoadingSuspect(partitionId));
+        IntPredicate filter = partitionId -> partitionId != excludedPartitionId
+                && Objects.requireNonNull(context.view.findPartition(partitionId))
+                        .canServePair(pair)
+                && !(suspect && isLoadingSuspect(partitionId));
         int successorId = plan.assignSuccessor(
                 pair.getId(), suspect, filter.and(partitionId -> !pair.quarantine.hasThrownOn(partitionId)));
         if (successorId < 0) {

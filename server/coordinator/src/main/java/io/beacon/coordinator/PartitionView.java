@@ -1,12 +1,12 @@
 package io.beacon.coordinator;
 
-import io.beacon.protocol.codec.PartitionReachabilityDecoder;
-import io.beacon.protocol.codec.BooleanType;
-import java.util.BitSet;
 import io.beacon.cluster.Member;
 import io.beacon.coordinator.policy.OverloadDetector;
 import io.beacon.coordinator.policy.PolicySettings;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.PartitionReachabilityDecoder;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** A partition's latest report. */
@@ -31,10 +31,10 @@ final class PartitionView extends NodeView {
 
     long gatewayCutStartNanos;
 
-/** Whether the partition itself hears some gateway. */
-boolean gatewayReachable = true;
+    /** Whether the partition itself hears some gateway. */
+    boolean gatewayReachable = true;
 
-private final BitSet unreachableJournalGroups = new BitSet();
+    private final BitSet unreachableJournalGroups = new BitSet();
     /** The partition's own clock at the end of the last load sample. */
     long sampledMonotonicNanos;
 
@@ -46,23 +46,23 @@ private final BitSet unreachableJournalGroups = new BitSet();
     }
 
     void applyReachability(PartitionReachabilityDecoder report) {
-gatewayReachable = report.gatewayReachable() == BooleanType.TRUE;
-int group = 0;
-for (PartitionReachabilityDecoder.JournalGroupsDecoder row : report.journalGroups()) {
-unreachableJournalGroups.set(group++, row.quorumReachable() != BooleanType.TRUE);
-}
-}
+        gatewayReachable = report.gatewayReachable() == BooleanType.TRUE;
+        int group = 0;
+        for (PartitionReachabilityDecoder.JournalGroupsDecoder row : report.journalGroups()) {
+            unreachableJournalGroups.set(group++, row.quorumReachable() != BooleanType.TRUE);
+        }
+    }
 
-boolean reachesJournal(int group) {
-return !unreachableJournalGroups.get(group);
-}
+    boolean reachesJournal(int group) {
+        return !unreachableJournalGroups.get(group);
+    }
 
-/** Any partition that reaches the journal may become the first owner, because that fences nobody. */
-boolean canServePair(PairView pair) {
-return reachesJournal(pair.definition.journalGroup()) && (gatewayReachable || pair.lastOwner == null);
-}
+    /** Any partition that reaches the journal may become the first owner, because that fences nobody. */
+    boolean canServePair(PairView pair) {
+        return reachesJournal(pair.definition.journalGroup()) && (gatewayReachable || pair.lastOwner == null);
+    }
 
-int getId() {
+    int getId() {
         return member.index();
     }
 }

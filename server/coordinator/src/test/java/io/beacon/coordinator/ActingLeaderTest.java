@@ -90,7 +90,7 @@ class ActingLeaderTest {
         cluster.runMillis(60_000);
 
         assertThat(Epochs.getTerm(cluster.getLog(1).epoch) - initialTerm).isLessThanOrEqualTo(12);
-assertThat(cluster.getOwnerIds(1, 4, 7)).containsOnly(0);
+        assertThat(cluster.getOwnerIds(1, 4, 7)).containsOnly(0);
     }
 
     @ParameterizedTest

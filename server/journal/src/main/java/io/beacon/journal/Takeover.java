@@ -32,7 +32,7 @@ final class Takeover implements LogWriter, WriterChannel.Endpoint {
     private int conflictCount;
     private int commitTimeoutTicks = MIN_COMMIT_TIMEOUT_TICKS;
     private boolean preVoted;
-private boolean started;
+    private boolean started;
     private boolean closed;
     private Environment.@Nullable Cancellable retryTimer;
 
@@ -57,18 +57,18 @@ private boolean started;
         promise = channel.createPromise(highestEpoch, partitionId, incarnation);
         Arrays.fill(grants, null);
         channel.addEndpoint(promise.ownerId(), this);
-preVoted = false;
-channel.requestPreVote();
-}
+        preVoted = false;
+        channel.requestPreVote();
+    }
 
-/** One promise stops the current owner, so none is requested before a quorum has responded. */
-@Override
-public void onPreVote() {
-if (!preVoted && !closed) {
-preVoted = true;
-sendFences();
-}
-}
+    /** One promise stops the current owner, so none is requested before a quorum has responded. */
+    @Override
+    public void onPreVote() {
+        if (!preVoted && !closed) {
+            preVoted = true;
+            sendFences();
+        }
+    }
 
     @Override
     public void appendEntries(DirectBuffer entries, int offset, int entryCount) {
@@ -114,7 +114,8 @@ sendFences();
     /** A repeated fence reaches a former learner, and renews a grant whose vector is outdated. */
     @Override
     public void onTimer() {
-        if (preVoted && !closed) { sendFences();
+        if (preVoted && !closed) {
+            sendFences();
         }
     }
 

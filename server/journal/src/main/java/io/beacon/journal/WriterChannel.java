@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class WriterChannel implements ReplicaLinks.Listener {
     /** A fence round or a writer. */
     interface Endpoint {
-/** A quorum has responded since the last {@link WriterChannel#requestPreVote}. */
-default void onPreVote() {}
+        /** A quorum has responded since the last {@link WriterChannel#requestPreVote}. */
+        default void onPreVote() {}
 
         void onLinkChange(int replicaIndex);
 
@@ -72,7 +72,7 @@ default void onPreVote() {}
     /** Empty until the first writer starts. */
     private final MessageBuffer hello = new MessageBuffer();
 
-private boolean preVotePending;
+    private boolean preVotePending;
 
     // The entries whose payload the codec holds.
     private @Nullable RecordQueue encodedQueue;
@@ -123,20 +123,20 @@ private boolean preVotePending;
     }
 
     void requestPreVote() {
-if (!preVotePending) {
-preVotePending = true;
-probeLinks();
-}
-}
+        if (!preVotePending) {
+            preVotePending = true;
+            probeLinks();
+        }
+    }
 
-private void completePreVote() {
-if (preVotePending && isQuorumReachable()) {
-preVotePending = false;
-copyEndpoints().forEach(Endpoint::onPreVote);
-}
-}
+    private void completePreVote() {
+        if (preVotePending && isQuorumReachable()) {
+            preVotePending = false;
+            copyEndpoints().forEach(Endpoint::onPreVote);
+        }
+    }
 
-boolean isQuorumReachable() {
+    boolean isQuorumReachable() {
         int connectedCount = 0;
         for (int index = 0; index < Catalog.JOURNAL_GROUP_SIZE; index++) {
             connectedCount += links.isConnected(index) && !awaitingAnswer[index] ? 1 : 0;
@@ -225,14 +225,14 @@ boolean isQuorumReachable() {
         }
         acceptedPairIds.get(replicaIndex).clear();
         awaitingAnswer[replicaIndex] = false;
-completePreVote();
+        completePreVote();
         copyEndpoints().forEach(endpoint -> endpoint.onLinkChange(replicaIndex));
     }
 
     @Override
     public void onFrame(int replicaIndex, DirectBuffer buffer, int offset, int length) {
         awaitingAnswer[replicaIndex] = false;
-completePreVote();
+        completePreVote();
         switch (Messages.getTemplateId(buffer, offset)) {
             case JournalAcksDecoder.TEMPLATE_ID -> onAcks(replicaIndex, buffer, offset, length);
             case JournalAppendRefusedDecoder.TEMPLATE_ID -> {

@@ -1,8 +1,10 @@
 package io.beacon.node;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Json;
 import io.beacon.cluster.LegacyCatalog;
+import io.beacon.cluster.Member;
 import io.beacon.runtime.Disk;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
@@ -10,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * The newest catalog of a process, and its copy in the data directory. With the copy, a node that restarts while no
  * coordinator is reachable still knows the pairs, revoked keys and disabled accounts. Thread safe.
  */
-final class LiveCatalog {
+public final class LiveCatalog {
     private static final Logger LOG = LoggerFactory.getLogger(LiveCatalog.class);
     private static final String FILE_NAME = ".catalog";
     private static final String HEADER = "beacon-catalog 2\n";
@@ -35,6 +38,17 @@ final class LiveCatalog {
                 ? readFile(file).withMembersOf(fileCatalog)
                 : DataLayout.applyRecordedPairs(directory, fileCatalog);
         storedVersion = catalog.version();
+    }
+
+    /** Returns the newest committed catalog in the data directories of this machine, or null. */
+    public static @Nullable Catalog findStoredCatalog(ClusterFile file) throws IOException {
+        Catalog newest = Catalog.EMPTY;
+        for (Member member : file.getCatalog().members()) {
+            Path path = file.getDataDirectory(member).resolve(FILE_NAME);
+            Catalog stored = Files.isReadable(path) ? readFile(path) : Catalog.EMPTY;
+            newest = stored.version() > newest.version() ? stored : newest;
+        }
+        return newest.isCommitted() ? newest.withMembersOf(file.getCatalog()) : null;
     }
 
     Catalog getCatalog() {

@@ -70,7 +70,7 @@ final class PeerHandler implements ConnectionHandler {
             }
             case PingEncoder.TEMPLATE_ID -> {
                 context.recordGatewayPing();
-context.beginMessage(ping);
+                context.beginMessage(ping);
                 context.sendMessage(connection);
             }
             case MigrationOfferDecoder.TEMPLATE_ID ->

@@ -8,7 +8,9 @@ import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.feed.ReplayCheck;
 import io.beacon.feed.ReplayResult;
+import io.beacon.node.LiveCatalog;
 import io.beacon.runtime.NettyEnvironment;
+import java.io.IOException;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +45,7 @@ final class ReplayCommand implements Callable<Integer> {
     JsonOption json = new JsonOption();
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         if (timeoutSeconds < 1) {
             throw new IllegalArgumentException(
                     "--timeout-seconds must be at least 1: timeoutSeconds=" + timeoutSeconds);
@@ -60,11 +62,15 @@ final class ReplayCommand implements Callable<Integer> {
         return result.failure() == null ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
-    /** The cluster file may give a symbol another pair's identifier, so only a numeric pairName works without a leader. */
-    private Catalog readCatalog(ClusterFile file) {
+    /** The cluster file may give a symbol another pair's identifier, so only a numeric pairName works without a catalog. */
+    private Catalog readCatalog(ClusterFile file) throws IOException {
         try {
             return new AdminClient(file).getCatalog().withMembersOf(file.getCatalog());
         } catch (AdminException e) {
+            Catalog stored = LiveCatalog.findStoredCatalog(file);
+            if (stored != null) {
+                return stored;
+            }
             if (pairName.matches("\\d+")) {
                 return file.getCatalog();
             }

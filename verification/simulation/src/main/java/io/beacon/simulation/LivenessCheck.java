@@ -1,6 +1,5 @@
 package io.beacon.simulation;
 
-import java.util.stream.Stream;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 
@@ -17,6 +16,7 @@ import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,12 +38,17 @@ final class LivenessCheck {
         }
 
         /** A replica catches up only from its peers, so a cut between replicas can leave a group without a quorum. */
-boolean separatesJournalNodes() {
-return Stream.of(firstSide, secondSide).allMatch(side -> side.stream().anyMatch(member -> member.role() == Role.JOURNAL));
-}
+        boolean separatesJournalNodes() {
+            return Stream.of(firstSide, secondSide)
+                    .allMatch(side -> side.stream().anyMatch(member -> member.role() == Role.JOURNAL));
+        }
 
-private boolean reachesMajority(Member member, List<Member> peers) {
-            return 2 * peers.stream().filter(peer -> canSend(member, peer) && canSend(peer, member)).count() > peers.size();
+        private boolean reachesMajority(Member member, List<Member> peers) {
+            return 2
+                            * peers.stream()
+                                    .filter(peer -> canSend(member, peer) && canSend(peer, member))
+                                    .count()
+                    > peers.size();
         }
 
         private boolean canSend(Member sender, Member receiver) {
@@ -84,15 +89,18 @@ private boolean reachesMajority(Member member, List<Member> peers) {
     /** Draws faults that leave every pair a partition that can serve it. All gateways are on one side, and feeds on none. */
     Faults drawFaults() {
         while (true) {
-            List<List<Member>> groups = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+            List<List<Member>> groups =
+                    List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
             groups.get(simulation.choices.drawInt(0, 2)).addAll(cluster.catalog.getMembers(Role.GATEWAY));
             for (Member member : cluster.catalog.members()) {
                 if (member.role() != Role.GATEWAY && member.role() != Role.FEED) {
-                    groups.get(simulation.choices.drawPercent(10) ? 3 : simulation.choices.drawInt(0, 2)).add(member);
+                    groups.get(simulation.choices.drawPercent(10) ? 3 : simulation.choices.drawInt(0, 2))
+                            .add(member);
                 }
             }
             Faults faults = new Faults(groups.get(0), groups.get(1), groups.get(3));
-            if (!faults.separatesJournalNodes() && cluster.catalog.pairs().stream().allMatch(pair -> faults.canServePair(cluster.catalog, pair))) {
+            if (!faults.separatesJournalNodes()
+                    && cluster.catalog.pairs().stream().allMatch(pair -> faults.canServePair(cluster.catalog, pair))) {
                 return faults;
             }
         }
@@ -101,7 +109,8 @@ private boolean reachesMajority(Member member, List<Member> peers) {
     /** Applies faults, checks progress and stable ownership, and ends them. Returns the longest wait for an ack. */
     long verifyLiveness(Faults faults) {
         LOG.info("persistent faults: {}", faults);
-        faults.firstSide().forEach(first -> faults.secondSide().forEach(second -> cluster.world.getNetwork().cut(first.host(), second.host())));
+        faults.firstSide().forEach(first -> faults.secondSide()
+                .forEach(second -> cluster.world.getNetwork().cut(first.host(), second.host())));
         faults.pausedMembers().forEach(member -> cluster.getProcess(member).pause());
 
         long maxWaitNanos = 0;
@@ -138,7 +147,16 @@ private boolean reachesMajority(Member member, List<Member> peers) {
                     return null;
                 }
                 if (trader.canSend() && trader.getAckCount() + trader.getRefusalCount() == lastClientOrderId) {
-                    trader.sendCommand(new Trader.Command(pairId, EntryType.CANCEL, Side.NONE, OrderType.NONE, SelfTradePrevention.CANCEL_TAKER, ++lastClientOrderId, 0, 0, 0));
+                    trader.sendCommand(new Trader.Command(
+                            pairId,
+                            EntryType.CANCEL,
+                            Side.NONE,
+                            OrderType.NONE,
+                            SelfTradePrevention.CANCEL_TAKER,
+                            ++lastClientOrderId,
+                            0,
+                            0,
+                            0));
                 }
                 return String.valueOf(simulation.findClusterProblem());
             });

@@ -85,11 +85,12 @@ final class RandomScenario {
         injector.stopFaults();
         network.setLatencySpikes(0, 0);
         if (choices.drawPercent(1)) {
-            pauseOwnerForMinute(); } else if (choices.drawPercent(10)) {
-simulation.coverage.countEvent("fault: persistent cuts and pauses");
-LivenessCheck check = new LivenessCheck(simulation);
-check.verifyLiveness(check.drawFaults());
-}
+            pauseOwnerForMinute();
+        } else if (choices.drawPercent(10)) {
+            simulation.coverage.countEvent("fault: persistent cuts and pauses");
+            LivenessCheck check = new LivenessCheck(simulation);
+            check.verifyLiveness(check.drawFaults());
+        }
     }
 
     private void runPeriodically(long meanIntervalNanos, Runnable action) {

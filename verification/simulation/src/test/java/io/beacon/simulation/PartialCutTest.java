@@ -4,7 +4,6 @@ import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
-import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +29,8 @@ class PartialCutTest {
             LivenessCheck check = new LivenessCheck(run.simulation);
             run.world.runFor(3 * SECOND);
 
-            long maxWaitNanos = check.verifyLiveness(new LivenessCheck.Faults(parseSide(run, firstSide), parseSide(run, secondSide), List.of()));
+            long maxWaitNanos = check.verifyLiveness(
+                    new LivenessCheck.Faults(parseSide(run, firstSide), parseSide(run, secondSide), List.of()));
 
             assertThat(maxWaitNanos).isLessThan(3 * SECOND);
             assertThat(check.getFenceCount()).isLessThanOrEqualTo(takeoverAllowed ? Long.MAX_VALUE : 0);
@@ -40,10 +40,14 @@ class PartialCutTest {
 
     private static List<Member> parseSide(ScriptedRun run, String names) {
         Member leader = run.cluster.findLeader();
-        return Stream.of(names.split(" ")).map(name -> {
-            int index = name.equals("L") ? 0 : Integer.parseInt(name.substring(1));
-            Role role = ROLES.get(name.charAt(0));
-            return role == null ? run.cluster.getMember(Role.COORDINATOR, (leader.index() + index) % 3) : run.cluster.getMember(role, index);
-        }).toList();
+        return Stream.of(names.split(" "))
+                .map(name -> {
+                    int index = name.equals("L") ? 0 : Integer.parseInt(name.substring(1));
+                    Role role = ROLES.get(name.charAt(0));
+                    return role == null
+                            ? run.cluster.getMember(Role.COORDINATOR, (leader.index() + index) % 3)
+                            : run.cluster.getMember(role, index);
+                })
+                .toList();
     }
 }

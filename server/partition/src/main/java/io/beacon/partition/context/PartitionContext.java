@@ -45,7 +45,7 @@ public final class PartitionContext {
     private final LossReporter losses;
     private final List<JournalClient> journals = new ArrayList<>();
     private final ReachabilityReporter reachability = new ReachabilityReporter();
-private final List<JournalProbe> journalProbes = new ArrayList<>();
+    private final List<JournalProbe> journalProbes = new ArrayList<>();
 
     /** Tests whether the newest catalog revokes a sessionId. */
     private IntPredicate revocations;
@@ -84,12 +84,12 @@ private final List<JournalProbe> journalProbes = new ArrayList<>();
     /** Runs every {@link #TICK_NANOS}. */
     public void probeJournals() {
         journalProbes.forEach(JournalProbe::onTick);
-reachability.onTick(this, journalProbes);
-}
+        reachability.onTick(this, journalProbes);
+    }
 
-public void recordGatewayPing() {
-reachability.recordGatewayPing();
-}
+    public void recordGatewayPing() {
+        reachability.recordGatewayPing();
+    }
 
     public long getJournalSilenceNanos(PairDefinition pair) {
         return journalProbes.get(pair.journalGroup()).getSilenceNanos();
