@@ -42,7 +42,10 @@ final class TestCommands {
         int exitCode = Main.createCommandLine().execute("bench", scenario.toString(), "--output", output.toString());
 
         assertThat(exitCode).isZero();
-        assertThat(ProcessHandle.current().children().filter(ProcessHandle::isAlive))
+        assertThat(ProcessHandle.current()
+                        .children()
+                        .filter(ProcessHandle::isAlive)
+                        .map(ProcessHandle::info))
                 .isEmpty();
         return readPassingReport(output);
     }
