@@ -17,18 +17,25 @@ class ResponseBoundTest {
     private static final int ROUND_WORK_UNITS = 16;
     private static final int TRADER_COUNT = 8;
 
-    private final ScriptedRun run =
-            new ScriptedRun(1, TestPlans.createPlan("""
-            partition: {slice_work_units: %d, round_work_units: %d, checkpoint_entry_count: 1048576}
-            """.formatted(ROUND_WORK_UNITS, ROUND_WORK_UNITS)));
-    private final List<Trader> traders = IntStream.range(50, 50 + TRADER_COUNT)
-            .mapToObj(id -> run.simulation.workload.startTrader(new ApiKeys.Identity(id, id, false)))
-            .toList();
-
     /** The source drains about 40 commands per millisecond. The first trader sends dominantPercent of the load. */
     @ParameterizedTest
     @CsvSource({"80, 0, 0", "60, 40, 0", "60, 40, 80", "70, 50, 90", "200, 10, 95"})
     void shouldRespondWithinBound(int commandsPerMillisecond, int cancelPercent, int dominantPercent) {
+        for (long seed = 1; seed <= 6; seed++) {
+            verifyResponseTimes(seed, commandsPerMillisecond, cancelPercent, dominantPercent);
+        }
+    }
+
+    private static void verifyResponseTimes(
+            long seed, int commandsPerMillisecond, int cancelPercent, int dominantPercent) {
+        ScriptedRun run =
+                new ScriptedRun(seed, TestPlans.createPlan("""
+            partition: {slice_work_units: %d, round_work_units: %d, checkpoint_entry_count: 1048576}
+            """.formatted(ROUND_WORK_UNITS, ROUND_WORK_UNITS)));
+        List<Trader> traders = IntStream.range(50, 50 + TRADER_COUNT)
+                .mapToObj(id -> run.simulation.workload.startTrader(new ApiKeys.Identity(id, id, false)))
+                .toList();
+
         run.cluster.callAdmin(admin -> admin.setPolicyEnabled(false));
         run.world.runFor(100 * MILLISECOND);
         run.cluster.getProcess(run.source).setRoundDelayNanos(400 * MICROSECOND);

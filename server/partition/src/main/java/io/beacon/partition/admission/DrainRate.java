@@ -6,6 +6,10 @@ package io.beacon.partition.admission;
  */
 final class DrainRate {
     private static final long PERIOD_NANOS = 5_000_000;
+
+    /** Until saturation is noticed the credits bound nothing, so a backlog this old ends the period at once. */
+    private static final long ONSET_NANOS = 3_000_000;
+
     private static final double SATURATED_UTILIZATION = 0.98;
 
     /** The time constant of the average during saturation, and of the growth after it. */
@@ -16,7 +20,8 @@ final class DrainRate {
     private long periodStartNanos;
     private long periodStartSequence;
     private long periodStartBusyNanos;
-    private boolean matcherWasIdle = true;
+    private long lastIdleNanos;
+    private long lastIdleSequence;
 
     /** Decaying sums over the current run of saturated periods. */
     private double saturatedEntryCount;
@@ -29,32 +34,45 @@ final class DrainRate {
         periodStartNanos = nowNanos;
         periodStartSequence = appliedSequence;
         periodStartBusyNanos = loopBusyNanos;
+        lastIdleNanos = nowNanos;
+        lastIdleSequence = appliedSequence;
     }
 
     /** Returns true if the round ended a period. */
     boolean recordRound(long nowNanos, long appliedSequence, boolean matcherIdle, long loopBusyNanos) {
-        matcherWasIdle |= matcherIdle;
+        if (matcherIdle) {
+            lastIdleNanos = nowNanos;
+            lastIdleSequence = appliedSequence;
+        }
+        boolean onset = !isSaturated() && nowNanos - lastIdleNanos >= ONSET_NANOS;
         long periodNanos = nowNanos - periodStartNanos;
-        if (periodNanos < PERIOD_NANOS) {
+        if (periodNanos < (onset ? 1 : PERIOD_NANOS)) {
             return false;
         }
         long entryCount = appliedSequence - periodStartSequence;
         double decay = StrictMath.exp(-periodNanos / ADAPTATION_NANOS);
-        if (!matcherWasIdle || (double) (loopBusyNanos - periodStartBusyNanos) >= SATURATED_UTILIZATION * periodNanos) {
+        if (onset) {
+            saturatedEntryCount = (double) (appliedSequence - lastIdleSequence);
+            saturatedNanos = (double) (nowNanos - lastIdleNanos);
+        } else if (lastIdleNanos < periodStartNanos
+                || (double) (loopBusyNanos - periodStartBusyNanos) >= SATURATED_UTILIZATION * periodNanos) {
             saturatedEntryCount = saturatedEntryCount * decay + entryCount;
             saturatedNanos = saturatedNanos * decay + periodNanos;
-            capacityPerSecond = Math.max(1, saturatedEntryCount) * 1e9 / saturatedNanos;
+
         } else {
             saturatedEntryCount = 0;
             saturatedNanos = 0;
             capacityPerSecond = Math.max(capacityPerSecond, entryCount * 1e9 / periodNanos) / decay;
+        }
+        if (isSaturated()) {
+            capacityPerSecond = Math.max(1, saturatedEntryCount) * 1e9 / saturatedNanos;
         }
         throughputPerSecond += (entryCount * 1e9 / periodNanos - throughputPerSecond)
                 * Math.min(1, periodNanos / THROUGHPUT_AVERAGE_NANOS);
         periodStartNanos = nowNanos;
         periodStartSequence = appliedSequence;
         periodStartBusyNanos = loopBusyNanos;
-        matcherWasIdle = matcherIdle;
+
         return true;
     }
 

@@ -51,7 +51,7 @@ class PairAdmissionTest {
 
     @Test
     void shouldRecoverAfterLongCommand() {
-        runRounds(300, 0, false, 0.5);
+        runRounds(303, 0, false, 0.5); // The onset and 60 whole periods.
         assertThat(admission.getOrderCreditLimit()).isLessThan(100);
 
         runRounds(5, 200, true, 0.5);
