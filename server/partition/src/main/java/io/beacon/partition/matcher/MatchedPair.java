@@ -36,6 +36,9 @@ final class MatchedPair {
 
     private static final long NO_PROBE = Long.MAX_VALUE;
 
+    /** Copy-on-write makes a work unit several times slower, and other pairs wait for the whole slice. */
+    private static final int SNAPSHOT_SLICE_WORK_UNITS = 64;
+
     /** Whether the matcher's round robin contains this pair. */
     boolean scheduled;
 
@@ -103,7 +106,8 @@ final class MatchedPair {
         moveResponses(result);
         if (hasEntries()) {
             try {
-                applySlice(workUnits, result);
+                applySlice(
+                        state.hasOpenSnapshot() ? Math.min(workUnits, SNAPSHOT_SLICE_WORK_UNITS) : workUnits, result);
                 result.handlers.add(entriesHandler);
             } catch (RuntimeException e) {
                 stopped = true;
