@@ -69,7 +69,8 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     }
 
     /** Loads the state from the newest checkpoint, unless it is loaded or loading. */
-    void loadCheckpoint() {
+    @Override
+    public void loadCheckpoint() {
         if (replica == null && checkpointLoad == null) {
             checkpointLoad = context.getCheckpoints().loadCheckpoint(definition, Long.MAX_VALUE, state -> {
                 checkpointLoad = null;

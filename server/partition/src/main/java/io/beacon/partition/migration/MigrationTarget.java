@@ -42,4 +42,6 @@ public interface MigrationTarget {
     void onMigrationLost();
 
     void discardCopy();
+
+    void loadCheckpoint();
 }
