@@ -69,8 +69,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     }
 
     /** Loads the state from the newest checkpoint, unless it is loaded or loading. */
-    @Override
-    public void loadCheckpoint() {
+    void loadCheckpoint() {
         if (replica == null && checkpointLoad == null) {
             checkpointLoad = context.getCheckpoints().loadCheckpoint(definition, Long.MAX_VALUE, state -> {
                 checkpointLoad = null;

@@ -42,6 +42,4 @@ public interface MigrationTarget {
     void onMigrationLost();
 
     void discardCopy();
-
-    void loadCheckpoint();
 }

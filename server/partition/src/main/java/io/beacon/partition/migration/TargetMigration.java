@@ -157,11 +157,6 @@ public final class TargetMigration implements ConnectionHandler {
             stepCount = memory.getFreeBytes();
             return;
         }
-        if (needsSnapshot && sizeBytes > (32 << 20)) {
-            pair.loadCheckpoint();
-            stepCount++;
-            return;
-        }
         accepted = true;
         if (needsSnapshot) {
             receiver = new SnapshotReceiver(pair.getPairId(), context.getAllocator());
