@@ -46,6 +46,9 @@ final class MigrationRound {
                 .toList();
         for (PairLoad pair : candidates) {
             Trigger trigger = Objects.requireNonNull(findTrigger(pair, automatic));
+            if (trigger == Trigger.OVERLOAD && isSaturationEnding(getSource(pair))) {
+                continue;
+            }
             boolean urgent = trigger == Trigger.SURGE || trigger == Trigger.OVERLOAD;
             if ((!urgent && getSource(pair).leavingCount > 0) || !isMovable(pair)) {
                 continue;
@@ -84,6 +87,12 @@ final class MigrationRound {
                 && pair.coolNanos() >= getHistory(pair).getCoolDownNanos()
                 && getHistory(pair).isSettled(nowNanos);
         return returns ? Trigger.RETURN : null;
+    }
+
+    /** Each further migration would slow those that end the saturation. A contention that remains is handled afterwards. */
+    private boolean isSaturationEnding(PlannedPartition source) {
+        return source.getThroughput().saturated()
+                && plan.costs.estimateUtilization(source) < settings.overloadUtilization();
     }
 
     private Predicate<PlannedPartition> createTargetFilter(PairLoad pair, Role role, Trigger trigger) {

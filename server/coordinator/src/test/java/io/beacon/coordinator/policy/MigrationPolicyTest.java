@@ -108,6 +108,13 @@ class MigrationPolicyTest {
     }
 
     @Test
+    void shouldMoveNoSmallPairIfAHandoffToAStandbyEndsTheSaturation() {
+        addLargeHotPair(0.9).copies = Map.of(2, CopyState.STANDBY);
+        IntStream.range(2, 9).forEach(pairId -> addPair(pairId, 0, State.COOL, 0.1));
+        assertThat(decideMigrations()).containsExactly("SURGE 1 to 2");
+    }
+
+    @Test
     void shouldLeaveAHotPairThatIsAloneOrSubsiding() {
         addPair(0, 0, State.COOL, 0);
         addPair(1, 0, State.SURGING, 1.5);
