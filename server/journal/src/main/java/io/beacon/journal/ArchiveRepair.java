@@ -57,7 +57,7 @@ final class ArchiveRepair {
 
     private @Nullable ReaderChannel readers;
     private @Nullable Download download;
-    private long scrubbedId;
+
     private boolean busy;
 
     /** onReplaced receives the segmentId of each rewritten file. */
@@ -78,8 +78,10 @@ final class ArchiveRepair {
         this.onReplaced = onReplaced;
         entries = new RecordQueue(storage.getState().getPool(), 0);
         jobs = new BackgroundJobs(environment, "journal-repair", settings, () -> false);
+        ArchiveScrubber scrubber = new ArchiveScrubber(files, storage, jobs, this::reportDamage);
+        scrubber.listNextDirectory();
         environment.scheduleRepeating(
-                TimeUnit.MILLISECONDS.toNanos(settings.scrubIntervalMillis()), this::scrubNextFile);
+                TimeUnit.MILLISECONDS.toNanos(settings.scrubIntervalMillis()), scrubber::onInterval);
     }
 
     /** Returns null if the archive is complete, as far as is known. */
@@ -99,6 +101,7 @@ final class ArchiveRepair {
         if (suspectIds.size() < MAX_SUSPECT_COUNT) {
             suspectIds.add(segmentId);
         }
+        checkNextFile();
     }
 
     void onTimer() {
@@ -106,17 +109,6 @@ final class ArchiveRepair {
             download.onTimer();
         }
         checkNextFile();
-    }
-
-    private void scrubNextFile() {
-        ArchiveRange range = storage.getArchiveRange();
-        scrubbedId = scrubbedId > 1 ? scrubbedId - 1 : range.newestId();
-        if (range.skipGap(scrubbedId) != scrubbedId) {
-            scrubbedId = range.newestId();
-        }
-        if (scrubbedId > 0) {
-            reportDamage(scrubbedId);
-        }
     }
 
     private void checkNextFile() {

@@ -56,7 +56,7 @@ record JournalFiles(Disk disk, int memberIndex) {
 
     static final String INCOMPLETE_MARKER_PATH = WAL_DIRECTORY + "/" + INCOMPLETE_MARKER_NAME;
     private static final String GAP_SUFFIX = ".gap";
-    private static final int FILES_PER_DIRECTORY = 1000;
+    static final int FILES_PER_DIRECTORY = 1000;
 
     static String getSegmentPath(long segmentId) {
         return String.format(Locale.ROOT, "%s/%012d%s", WAL_DIRECTORY, segmentId, SEGMENT_SUFFIX);
@@ -195,12 +195,16 @@ record JournalFiles(Disk disk, int memberIndex) {
         return findArchiveIdBefore(start + FILES_PER_DIRECTORY);
     }
 
+    /** Returns the identifiers of the archive files in the directory of segmentId. */
+    List<Long> listArchiveIds(long segmentId) throws IOException {
+        return listIds(getArchiveDirectory(segmentId), ARCHIVE_SUFFIX);
+    }
+
     /** Returns the highest identifier of an archive file below endId, or 0. */
     long findArchiveIdBefore(long endId) throws IOException {
         for (long start = endId - 1; start >= 0; start -= FILES_PER_DIRECTORY) {
-            long highestId = listIds(getArchiveDirectory(start), ARCHIVE_SUFFIX).stream()
-                    .filter(id -> id < endId)
-                    .reduce(0L, Math::max);
+            long highestId =
+                    listArchiveIds(start).stream().filter(id -> id < endId).reduce(0L, Math::max);
             if (highestId > 0) {
                 return highestId;
             }

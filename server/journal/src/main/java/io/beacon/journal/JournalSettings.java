@@ -44,7 +44,7 @@ public record JournalSettings(
     }
 
     public static JournalSettings createDefault() {
-        return new JournalSettings(2 << 20, 32 << 20, 192L << 20, 8 << 20, 256 << 10, 1_000, 1024, 4096, 10_000, 8);
+        return new JournalSettings(2 << 20, 32 << 20, 192L << 20, 8 << 20, 256 << 10, 1_000, 1024, 16_384, 10_000, 8);
     }
 
     /** Returns settings that make a few dozen entries fill a segment, for simulations. */

@@ -58,6 +58,8 @@ final class Recovery {
 
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
+    private static final int SKIP_RETRY_TICKS = 20;
+
     private final Member self;
     private final int replicaIndex;
     private final JournalStorage storage;
@@ -71,6 +73,11 @@ final class Recovery {
 
     /** Whether the peers have answered, but their state does not permit a vote. */
     private boolean blocked;
+
+    /** Whether a peer's archive was not intact in the QUERYING phase, which is repeated once both are. */
+    private boolean skipPrevented;
+
+    private long tickCount;
 
     private final int pageLogCount;
     private final Set<Integer> copyingPairIds = new LinkedHashSet<>();
@@ -157,6 +164,7 @@ final class Recovery {
     }
 
     void onTimer() {
+        tickCount++;
         if (phase == Phase.AWAITING_STORAGE) {
             skipHistory();
         }
@@ -225,7 +233,10 @@ final class Recovery {
             Peer peer = peers.get(peerIndex);
             if (!peer.requestOutstanding
                     && links.isConnected(peerIndex)
-                    && (peer.answer == null || catchUp.hasUnavailableTarget() || blocked)) {
+                    && (peer.answer == null
+                            || catchUp.hasUnavailableTarget()
+                            || blocked
+                            || (skipPrevented && tickCount % SKIP_RETRY_TICKS == 0))) {
                 peer.requestOutstanding = true;
                 long vector = storage.getState().getIncarnationVector();
                 replies.runWhenDurable(() -> {
@@ -248,10 +259,20 @@ final class Recovery {
         }
         List<RecoveryPage> answers = listAnswers();
         lastPairId = answers.stream().mapToInt(RecoveryPage::lastPairId).min().orElseThrow();
+        boolean archivesIntact = answers.stream().allMatch(RecoveryPage::archiveIntact);
+        if (phase == Phase.REGISTERING && skipPrevented && archivesIntact && !copyingPairIds.isEmpty()) {
+            copyingPairIds.forEach(catchUp::cancelCopy);
+            copyingPairIds.clear();
+            skipPrevented = false;
+            phase = Phase.QUERYING;
+            requestPage(Integer.MIN_VALUE);
+            return;
+        }
         if (phase == Phase.REGISTERING) {
             adoptAnswers(answers);
             return;
         }
+        skipPrevented |= !archivesIntact;
         skippedHistory.addPages(answers, storage.getState());
         if (lastPairId < Integer.MAX_VALUE) {
             requestPage(lastPairId + 1);

@@ -8,6 +8,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.journal.SimulatedClient.Writer;
 import io.beacon.simulatedruntime.SimulatedNetwork;
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 /** Checks that a voting replica reports each condition under which it could not stand in for a peer. */
@@ -110,6 +111,17 @@ class RedundancyTest {
         assertDegradedFor(2, JournalFiles.getArchivePath(1), 5 * SECOND);
         group.startReplica(0);
         group.waitUntilRedundant();
+        assertThat(group.checkFiles(2).problems()).isEmpty();
+    }
+
+    @Test
+    void shouldRewriteMissingArchiveFileBeforeReportingRedundancyAfterStart() throws IOException {
+        writer.commitEntries(10_000);
+        group.killReplica(2);
+        group.getDisk(2).openDisk().deleteFile(JournalFiles.getArchivePath(3));
+        group.startReplica(2);
+        group.waitUntilRedundant();
+
         assertThat(group.checkFiles(2).problems()).isEmpty();
     }
 

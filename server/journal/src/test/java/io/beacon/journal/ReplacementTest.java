@@ -38,13 +38,27 @@ class ReplacementTest {
     }
 
     @Test
-    void shouldCopyEverythingFirstWhileOnePeerLacksOldEntries() {
+    void shouldCopyEverythingFirstWhileOnePeerHasDamagedArchive() {
         writeHistory(20_000);
-        replaceDisk(1);
-        group.waitUntilReady();
+        damageArchiveOfFullDisk(1);
         replaceDisk(2);
         group.waitUntilReady();
 
+        verifyLastReplica();
+    }
+
+    @Test
+    void shouldSkipHistoryOncePeerHasRepairedItsArchive() {
+        writeHistory(100_000);
+        damageArchiveOfFullDisk(1);
+        replaceDisk(2);
+        group.world.runFor(2 * SECOND);
+        assertThat(group.getNotReadyReason(2)).startsWith("learner: copying");
+
+        group.getDisk(1).setCapacityBytes(Long.MAX_VALUE);
+        group.world.runFor(3 * SECOND);
+        assertThat(group.getNotReadyReason(2)).isNull();
+        group.waitUntilRedundant();
         verifyLastReplica();
     }
 
@@ -102,6 +116,15 @@ class ReplacementTest {
         }
         writer.commitEntries(entryCount);
         group.world.getNetwork().setLatencyNanos(5 * MILLISECOND, 5 * MILLISECOND);
+    }
+
+    private void damageArchiveOfFullDisk(int replicaIndex) {
+        group.world.runFor(SECOND);
+        SimulatedDisk disk = group.getDisk(replicaIndex);
+        disk.setCapacityBytes(disk.getUsedBytes());
+        disk.flipBit(JournalFiles.getArchivePath(1), 0);
+        assertThat(group.world.runUntil(() -> group.getDegradedReason(replicaIndex) != null, 200 * SECOND))
+                .isTrue();
     }
 
     private void replaceDisk(int replicaIndex) {
