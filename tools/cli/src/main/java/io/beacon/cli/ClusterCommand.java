@@ -66,7 +66,8 @@ final class ClusterCommand {
                 cluster.detach();
             } finally {
                 // A member that joins a running cluster keeps running, because it may still be catching up.
-                if (started.size() < file.getCatalog().members().size()) {
+                // So does a cluster that serves while it restores its redundancy, which can take hours.
+                if (started.size() < file.getCatalog().members().size() || admin.isServing()) {
                     cluster.detach();
                 }
             }

@@ -66,6 +66,19 @@ public final class AdminClient {
                 problem -> members.stream().anyMatch(member -> problem.startsWith(member.getName() + ":")));
     }
 
+    /** Returns whether the cluster has no problem other than degraded nodes. Does not throw. */
+    public boolean isServing() {
+        try {
+            ClusterStatus status = getStatus();
+            return status.problems().size()
+                    == status.nodes().stream()
+                            .filter(ClusterStatus.NodeStatus::degraded)
+                            .count();
+        } catch (AdminException e) {
+            return false;
+        }
+    }
+
     private @Nullable String getNotReadyReason(Predicate<String> filter) {
         try {
             List<String> problems =
