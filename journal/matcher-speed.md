@@ -236,3 +236,53 @@ valid checksums, and a wrong link then read outside the page table and wrote thr
 
 With the kept changes, the time is 0.98 to 1.04 of the previous version's on `SMALL`, 0.99 to 1.01 on `SMALL_MANY_ACCOUNTS`,
 and 0.96 to 1.04 on both journals. A wrong link within the table, or a wrong slot count, is still not detected.
+
+## Fourth round
+
+[Quantity sums](bounded-commands.md) made large books slower: with 2M orders at lognormal prices, the final matcher takes 1.14
+to 1.30 of the previous time, in five runs. `SMALL` is unchanged, and `LOGNORMAL` takes 1.05 to 1.09. The ratio to exchange-core
+on `DEEP` is 2.6 on these 4-core machines, where the previous matcher already had 2.6 to 3.5; it had 1.8 on the 32-core one. The
+higher ratio is thus the machine's, not a gain.
+
+### Roofline
+
+The compiled cancel has about 700 instructions, by the disassembly. At an assumed 3 per cycle and 3.5 GHz that is 67 ns, and
+the best run of `SMALL` took 72. Twice exchange-core needs 44. On a deep book, the profile has 19 to 23% of the time in the
+prefetcher's loads, 20% in computing their addresses, and 59% in execution. Hiding the loads completely would therefore gain a
+factor of 1.3, and 7M entries/s, or 143 ns, is out of reach of this layout.
+
+### Attempts
+
+The method is that of the first round. Differences under 3% are noise.
+
+| Change | Time, relative to the version without it | Kept |
+|---|---|---|
+| Overlap: load each line where its address is computed | `DEEP_LOGNORMAL` 1.30 and 1.36 | no |
+| Overlap: during execution, load the session and level of the third next entry | `SMALL` 1.06 | no |
+| Groups of 48 | `DEEP_LOGNORMAL` 1.07 and 1.14 | no |
+| Prefetch entries, or sessions, in a small book too | `SMALL` 1.09; 1.05 | no |
+| Write a list's end without selecting an address | `SMALL` 1.00 | yes |
+| Remove a key at the slot where it was found | `SMALL` 0.99 | yes |
+| Compute a session's address once | `SMALL` 0.99 | yes |
+| A level cache of tagged addresses | `SMALL` 0.99; `DEEP_LOGNORMAL` 1.05 | yes |
+| Test for new orders and cancels before the virtual call | `SMALL` 1.00 | no |
+| Keep empty leaves near the best price | `SMALL` 0.99 | no |
+| Tree nodes of 1,024 bytes | `DEEP_LOGNORMAL` 0.99 and 1.14 | no |
+| A level cache four times as large | `DEEP_LOGNORMAL` 1.01 and 1.02 | no |
+
+An ordinary load cannot retire before its line arrives, so instructions between loads only reduce the misses in flight. That is
+the likely reason why both overlaps lost. Java 17 has no prefetch instruction.
+
+### 390 ns in the cluster and 240 alone
+
+With the nodes' JVM options, 2M orders and 50 accounts, in three runs:
+
+| Condition | Time, relative to batches of 256 |
+|---|---|
+| Batches of 32 | 1.07 to 1.13 |
+| Batches of 4 | 1.91 to 2.03 |
+| The first 200,000 commands of an open snapshot | 1.55 to 1.60 |
+
+In `capacity`, checkpoints kept a snapshot open for about 70% of the time, because it was read at the rate of the upload. With
+the 25 to 45 ns of crossing cores, that can account for the difference; it was not isolated inside a running cluster.
+`Snapshot.copyPagesAhead` now ends copy-on-write early. The cost per command until then is unchanged.
