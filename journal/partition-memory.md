@@ -20,3 +20,4 @@ or a full pair could not be taken over by an equal partition.
 
 **Result.** `memory-limit`, one run on a busy machine: no process exits, no violation, and nothing refused on other pairs.
 The worst windows are 6.2 ms (`colocated`) and 6.4 ms (`other`), while the gateways refuse 1.4M orders and retries per second.
+At ten times the limit (3,840 MiB), the book stopped at 18.6M orders, also with no exit and no violation.

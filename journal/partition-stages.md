@@ -1,0 +1,61 @@
+# The partition as stages
+
+**Problem.** One thread read sockets, sequenced, matched and published. `capacity` held 1.0M to 1.4M commands/s, and a
+snapshot took its time from the matcher. 23 of the module's 35 classes formed one dependency cycle.
+
+## Design
+
+| Question | Choice | Not built, and why |
+|---|---|---|
+| Threads | The event loop keeps ingress, sequencer and publisher; the matcher is a `Stage` | A publisher thread would split each gateway connection, and admission, between two threads. The figures below show that it is needed after all. |
+| Entries to the matcher | Ranges of the event loop's chunks, through an Agrona queue | A shared queue with volatile positions would be lock-free code of our own |
+| Outcomes back | One result per turn, which the event loop copies (4% of its time) | Shared chunks need a concurrent pool |
+| Light load | The event loop matches a backlog of up to one slice itself | Always waking the thread adds two wake-ups per command |
+
+## Figures
+
+All on 32-core VMs with syncs on and 2.1M resting orders. The runs were not alternated, and steal time was 0 to 7%, so a
+difference under about 10% means nothing. Goodput is the accepted rate per second while 2.2M to 3.0M/s are offered.
+
+| Version | Runs | Highest step of `capacity` with p99 under 50 ms | Goodput | Event loop busy (in the kernel) | Matcher busy |
+|---|---|---|---|---|---|
+| Stages (0e67e72) | 1 | 1.4M | 1.6M to 2.0M | 80 to 95% (51 to 69%) | 68 to 80% |
+| With the new admission controller, in a 6 s scenario | 1 | | mean 1.78M | 93% (59 to 67%) | 79 to 91% |
+| The same, and a checkpoint copies its pages ahead | 1 | | mean 1.99M | 87 to 92% (55%) | 73 to 87% |
+| With compact entries and outcomes, and one feed copy (08a23c2) | 3 | 1.4M in each | 1.5M to 2.0M | 98% (26%) | 81 to 89% |
+| The same in the 6 s scenario: default; without Agrona's bounds checks | 1 each | | mean 1.64M (profiled); 1.80M | 97% (23%) | 84% |
+
+**The target of 2.0M/s is missed.** The wrong guess was that fewer bytes would free the event loop. They moved its time from
+the kernel to the encoder:
+
+| Share of the saturated event loop | Fixed-length records | Compact records |
+|---|---|---|
+| Socket writes | 59% | 22% |
+| Publisher | 12% | 50%, of which 45 points are `OutcomeCodec` |
+| Sequencer and journal writer | 6% | 8% |
+| Socket reads and ingress | 10% | 10% |
+
+**Roofline, computed from these shares.** The event loop takes about 570 ns per command, of which 260 encode each outcome
+twice: once for its gateway and once for the feed. With the encoding on another thread it would allow 3.2M/s. The matcher
+takes 390 to 480 ns in the cluster, so it then limits the pair to 2.1M to 2.6M/s; its 240 ns alone would allow 4.1M/s.
+
+## Snapshots
+
+A checkpoint is uploaded at 48 MiB/s, so in `capacity` copy-on-write was on for most of the time. The encoder thread now
+copies the frozen pages into the memory reserve first. The first version, which the table shows, copied once and stopped when
+the reserve ran low; `prepareLineWrite` still took 30% of the matcher's samples. It now continues at each chunk. That step
+was not measured by itself.
+
+The freeze takes 0.05 to 0.13 ms. The longest slice during `slice`'s snapshot took 1.0, 1.5 and 1.7 ms with 256 work units.
+With 64 units it was still 1.7 ms in one run, so that maximum is a single stall, whose cause was not found, and the limit of
+1 ms is missed. The shorter slices stay, because a standby's checkpoint had many full slices of 0.9 to 2.0 ms.
+
+## Other scenarios
+
+| Scenario | Runs, with timing probes compiled in | Result |
+|---|---|---|
+| `slice`, shortened to 19 s | 2 at 1% steal | Worst window 8.2 and 10.8 ms, nothing refused, migration with a snapshot 189 and 191 ms |
+| The same | 2 at 8 and 11% steal | 19 and 43 ms, 0 and 0.013% refused, 223 and 235 ms |
+| `venue-local` | 2 | p99 at most 15 ms in every second but one, in which the hot pair had 69 and 118 ms. In the second run, one call of `applyEntries` took 115 ms on the owner and 73 ms on the standby. |
+| `choke`, before the new admission controller and codecs | 1 | Cutover p99 17 ms, worst window 55 ms, 19 refusals |
+| `choke`, with them | 1 at 5% steal | Cutover p99 40 ms, worst window 520 ms, 3.4% refused |
