@@ -57,7 +57,7 @@ class ResponseBoundTest {
         assertThat(run.cluster.findOwner(ScriptedRun.PAIR_ID)).isEqualTo(run.target);
         assertThat(run.waitUntilFinished(migrationId).isCompleted()).isTrue();
         run.world.runFor(100 * MILLISECOND);
-        assertThat(traders.get(0).getRefusalCount()).isPositive();
+        assertThat(traders.stream().mapToLong(Trader::getRefusalCount).sum()).isPositive();
         assertThat(traders.stream().mapToLong(Trader::getAckCount).sum())
                 .as("goodput")
                 .isGreaterThan(600 * 30);

@@ -21,8 +21,8 @@ public final class PairAdmission {
     /** Lets the measured rate recover after one long command. */
     private static final int MIN_TOTAL_CREDIT_COUNT = 256;
 
-    /** Cancels cannot take this share of the credits, so that a flood of them does not stop all orders. */
-    private static final double MIN_ORDER_SHARE = 0.1;
+    /** Cancels cannot take this share of the credits, so that a flood of them does not stop all orders. Cancels queue once they need more than the rest. */
+    private static final double MIN_ORDER_SHARE = 0.05;
 
     private final DrainRate drainRate;
     private final List<ShardDemand> shards = new ArrayList<>();

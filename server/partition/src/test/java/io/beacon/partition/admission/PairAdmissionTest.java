@@ -39,7 +39,7 @@ class PairAdmissionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"200, 150", "5000, 34"})
+    @CsvSource({"200, 150", "5000, 17"})
     void shouldServeCancelsFirstWithoutStoppingOrders(int shardCancelCount, int expectedOrderLimit) {
         cancelCount = shardCancelCount;
 
