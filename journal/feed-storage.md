@@ -81,3 +81,21 @@ Rejected, and not built:
 - **A private replay per reader.** Memory allows only a few books, so the resumes after a gateway's loss would run in series.
 
 The cost: with more slow subscribers than slots, a replay no longer stores 1M outcomes ahead before it loses its slot.
+
+## A resume whose outcomes have expired
+
+400 sessions, each with one fill that had to be regenerated, took 81 s to resume at 8d37aaa, and unrelated resumes timed out.
+The changes below replaced `SessionScan`. They were not measured separately.
+
+| Cause | Change |
+|---|---|
+| Thinned checkpoints made a replay up to three times as long as the outcome's age | Old checkpoints are archived at even distances |
+| After two misses, a scan replayed everything between the first and last missed outcome | Each miss replays one checkpoint interval |
+| A replay ran on the event loop, and stored every outcome, which expired newer ones | It runs on one of four workers, and keeps only the waiting sessions' outcomes |
+| A read kept its slot while it waited, and after its login had ended | It gives up the slot, and the gateway cancels it |
+
+Keeping only the sessions' outcomes would cost one replay per 8,192 outcomes of a long chain, so such a chain still goes to the store.
+
+Rejected, and not built: a second log with a long retention for undelivered reports. It needs no replay, but it must guess what was
+delivered, and it is gone with the feed's disk. Archiving checkpoints in the server's memory instead of in directories would
+have grown with the history.

@@ -31,13 +31,13 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Compares block encodings, then offers a real feed a fixed rate on 400 pairs and counts what reaches its disk.
- * Arguments: an empty directory, and outcomes per second.
+ * Compares block encodings, then offers a real feed a fixed rate and counts what reaches its disk.
+ * Arguments: an empty directory, outcomes per second, and optionally the number of pairs (400).
  */
 public final class FeedBenchmark {
-    private static final int PAIR_COUNT = 400;
+
     private static final int SAMPLE_COUNT = 1 << 18;
-    private static final int BATCH_COUNT = 16;
+
     private static final int SECONDS = 8;
 
     private final UnsafeBuffer samples = new OrderFlow(1, 6000).createOutcomes(SAMPLE_COUNT);
@@ -45,16 +45,22 @@ public final class FeedBenchmark {
     private final BatchSender sender = new BatchSender();
     private final OutcomeCodec.Encoder payload = new OutcomeCodec.Encoder();
     private final OutcomeEncoder outcome = new OutcomeEncoder();
-    private final int[] subscriptionIds = new int[PAIR_COUNT];
+    private final int pairCount;
+    private final int batchOutcomeCount;
+    private final int[] subscriptionIds;
     private Connection feed;
     private int subscriptionCount;
     private long startNanos;
     private long batchIndex;
 
-    private FeedBenchmark() {}
+    private FeedBenchmark(int pairCount) {
+        this.pairCount = pairCount;
+        batchOutcomeCount = pairCount == 1 ? 512 : 16;
+        subscriptionIds = new int[pairCount];
+    }
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
-        FeedBenchmark benchmark = new FeedBenchmark();
+        FeedBenchmark benchmark = new FeedBenchmark(arguments.length > 2 ? Integer.parseInt(arguments[2]) : 400);
         benchmark.compareEncodings();
         benchmark.runFeed(Path.of(arguments[0]), Long.parseLong(arguments[1]));
     }
@@ -103,7 +109,7 @@ public final class FeedBenchmark {
         int port = FreePorts.findRange(5 * Member.PORT_COUNT);
         Member partitionMember = new Member(Role.PARTITION, 0, "127.0.0.1", port, false);
         Member feedMember = new Member(Role.FEED, 0, "127.0.0.1", port + Member.PORT_COUNT, false);
-        List<PairDefinition> pairs = IntStream.range(0, PAIR_COUNT)
+        List<PairDefinition> pairs = IntStream.range(0, pairCount)
                 .mapToObj(pairId -> PairDefinition.createDefault(pairId, "PAIR-" + pairId, 0, 0))
                 .toList();
         List<Member> members = new ArrayList<>(List.of(partitionMember, feedMember));
@@ -138,7 +144,7 @@ public final class FeedBenchmark {
             }
             System.out.printf(
                     "offered=%d sent=%d stored=%d storedMB=%d%n",
-                    outcomesPerSecond * SECONDS, batchIndex * BATCH_COUNT, storedCount, storedBytes / 1_000_000);
+                    outcomesPerSecond * SECONDS, batchIndex * batchOutcomeCount, storedCount, storedBytes / 1_000_000);
         }
     }
 
@@ -151,7 +157,7 @@ public final class FeedBenchmark {
             startNanos = System.nanoTime();
             return;
         }
-        for (int pairId = 0; pairId < PAIR_COUNT; pairId++) {
+        for (int pairId = 0; pairId < pairCount; pairId++) {
             message.beginMessage(new RouteEncoder())
                     .pairId(pairId)
                     .partitionId(0)
@@ -162,20 +168,28 @@ public final class FeedBenchmark {
 
     private void sendDueBatches(long outcomesPerSecond) {
         double seconds = Math.min(SECONDS, (System.nanoTime() - startNanos) / 1e9);
-        while (subscriptionCount == PAIR_COUNT
-                && batchIndex * BATCH_COUNT < seconds * outcomesPerSecond
+        while (subscriptionCount == pairCount
+                && batchIndex * batchOutcomeCount < seconds * outcomesPerSecond
                 && feed.getQueuedBytes() < 8 << 20) {
-            int pairId = (int) (batchIndex % PAIR_COUNT);
-            long cursor = batchIndex++ / PAIR_COUNT * BATCH_COUNT;
+            int pairId = (int) (batchIndex % pairCount);
+            long cursor = batchIndex++ / pairCount * batchOutcomeCount;
             int offset = (int) (cursor % SAMPLE_COUNT) * OUTCOME_LENGTH;
-            for (int i = 0; i < BATCH_COUNT; i++) {
+            for (int i = 0; i < batchOutcomeCount; i++) {
                 outcome.wrap(samples, offset + i * OUTCOME_LENGTH).sequence(cursor + i + 1);
             }
             sender.sendBatch(
                     feed,
                     subscriptionIds[pairId],
                     new StreamBatch(
-                            pairId, 0, 1, cursor, cursor + BATCH_COUNT, EntryMark.NONE, samples, offset, BATCH_COUNT));
+                            pairId,
+                            0,
+                            1,
+                            cursor,
+                            cursor + batchOutcomeCount,
+                            EntryMark.NONE,
+                            samples,
+                            offset,
+                            batchOutcomeCount));
         }
     }
 }

@@ -1,0 +1,36 @@
+# The link from an owner to the feeds
+
+## Problem
+
+The owner sent every 116-byte outcome to each of two feeds: 250 of its 579 bytes per command. After the partition was split into
+stages, its event loop was the limit, mostly in the kernel. And if both feeds were cut from one owner, a session with a missed
+report could not log in, while `status` showed nothing.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Feeds always replay the journal, and the owner sends nothing | Not built. Every feed would hold every book and match every command, and `beacon replay` would compare two replays instead of what an owner published. |
+| LZ4 or the stored column encoding on the link | Not built. They take [111 to 207 ns per outcome](feed-storage.md#encoding) and need large batches, which gateway frames do not have. |
+| Differences from predictions, as varints without byte loops (chosen) | `OutcomeCodec`, for gateways too. |
+| The second feed subscribes to the first, with a cursor | Not built. The first would need a second publisher, with catch-up and a history check. |
+| The first feed forwards live batches, without a cursor (chosen) | The second starts at the owner, which checks its history. It leaves the owner once a relayed batch equals what it has, and returns after a gap or silence. |
+
+The relay's timeout of 160 ms is shorter than the owner's retention of 250 ms, so a paused first feed causes no regeneration on the second.
+
+## A feed that hears no owner
+
+Relaying cannot help when all feeds are cut. After 1 s of silence a feed therefore opens a journal reader at its last entry,
+and loads the book only if a later entry exists. An ownerless or idle pair thus costs no memory.
+
+`FeedRelayTest` requires these delays at the second feed's subscriber, in simulated time:
+
+| Fault | First outcome | Later outcomes |
+|---|---|---|
+| The first feed is killed | 30 ms | |
+| It is paused or cut off | 200 ms | |
+| Only it is cut from the owner | 1 s | 20 ms |
+| Both are cut from the owner | 1.5 s | 100 ms |
+
+A cost that was not intended: when owners take long to start, as after a change of the snapshot format, feeds that lack the last
+outcomes replay the same journals at the same time.

@@ -1,0 +1,29 @@
+package io.beacon.websocket;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import org.junit.jupiter.api.Test;
+
+class MarketDataMemoryTest {
+    /** A quarter of the direct memory is for these books, and this one takes over ten pages of 16 KiB. */
+    @Test
+    void shouldRefuseBookThatExceedsMemoryAndKeepRunning() {
+        SimulatedVenue venue = new SimulatedVenue(1);
+        new RandomTraders(venue, 1).addLevels(1500);
+        Member feed = venue.getMember(Role.FEED, 1);
+        venue.getProcess(Role.FEED, 1).kill();
+        venue.world.getHost(feed.host()).setDirectMemoryLimitBytes(64 << 10);
+        venue.startMember(feed);
+        venue.runForMillis(500);
+        JsonClient subscriber = venue.connectClient(Role.FEED, 1);
+
+        subscriber.sendText("{'type':'subscribe','symbol':'BTC-USD','channel':'book'}");
+
+        JsonNode refusal = subscriber.expectMessage("{'type':'refused','code':'unavailable'}");
+        assertThat(refusal.required("message").asText()).contains("does not fit in the memory");
+        assertThat(venue.getProcess(Role.FEED, 1).isAlive()).isTrue();
+    }
+}
