@@ -2,6 +2,7 @@ package io.beacon.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.runtime.NettyEnvironment;
@@ -33,6 +34,7 @@ class FeedRoleTest {
                                 .add(environment),
                         NodeHooks.NONE.migrationObserver()));
         CompletableFuture<IllegalStateException> nodeFailure = CompletableFuture.supplyAsync(context::awaitFailure);
+        context.getLiveCatalog().adoptCatalog(file.getCatalog().withVersion(Catalog.MIN_COMMITTED_VERSION));
         new FeedRole(file).start(context);
 
         try (NettyEnvironment feed = environmentsByThreadName.get("feed").take()) {
