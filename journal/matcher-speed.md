@@ -286,3 +286,8 @@ With the nodes' JVM options, 2M orders and 50 accounts, in three runs:
 In `capacity`, checkpoints kept a snapshot open for about 70% of the time, because it was read at the rate of the upload. With
 the 25 to 45 ns of crossing cores, that can account for the difference; it was not isolated inside a running cluster.
 `Snapshot.copyPagesAhead` now ends copy-on-write early. The cost per command until then is unchanged.
+
+### Replay
+
+A journal of 15.6M entries replayed at 3.7M, 3.5M and 2.7M entries/s on the 32-core machine, so the floor of 4M is missed. It was
+recorded under overload: its book grew to 3.5M orders, and 12% of its commands were rejected, which is cheaper than a change.
