@@ -46,3 +46,16 @@ and hid the next surge: the move began 485 ms after it.
 
 The source still opens and authenticates a connection, offers the pair and probes the target, one of its rounds each. A
 connection to the standby that is opened and verified in advance would leave only the seal.
+
+## Deeper saturation
+
+Shortened runs on 8d5ea8d plus the outcome codec. In `choke` the source's CPU is restricted from the surge on.
+
+| Scenario | Seed | First response | Cutover p99 | Worst window: `hot`, `colocated` | `hot` refused |
+|---|---|---|---|---|---|
+| `weak-source` with `cpu_fraction` 0.15 | 351256239 | 270 | 272 | 266, 219 | 2.7% |
+| `choke` with `cpu_fraction` 0.6 | 904830516 | 152 | 696 | 692, 340 | 13.9% |
+| The same with `--no-migration` | 542196486 | | | infinite, infinite | 56.7% |
+
+The last run accepted 550,000 of 1,680,000 commands/s, far from the intended 1.2-fold overload, so neither variant was kept as a
+scenario.
