@@ -154,6 +154,11 @@ final class OwnershipReconciler {
 
     /** No takeover can finish without a journal quorum, and a large checkpoint loads without visible progress. */
     private boolean hasTimedOut(PairView pair, Recovery recovery, long progressNanos) {
+        // In a new cluster all partitions are slow together, and a reassigned pair would have to migrate home
+        // afterwards.
+        if (pair.highestEpoch == Epochs.NONE && isClusterStarting()) {
+            return false;
+        }
         long timeoutMillis = context.settings.takeoverTimeoutMillis()
                 << Math.min(recovery.reassignmentCount, MAX_TIMEOUT_DOUBLING_COUNT);
         long loadMillis = pair.lastOwner == null ? 0 : StandbyPlanner.estimateRecoveryMillis(pair.lastOwner, context);
@@ -185,9 +190,11 @@ final class OwnershipReconciler {
 
     private boolean isHomeStarting(PairView pair) {
         PartitionView home = context.view.findPartition(placements.getHomePartitionId(pair));
-        return home != null
-                && !failures.isReady(home)
-                && !context.loadReports.hasJoinedRunningCluster()
+        return home != null && !failures.isReady(home) && isClusterStarting();
+    }
+
+    private boolean isClusterStarting() {
+        return !context.loadReports.hasJoinedRunningCluster()
                 && !clock.hasElapsed(failures.getFirstContactNanos(), context.settings.placementTimeoutMillis());
     }
 
