@@ -18,6 +18,19 @@ report could not log in, while `status` showed nothing.
 
 The relay's timeout of 160 ms is shorter than the owner's retention of 250 ms, so a paused first feed causes no regeneration on the second.
 
+`FeedBenchmark`, one run on the 32-core VM, with synthetic cancel-heavy flow from 6,000 sessions: 17.1 bytes per outcome. One feed
+received and stored all of 4,000,000 outcomes/s on one pair for 8 s, with its event loop 50% busy and no relay.
+
+The codec is slower than intended. The owner encodes each outcome twice, which a profile of `capacity` showed as 45% of its event
+loop, and that scenario's highest step did not rise. Three alternating runs, in ns per outcome:
+
+| Version | Encode | Decode |
+|---|---|---|
+| One varint write per field, without branches (kept) | 57, 64, 69 | 73, 75, 79 |
+| All differences first, then a loop over those that are not 0 | 83, 53, 80 | 88, 51, 70 |
+
+Not tried: encoding the feed's copy on a worker, and fixed-width fields for gateways.
+
 ## A feed that hears no owner
 
 Relaying cannot help when all feeds are cut. After 1 s of silence a feed therefore opens a journal reader at its last entry,

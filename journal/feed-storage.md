@@ -94,6 +94,17 @@ The changes below replaced `SessionScan`. They were not measured separately.
 | A replay ran on the event loop, and stored every outcome, which expired newer ones | It runs on one of four workers, and keeps only the waiting sessions' outcomes |
 | A read kept its slot while it waited, and after its login had ended | It gives up the slot, and the gateway cancels it |
 
+With real processes, 400 sessions each missed one fill, spread evenly over 40M entries of a small book. Both feeds were emptied, and
+all sessions resumed at once. One run each:
+
+| Version | Median | Last |
+|---|---|---|
+| 8d37aaa | 5.4 s | 11.2 s |
+| With these changes | 1.7 s | 2.7 s |
+
+A first run of the new version took 0.3 s and was void: its checkpoints had an older format, so the feeds had followed the whole
+journal while the owner started.
+
 Keeping only the sessions' outcomes would cost one replay per 8,192 outcomes of a long chain, so such a chain still goes to the store.
 
 Rejected, and not built: a second log with a long retention for undelivered reports. It needs no replay, but it must guess what was
