@@ -14,10 +14,18 @@ acks on every pair and 4 s without a takeover. Before any fix it found 10 violat
 | A successor that reached one replica obtained its promise, which stopped the healthy owner | A takeover first waits for a response from two replicas. It costs one round trip. |
 | A leader that heard no gateway or no journal quorum knew nothing about them | Each partition reports whether it reaches a gateway and each group. A successor must reach both. |
 | The leader heard only partitions that could not serve, and stayed | It resigns, as it did when it heard none |
-| Followers that missed the leader acted against it | Journal nodes relay the leader's heartbeat. A partition that serves reaches two of them. |
+| Followers that missed the leader acted against it | Every node relays the leader's heartbeat |
 
 The changes were tested together, not one by one. An exponential backoff of the acting leader had been tried earlier, and left
 pairs without an owner after the other side failed; the relay needs no delay.
+
+A sweep of 100,800 seeds then failed 13:
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 11 | One cut silenced several holders of a pair, which was quarantined as if it had crashed them in turn | A silence is attributed to the pair only if that partition was heard after the previous failure |
+| 1 | At first only journal nodes relayed the heartbeat, and the followers reached none | Every node relays it |
+| 1 | The check's trader also sent random load, so it miscounted its probes and stopped sending them | It sends only probes |
 
 ## Not solved
 

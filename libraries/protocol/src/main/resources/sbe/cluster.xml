@@ -211,7 +211,7 @@
     </group>
   </sbe:message>
 
-  <!-- Leader to a journal node after each of its heartbeats, and from that node to each coordinator. -->
+  <!-- Leader to each node, periodically, and from that node to each coordinator. -->
   <sbe:message name="RelayedLeaderHeartbeat" id="193"/>
 
   <!-- Coordinator to each coordinator, after each NodeHeartbeat. -->

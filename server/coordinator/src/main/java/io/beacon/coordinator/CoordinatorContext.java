@@ -35,7 +35,7 @@ final class CoordinatorContext {
     /** When a leader, which may be this coordinator, was last heard; at first, when this coordinator started. */
     long leaderHeardNanos;
 
-    /** When a journal node last relayed the heartbeat of a leader. */
+    /** When a node last relayed the heartbeat of a leader. */
     long relayedLeaderHeartbeatNanos = RunClock.NEVER;
 
     /** Whether this coordinator is elected, and has not replayed the catalog's log yet. */

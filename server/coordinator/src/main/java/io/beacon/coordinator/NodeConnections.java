@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
 final class NodeConnections {
     private static final Logger LOG = LoggerFactory.getLogger(NodeConnections.class);
     private static final long CATALOG_REQUEST_INTERVAL_MILLIS = 100;
+    private static final long LEADER_HEARTBEAT_INTERVAL_MILLIS = 150;
     private static final long PING_INTERVAL_MILLIS = 100;
 
     private final CoordinatorContext context;
@@ -87,6 +88,7 @@ final class NodeConnections {
         private @Nullable String notReadyReason;
         private @Nullable String degradedReason;
         private boolean unknownMemberLogged;
+        private long leaderHeartbeatNanos = RunClock.NEVER;
         private long pingNanos = RunClock.NEVER;
         private boolean pingOutstanding;
 
@@ -227,7 +229,9 @@ final class NodeConnections {
                 getHandlers(sender).add(this);
             }
 
-            if (sender.member.role() == Role.JOURNAL && leading.getAsBoolean()) {
+            if (leading.getAsBoolean()
+                    && context.clock.hasElapsed(leaderHeartbeatNanos, LEADER_HEARTBEAT_INTERVAL_MILLIS)) {
+                leaderHeartbeatNanos = context.clock.getNanos();
                 connection.send(leaderMessage.getBuffer(), leaderMessage.getLength());
             }
             if (sender instanceof PartitionView && context.clock.hasElapsed(pingNanos, PING_INTERVAL_MILLIS)) {

@@ -67,14 +67,21 @@ final class PairQuarantine {
                 partition, partition.incarnation, PairRole.NULL_VAL, printableCause, true, clock.getNanos()));
     }
 
-    /** Records that the copy's process has ended or is silent. */
+    /** Records that the copy's process has ended or is silent. Partitions that fall silent together show no cause. */
     void recordLoss(PairCopy copy, boolean attributed) {
         if (copy.role == PairRole.OWNER && clock.hasElapsed(copy.roleNanos, STABLE_MILLIS)) {
             // This owner has outlived those failures, so they must not restrict its successor.
             failures.removeIf(failure -> clock.hasElapsed(failure.failedNanos(), STABLE_MILLIS));
         }
-        addFailure(
-                new Failure(copy.partition, copy.partition.incarnation, copy.role, null, attributed, clock.getNanos()));
+        boolean heardAfterLastFailure = failures.isEmpty()
+                || copy.partition.heartbeatNanos > getLastFailure().failedNanos();
+        addFailure(new Failure(
+                copy.partition,
+                copy.partition.incarnation,
+                copy.role,
+                null,
+                attributed && (heardAfterLastFailure || copy.partition.connection == null),
+                clock.getNanos()));
     }
 
     /** Call in each round. Forgets the losses of processes that were only paused or cut off, and disproved failures. */

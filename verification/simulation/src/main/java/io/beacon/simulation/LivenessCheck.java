@@ -76,7 +76,7 @@ final class LivenessCheck {
         this.simulation = simulation;
         cluster = simulation.cluster;
         simulation.waitUntilReady();
-        trader = simulation.workload.startTrader(IDENTITY);
+        trader = simulation.workload.startReservedTrader(IDENTITY);
         simulation.waitUntil("the login of the liveness check", () -> trader.canSend() ? null : "it is pending");
         cluster.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
             if (Messages.getTemplateId(buffer, offset) == JournalFenceDecoder.TEMPLATE_ID

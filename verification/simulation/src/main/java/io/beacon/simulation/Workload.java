@@ -38,6 +38,7 @@ final class Workload {
     private final HistoryWriter writer = history.createWriter();
     private final List<Integer> pairIds;
     private final List<Trader> traders = new ArrayList<>();
+    private final List<Trader> reservedTraders = new ArrayList<>();
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final Set<Integer> cancelOnDisconnectAccountIds = new TreeSet<>();
     private int clientCount;
@@ -93,6 +94,13 @@ final class Workload {
         return started;
     }
 
+    /** Starts a client that sends none of the random load, so that its caller can attribute each result. */
+    Trader startReservedTrader(ApiKeys.Identity identity) {
+        Trader trader = startTrader(identity);
+        reservedTraders.add(trader);
+        return trader;
+    }
+
     /** Subscribes to a pair's outcomes from the first, on a new host. */
     void startSubscriber(int pairId) {
         int subscriberId = FIRST_SUBSCRIBER_ID + subscribers.size();
@@ -129,7 +137,9 @@ final class Workload {
 
     /** Sends commands at once from a random trader. */
     void sendBurst(List<Integer> targetPairIds, int commandCount) {
-        List<Trader> ready = traders.stream().filter(Trader::canSend).toList();
+        List<Trader> ready = traders.stream()
+                .filter(trader -> trader.canSend() && !reservedTraders.contains(trader))
+                .toList();
         if (!ready.isEmpty()) {
             sendCommands(choices.pickElement(ready), targetPairIds, commandCount);
         }
