@@ -53,6 +53,8 @@ refusal took 24 ms at the median and 58 at p99, so the deadline now also shorten
   The test now runs six seeds.
 - **A tenth of the credits for orders** left too little when cancels needed 88% of the capacity: one of six seeds gave 50.5 ms.
   With 5%, the worst of 20 seeds is 43 ms in that case, and 47 ms over all five cases.
+- **Any fully busy event loop** first counted as saturated. With short rounds it has no queue, and fewer credits only shrink its
+  batches. It now also needs rounds of 2 ms. This is reasoned from a `choke` run that refused 3.4%, not established by a comparison.
 - **Exempting a session's fresh burst** from refusal on arrival barely helped light sessions (114 refusals against 129), and
   lengthened a flooding session's queue. It was removed.
 

@@ -12,6 +12,9 @@ final class DrainRate {
 
     private static final double SATURATED_UTILIZATION = 0.98;
 
+    /** A round reads all input, so a busy event loop with shorter rounds has no queue, and gains from larger batches. */
+    private static final long SATURATED_ROUND_NANOS = 2_000_000;
+
     /** The time constant of the average during saturation, and of the growth after it. */
     private static final double ADAPTATION_NANOS = 20_000_000;
 
@@ -20,6 +23,7 @@ final class DrainRate {
     private long periodStartNanos;
     private long periodStartSequence;
     private long periodStartBusyNanos;
+    private long periodRoundCount;
     private long lastIdleNanos;
     private long lastIdleSequence;
 
@@ -40,6 +44,7 @@ final class DrainRate {
 
     /** Returns true if the round ended a period. */
     boolean recordRound(long nowNanos, long appliedSequence, boolean matcherIdle, long loopBusyNanos) {
+        periodRoundCount++;
         if (matcherIdle) {
             lastIdleNanos = nowNanos;
             lastIdleSequence = appliedSequence;
@@ -51,11 +56,12 @@ final class DrainRate {
         }
         long entryCount = appliedSequence - periodStartSequence;
         double decay = StrictMath.exp(-periodNanos / ADAPTATION_NANOS);
+        boolean loopSaturated = periodNanos >= periodRoundCount * SATURATED_ROUND_NANOS
+                && (double) (loopBusyNanos - periodStartBusyNanos) >= SATURATED_UTILIZATION * periodNanos;
         if (onset) {
             saturatedEntryCount = (double) (appliedSequence - lastIdleSequence);
             saturatedNanos = (double) (nowNanos - lastIdleNanos);
-        } else if (lastIdleNanos < periodStartNanos
-                || (double) (loopBusyNanos - periodStartBusyNanos) >= SATURATED_UTILIZATION * periodNanos) {
+        } else if (lastIdleNanos < periodStartNanos || loopSaturated) {
             saturatedEntryCount = saturatedEntryCount * decay + entryCount;
             saturatedNanos = saturatedNanos * decay + periodNanos;
 
@@ -73,6 +79,7 @@ final class DrainRate {
         periodStartSequence = appliedSequence;
         periodStartBusyNanos = loopBusyNanos;
 
+        periodRoundCount = 0;
         return true;
     }
 

@@ -16,13 +16,14 @@ class PairAdmissionTest {
     private final List<ShardDemand> shards = List.of(new ShardDemand(), new ShardDemand(), new ShardDemand());
     private final int[] orderCounts = {5000, 5000, 100};
     private int cancelCount;
+    private long roundNanos = MILLISECOND;
     private long nowNanos;
     private long appliedSequence;
     private long busyNanos;
 
     @Test
     void shouldGrantAllCreditsWithoutSaturation() {
-        runRounds(100, 3, true, 0.9);
+        runRounds(100, 3, true, 1);
 
         assertThat(admission.getOrderCreditLimit()).isEqualTo(MAX_CREDIT_LIMIT);
         assertThat(admission.getExpectedDelayMicros()).isZero();
@@ -30,9 +31,11 @@ class PairAdmissionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 0.5", "true, 1"})
-    void shouldShareDrainRateOfSaturatedMatcherOrEventLoop(boolean matcherIdle, double utilization) {
-        runRounds(15, 100, matcherIdle, utilization);
+    @CsvSource({"false, 0.5, 1", "true, 1, 3"})
+    void shouldShareDrainRateOfSaturatedMatcherOrEventLoop(boolean matcherIdle, double utilization, int roundMillis) {
+        roundNanos = roundMillis * MILLISECOND;
+
+        runRounds(15, 100 * roundMillis, matcherIdle, utilization);
 
         assertThat(admission.getOrderCreditLimit()).isBetween(450, 451);
         assertThat(admission.getExpectedDelayMicros()).isEqualTo(10_000);
@@ -74,8 +77,8 @@ class PairAdmissionTest {
 
     private void runRounds(int roundCount, int entriesPerRound, boolean matcherIdle, double utilization) {
         for (int round = 0; round < roundCount; round++) {
-            nowNanos += MILLISECOND;
-            busyNanos += (long) (utilization * MILLISECOND);
+            nowNanos += roundNanos;
+            busyNanos += (long) (utilization * roundNanos);
             appliedSequence += entriesPerRound;
             for (int index = 0; index < shards.size(); index++) {
                 admission.recordDemand(nowNanos, shards.get(index), orderCounts[index], cancelCount, 1);
