@@ -35,6 +35,11 @@ stale levels, and 60 ms to index 200,000 own orders, each with cold code. A matc
 recomputes a large tree's sums ahead. The index has no such remedy, and repeating the search for an account's first order in a
 long level can still visit that account's orders.
 
+`slice` and `venue-local` then had one call of the matcher of 70 to 115 ms in about every second run, on the owner and the
+standby at once. Their largest ordinary fill-or-kill orders take about 600 resting ones, so they passed the fixed 512 and could index
+a dominant account for an order that was going to fill; no stack confirmed this. The visit now continues for as long as each 512
+orders halve the missing quantity. An order that takes over about 1,000 others still builds the index.
+
 ## Mass cancel and lists
 
 A faster cancel was not built: 400,000 reports also have to pass the publisher and one gateway thread, ahead of other traders'

@@ -14,8 +14,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Matches one incoming order against the book, one resting order per step. */
 final class IncomingOrder {
-    /** Most FILL_OR_KILL orders are decided by this many orders, which costs less than the sums. */
-    private static final int MAX_UNCHECKED_STEP_COUNT = 512;
+    /** Visiting this many orders costs less than the sums, and decides most FILL_OR_KILL orders. */
+    private static final int ORDERS_PER_ROUND = 512;
 
     private final OrderBook book;
     private final AccountScans scans;
@@ -32,6 +32,11 @@ final class IncomingOrder {
 
     private int nextCheckedIndex;
     private int checkedOrderCount;
+
+    /** unconfirmedQuantity at the start of the current round. */
+    private long roundStartQuantity;
+
+    private boolean sumsRead;
 
     IncomingOrder(SessionTable sessions, OrderBook book, AccountScans scans, OutcomeWriter outcomes) {
         this.scans = scans;
@@ -58,6 +63,8 @@ final class IncomingOrder {
         if (orderType == EntryRecord.FILL_OR_KILL) {
             checkedOrderCount = 0;
             unconfirmedQuantity = getRemainingQuantity(taker);
+            roundStartQuantity = unconfirmedQuantity;
+            sumsRead = false;
             nextCheckedIndex = book.hasOrderWithin(makerSide, limitKey) ? book.getBestOrder(makerSide) : NO_RECORD;
         }
     }
@@ -82,10 +89,7 @@ final class IncomingOrder {
     }
 
     private void checkNextOrder() {
-        if (nextCheckedIndex == NO_RECORD
-                || (checkedOrderCount++ == MAX_UNCHECKED_STEP_COUNT
-                        && book.isSummed()
-                        && liquidityCheck.isUnfillable(taker, makerSide, limitKey))) {
+        if (nextCheckedIndex == NO_RECORD || (++checkedOrderCount % ORDERS_PER_ROUND == 0 && finishRound())) {
             cancelTaker(OutcomeReason.UNFILLED);
             return;
         }
@@ -101,6 +105,20 @@ final class IncomingOrder {
             unconfirmedQuantity -= Math.min(unconfirmedQuantity, getRemainingQuantity(maker));
         }
         nextCheckedIndex = book.findNextOrder(maker);
+    }
+
+    /**
+     * Returns true if the order is unfillable. A visit that halves unconfirmedQuantity in each round ends after a number of
+     * rounds that does not depend on the book. Any other reads the sums once, which may first have to be computed.
+     */
+    private boolean finishRound() {
+        boolean converging = unconfirmedQuantity <= roundStartQuantity / 2;
+        roundStartQuantity = unconfirmedQuantity;
+        if (converging || sumsRead || !book.isSummed()) {
+            return false;
+        }
+        sumsRead = true;
+        return liquidityCheck.isUnfillable(taker, makerSide, limitKey);
     }
 
     private void takeOrder(int makerIndex) {

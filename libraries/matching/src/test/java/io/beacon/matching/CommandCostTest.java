@@ -44,6 +44,22 @@ class CommandCostTest {
     }
 
     @Test
+    void shouldNotIndexTheTakersOrdersWhileTheVisitConverges() {
+        applyEntry(Entries.createUnlimitedConfiguration());
+        for (int price = 1; price <= ORDER_COUNT; price++) {
+            applyEntry(createSell(price <= 900 ? 1 : 2, price, 1));
+        }
+        long sizeBytes = state.getSizeBytes();
+
+        RecordQueue outcomes = Journals.createOutcomeQueue(state);
+        state.applyEntries(createFillOrKill(2, ORDER_COUNT, 900).buffer(), 0, 1, 2 * WORK_BUDGET, outcomes);
+        outcomes.reset(1);
+
+        assertThat(state.getRestingOrderCount()).isEqualTo(ORDER_COUNT - 900);
+        assertThat(state.getSizeBytes()).isEqualTo(sizeBytes);
+    }
+
+    @Test
     void shouldKeepSumsExactWhenTheyAreRecomputedInParts() {
         createLargeAccount();
         QuantitySum actual = new QuantitySum();
