@@ -24,8 +24,10 @@ difference under about 10% means nothing. Goodput is the accepted rate per secon
 | The same, and a checkpoint copies its pages ahead | 1 | | mean 1.99M | 87 to 92% (55%) | 73 to 87% |
 | With compact entries and outcomes, and one feed copy (08a23c2) | 3 | 1.4M in each | 1.5M to 2.0M | 98% (26%) | 81 to 89% |
 | The same in the 6 s scenario: default; without Agrona's bounds checks | 1 each | | mean 1.64M (profiled); 1.80M | 97% (23%) | 84% |
+| The feed's copy encoded on a worker, in the 6 s scenario | 1 | | mean 2.10M | 85% (30%) | 83% |
+| The same in `capacity` | 1 | 2.2M (p99 22 ms), but one second of the 1.8M step had refusals | 2.1M to 2.3M | | |
 
-**The target of 2.0M/s is missed.** The wrong guess was that fewer bytes would free the event loop. They moved its time from
+**The target of 2.0M/s is not established:** one run reached it, and failed a lower step for an unknown reason. The wrong guess was that fewer bytes would free the event loop. They moved its time from
 the kernel to the encoder:
 
 | Share of the saturated event loop | Fixed-length records | Compact records |
@@ -35,7 +37,7 @@ the kernel to the encoder:
 | Sequencer and journal writer | 6% | 8% |
 | Socket reads and ingress | 10% | 10% |
 
-**Roofline, computed from these shares.** The event loop takes about 570 ns per command, of which 260 encode each outcome
+**Roofline, computed from these shares,** before the feed's worker. The event loop takes about 570 ns per command, of which 260 encode each outcome
 twice: once for its gateway and once for the feed. With the encoding on another thread it would allow 3.2M/s. The matcher
 takes 390 to 480 ns in the cluster, so it then limits the pair to 2.1M to 2.6M/s; its 240 ns alone would allow 4.1M/s.
 

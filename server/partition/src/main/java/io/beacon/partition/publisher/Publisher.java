@@ -3,6 +3,7 @@ package io.beacon.partition.publisher;
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.protocol.EntryMark;
+import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OutcomeBatchEncoder;
@@ -24,9 +25,7 @@ public final class Publisher {
     private static final int GATEWAY_ID_OFFSET = OutcomeDecoder.gatewayIdEncodingOffset();
     private static final long MAX_QUEUED_BYTES = 2 << 20;
     private static final int MAX_SCAN_COUNT = 8192;
-    /** A feed is off the ack path, so its outcomes wait for a batch of this size or for FEED_DELAY_NANOS. */
-    private static final int FEED_BATCH_COUNT = 512;
-
+    /** A feed is off the ack path, so its outcomes wait for a full frame or for this time. */
     private static final long FEED_DELAY_NANOS = 2_000_000;
     /** Lengthens that delay on a machine that is short of cores. */
     private static final int FEED_DELAY_ROUND_COUNT = 6;
@@ -208,7 +207,7 @@ public final class Publisher {
             if (subscription.gatewayId == Records.NO_GATEWAY_ID
                     && subscription.answered
                     && subscription.sentCursor + 1 >= outcomes.getFirstSequence()
-                    && lastSequence - subscription.sentCursor < FEED_BATCH_COUNT
+                    && lastSequence - subscription.sentCursor < maxFrameOutcomeCount
                     && canSend(subscription)) {
                 publishToFeed(subscription, lastSequence, true);
             }
@@ -242,7 +241,7 @@ public final class Publisher {
         if (!subscription.answered) {
             sendBatch(subscription);
         }
-        if (!flush && lastSequence - subscription.sentCursor < FEED_BATCH_COUNT) {
+        if (!flush && lastSequence - subscription.sentCursor < maxFrameOutcomeCount) {
             if (!feedFlushScheduled) {
                 feedFlushScheduled = true;
                 resources.scheduleFeedFlush(
@@ -254,6 +253,11 @@ public final class Publisher {
             }
             return;
         }
+        // A flush, or a full scan's backlog, does not wait for the worker.
+        boolean mayWait = !flush && lastSequence - subscription.sentCursor < MAX_SCAN_COUNT;
+        if (mayWait && (subscription.encoding || tryEncodeOnWorker(subscription, lastSequence))) {
+            return;
+        }
         while (subscription.scannedCursor < lastSequence) {
             long sequence = subscription.scannedCursor + 1;
             int count = outcomes.getContiguousCount(sequence, lastSequence);
@@ -261,6 +265,30 @@ public final class Publisher {
             subscription.frame.appendOutcomes(outcomes.getBuffer(sequence), outcomes.getOffset(sequence), count);
             sendBatch(subscription);
         }
+    }
+
+    private boolean tryEncodeOnWorker(Subscription subscription, long lastSequence) {
+        if (!resources.getFeedEncoder().isIdle()) {
+            return false;
+        }
+        long cursor = subscription.scannedCursor;
+        subscription.encoding = true;
+        resources.getFeedEncoder().encodeOutcomes(outcomes, cursor + 1, lastSequence, frames -> {
+            subscription.encoding = false;
+            publishedSequence = -1;
+            if (subscriptions.contains(subscription)
+                    && subscription.scannedCursor == cursor
+                    && checkRetained(subscription)) {
+                OutcomeCodec.Encoder ownFrame = subscription.frame;
+                for (FeedEncoder.Frame frame : frames) {
+                    subscription.frame = frame.payload();
+                    subscription.scannedCursor += frame.outcomeCount();
+                    sendBatch(subscription);
+                }
+                subscription.frame = ownFrame;
+            }
+        });
+        return true;
     }
 
     /** Serves the last ready gateway and all others with its cursor, which normally are all, in one pass. */

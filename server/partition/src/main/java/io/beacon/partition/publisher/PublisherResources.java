@@ -17,6 +17,7 @@ public final class PublisherResources {
     private final Environment environment;
     private final RouteAnnouncer routes;
     private final ReplayResources replays;
+    private final FeedEncoder feedEncoder;
 
     private final List<OutcomeCodec.Encoder> frameEncoders = new ArrayList<>();
     private final ArrayDeque<Runnable> feedFlushes = new ArrayDeque<>();
@@ -25,6 +26,7 @@ public final class PublisherResources {
     public PublisherResources(PartitionContext context, RouteAnnouncer routes) {
         environment = context.getEnvironment();
         this.routes = routes;
+        feedEncoder = new FeedEncoder(environment);
         // The books come from the partition's allocator, whose budget ends a regeneration that does not fit.
         replays = new ReplayResources(
                 environment,
@@ -37,6 +39,10 @@ public final class PublisherResources {
 
     public RouteAnnouncer getRoutes() {
         return routes;
+    }
+
+    FeedEncoder getFeedEncoder() {
+        return feedEncoder;
     }
 
     ReplayResources getReplays() {

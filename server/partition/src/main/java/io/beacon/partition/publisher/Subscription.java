@@ -15,6 +15,9 @@ public final class Subscription {
     long scannedCursor;
     boolean answered;
 
+    /** Whether the {@link FeedEncoder} holds a batch for this feed. */
+    boolean encoding;
+
     /** During a pass over the outcomes: the ones that have been selected for this gateway and not sent. */
     OutcomeCodec.Encoder frame;
 
