@@ -26,3 +26,8 @@ In `QuarantineTest`, with five partitions, the pair stops three. The other nine 
   healthy pair at the sixth or seventh kill. A retry that has served no longer counts.
 - The failures expired while the pair had an owner. A pair that crashed only its standbys then stopped all four other
   partitions in 200 s. A quarantine now ends only with a new stable copy.
+
+## The delay grew without retries
+
+Seed 21183358 at a3529c1 killed a healthy pair's partitions three more times within 1.3 s of its quarantine. Each counted as a
+failed retry, so the pair waited 30 s although every partition was running again. Only a failure after the delay now lengthens it.

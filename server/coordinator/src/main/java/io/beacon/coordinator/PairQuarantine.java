@@ -3,6 +3,7 @@ package io.beacon.coordinator;
 import io.beacon.protocol.codec.PairRole;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -172,12 +173,18 @@ final class PairQuarantine {
     private void updateRetryCount() {
         int weight = 0;
         retryCount = -1;
+        long previousFailedNanos = 0;
         for (Failure failure : failures) {
             weight += failure.isOwnerLoss() ? 1 : 2;
             // A retry that has served is not delayed further, because its process may only have been killed.
-            if (weight >= QUARANTINE_WEIGHT && failure.attributed() && (retryCount < 0 || !failure.isOwnerLoss())) {
+            // A failure within the delay is that of an earlier copy, not of a retry.
+            boolean failedRetry = !failure.isOwnerLoss()
+                    && failure.failedNanos() - previousFailedNanos
+                            >= TimeUnit.MILLISECONDS.toNanos(getRetryDelayMillis());
+            if (weight >= QUARANTINE_WEIGHT && failure.attributed() && (retryCount < 0 || failedRetry)) {
                 retryCount++;
             }
+            previousFailedNanos = failure.failedNanos();
         }
     }
 

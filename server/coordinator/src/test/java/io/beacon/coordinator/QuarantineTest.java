@@ -91,6 +91,23 @@ class QuarantineTest {
     }
 
     @Test
+    void shouldNotLengthenTheDelayForFailuresThatPrecedeTheRetry() {
+        cluster.getLog(1).onApply = partition -> partition.reportFailure(1, "first cause");
+        cluster.runMillis(500);
+        for (int reportCount = 0; reportCount < 3; reportCount++) {
+            cluster.getProcess("partition-0")
+                    .execute(() -> cluster.getPartition(0).reportFailure(1, "late report"));
+            cluster.runMillis(100);
+        }
+        assertThat(cluster.getOwnerId(1)).isNegative();
+
+        cluster.getLog(1).onApply = partition -> {};
+        cluster.runMillis(3_000);
+
+        assertThat(cluster.getOwnerId(1)).isNotNegative();
+    }
+
+    @Test
     void shouldBoundTheRecordsOfRepeatedFailuresWithLongCauses() {
         for (int reportCount = 0; reportCount < 1_000; reportCount++) {
             cluster.getProcess("partition-0")
