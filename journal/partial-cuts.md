@@ -27,6 +27,14 @@ A sweep of 100,800 seeds then failed 13:
 | 1 | At first only journal nodes relayed the heartbeat, and the followers reached none | Every node relays it |
 | 1 | The check's trader also sent random load, so it miscounted its probes and stopped sending them | It sends only probes |
 
+The next sweeps failed 7 more:
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 3 | A new connection counted as a response, so a paused replica passed the pre-vote | Each new connection is probed |
+| 1 | A cut after an earlier failure still caused a quarantine | No silence that another partition shares is attributed |
+| 3 | The check paused a replica whose peer was a learner, so no quorum existed | The check resumes that replica |
+
 ## Not solved
 
 After the changes, 7 of 207 draws still failed. In each, the cut ran between replicas of one group, while a partition reached

@@ -1,5 +1,6 @@
 package io.beacon.coordinator;
 
+import io.beacon.cluster.CoordinatorClient;
 import io.beacon.protocol.codec.PairRole;
 import java.util.List;
 
@@ -13,14 +14,18 @@ final class PartitionLosses {
             if (failures.isRunning(partition)) {
                 partition.lossRecorded = false;
             } else {
-                recordLoss(partition);
+                recordLoss(partition, isSilenceShared(view, partition));
             }
         }
         view.pairs.forEach(pair -> pair.quarantine.updateFailures(pair.copies, failures));
     }
 
-    /** The loss is attributed to the only suspect that was not serving yet, or else to the only suspect. */
     static void recordLoss(PartitionView partition) {
+        recordLoss(partition, false);
+    }
+
+    /** The loss is attributed to the only suspect that was not serving yet, or else to the only suspect. */
+    private static void recordLoss(PartitionView partition, boolean sharedSilence) {
         if (partition.lossRecorded) {
             return;
         }
@@ -31,6 +36,16 @@ final class PartitionLosses {
         List<PairCopy> loadingSuspects =
                 suspects.stream().filter(copy -> copy.role != PairRole.OWNER).toList();
         List<PairCopy> candidates = loadingSuspects.isEmpty() ? suspects : loadingSuspects;
-        partition.copies.forEach(copy -> copy.pair.quarantine.recordLoss(copy, candidates.equals(List.of(copy))));
+        partition.copies.forEach(
+                copy -> copy.pair.quarantine.recordLoss(copy, !sharedSilence && candidates.equals(List.of(copy))));
+    }
+
+    /** Returns whether another partition fell silent at the same time, which points to the network. */
+    private static boolean isSilenceShared(ClusterView view, PartitionView partition) {
+        return partition.connection != null
+                && view.partitions.stream()
+                        .anyMatch(other -> other != partition
+                                && Math.abs(other.heartbeatNanos - partition.heartbeatNanos)
+                                        < 2 * CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS);
     }
 }

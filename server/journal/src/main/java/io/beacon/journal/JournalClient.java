@@ -47,7 +47,7 @@ public final class JournalClient implements EntrySource {
         writers.probeLinks();
     }
 
-    /** Returns whether two replicas are connected, and have answered or reconnected since the last probe. */
+    /** Returns whether two replicas are connected, and have responded since the last probe. */
     public boolean isQuorumReachable() {
         return writers.isQuorumReachable();
     }

@@ -110,16 +110,20 @@ final class WriterChannel implements ReplicaLinks.Listener {
     /** Sends a status request on each link, which counts as reachable again once it is answered. */
     void probeLinks() {
         for (int index = 0; index < Catalog.JOURNAL_GROUP_SIZE; index++) {
-            awaitingAnswer[index] = true;
-            message.beginMessage(new JournalReadEncoder())
-                    .requestId(0)
-                    .pairId(Records.SESSION_REGISTRY_PAIR_ID)
-                    .maxEntryCount(0)
-                    .firstSequence(1)
-                    .targetSequence(0)
-                    .targetEpoch(0);
-            links.sendMessage(index, message);
+            probeLink(index);
         }
+    }
+
+    private void probeLink(int index) {
+        awaitingAnswer[index] = true;
+        message.beginMessage(new JournalReadEncoder())
+                .requestId(0)
+                .pairId(Records.SESSION_REGISTRY_PAIR_ID)
+                .maxEntryCount(0)
+                .firstSequence(1)
+                .targetSequence(0)
+                .targetEpoch(0);
+        links.sendMessage(index, message);
     }
 
     void requestPreVote() {
@@ -224,8 +228,7 @@ final class WriterChannel implements ReplicaLinks.Listener {
             links.sendMessage(replicaIndex, hello);
         }
         acceptedPairIds.get(replicaIndex).clear();
-        awaitingAnswer[replicaIndex] = false;
-        completePreVote();
+        probeLink(replicaIndex); // The kernel accepts a connection even for a paused replica.
         copyEndpoints().forEach(endpoint -> endpoint.onLinkChange(replicaIndex));
     }
 

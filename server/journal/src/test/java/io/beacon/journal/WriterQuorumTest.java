@@ -10,6 +10,8 @@ import io.beacon.protocol.codec.JournalAcksEncoder;
 import io.beacon.protocol.codec.JournalAppendDecoder;
 import io.beacon.protocol.codec.JournalFenceDecoder;
 import io.beacon.protocol.codec.JournalFenceGrantedEncoder;
+import io.beacon.protocol.codec.JournalReadDecoder;
+import io.beacon.protocol.codec.JournalReadResultEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
@@ -109,6 +111,9 @@ class WriterQuorumTest {
                 connection = source;
                 ownerId = Messages.wrapMessage(new JournalFenceDecoder(), buffer, offset)
                         .ownerId();
+            } else if (templateId == JournalReadDecoder.TEMPLATE_ID) {
+                message.beginMessage(new JournalReadResultEncoder()).requestId(0); // The response to the pre-vote.
+                source.send(message.getBuffer(), message.getLength());
             } else if (templateId == JournalAppendDecoder.TEMPLATE_ID && adoptedSequence < 0) {
                 adoptedSequence = Messages.wrapMessage(new JournalAppendDecoder(), buffer, offset)
                         .previousSequence();

@@ -137,6 +137,17 @@ final class LivenessCheck {
         return fenceCount;
     }
 
+    /** An earlier fault may still restart a replica. With a paused peer it stays a learner, and its group has no quorum. */
+    private void resumeReplicasForLearner(Faults faults) {
+        for (Member member : faults.pausedMembers()) {
+            if (member.role() == Role.JOURNAL
+                    && cluster.catalog.getJournalGroup(member.index() / Catalog.JOURNAL_GROUP_SIZE).stream()
+                            .anyMatch(peer -> !peer.equals(member) && !cluster.isJournalReady(peer))) {
+                cluster.getProcess(member).resume();
+            }
+        }
+    }
+
     /** Cancels an unknown order on each pair, which is sequenced in any trading status and changes no book. */
     private long measureAckNanos(Faults faults) {
         long startNanos = cluster.world.getMonotonicNanos();
@@ -146,6 +157,7 @@ final class LivenessCheck {
                 if (trader.getAckCount() > previousAckCount) {
                     return null;
                 }
+                resumeReplicasForLearner(faults);
                 if (trader.canSend() && trader.getAckCount() + trader.getRefusalCount() == lastClientOrderId) {
                     trader.sendCommand(new Trader.Command(
                             pairId,

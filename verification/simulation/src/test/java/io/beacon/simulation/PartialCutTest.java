@@ -8,6 +8,7 @@ import io.beacon.cluster.Role;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -36,6 +37,21 @@ class PartialCutTest {
             assertThat(check.getFenceCount()).isLessThanOrEqualTo(takeoverAllowed ? Long.MAX_VALUE : 0);
             run.verifyRecovery();
         }
+    }
+
+    /** The paused replica still accepts connections. */
+    @Test
+    void shouldNotCountAPausedReplicaInAPreVote() {
+        ScriptedRun run = new ScriptedRun(1);
+        LivenessCheck check = new LivenessCheck(run.simulation);
+        run.injectFault(run.journals.get(2), NodeFault.PAUSE, 60 * SECOND);
+        for (Member member : parseSide(run, "L C1 C2 P1")) {
+            run.injectFault(member, NodeFault.CUT, 60 * SECOND, parseSide(run, "P0 P2 J1"));
+        }
+
+        run.world.runFor(30 * SECOND);
+
+        assertThat(check.getFenceCount()).isZero();
     }
 
     private static List<Member> parseSide(ScriptedRun run, String names) {
