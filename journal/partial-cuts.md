@@ -35,6 +35,9 @@ The next sweeps failed 7 more:
 | 1 | A cut after an earlier failure still caused a quarantine | No silence that another partition shares is attributed |
 | 3 | The check paused a replica whose peer was a learner, so no quorum existed | The check resumes that replica |
 
+Two more seeds cut off every partition to which earlier kills had restricted a pair. A quarantine whose last failure is a
+silence now restricts nothing, unless two partitions fell silent in turn.
+
 ## Not solved
 
 After the changes, 7 of 207 draws still failed. In each, the cut ran between replicas of one group, while a partition reached

@@ -32,6 +32,7 @@ final class PairQuarantine {
     /**
      * @param exception what the partition reported, or null if its process was lost
      * @param attributed whether no other pair can have caused it
+     * @param silent whether the process only stopped responding, as in a network cut
      */
     private record Failure(
             PartitionView partition,
@@ -39,6 +40,7 @@ final class PairQuarantine {
             PairRole role,
             @Nullable String exception,
             boolean attributed,
+            boolean silent,
             long failedNanos) {
 
         boolean isOwnerLoss() {
@@ -65,11 +67,11 @@ final class PairQuarantine {
                 .collect(Collectors.joining());
         LOG.error("a copy failed: pairId={}, partitionId={}, cause={}", pairId, partition.getId(), printableCause);
         addFailure(new Failure(
-                partition, partition.incarnation, PairRole.NULL_VAL, printableCause, true, clock.getNanos()));
+                partition, partition.incarnation, PairRole.NULL_VAL, printableCause, true, false, clock.getNanos()));
     }
 
     /** Records that the copy's process has ended or is silent. Partitions that fall silent together show no cause. */
-    void recordLoss(PairCopy copy, boolean attributed) {
+    void recordLoss(PairCopy copy, boolean attributed, boolean restarted) {
         if (copy.role == PairRole.OWNER && clock.hasElapsed(copy.roleNanos, STABLE_MILLIS)) {
             // This owner has outlived those failures, so they must not restrict its successor.
             failures.removeIf(failure -> clock.hasElapsed(failure.failedNanos(), STABLE_MILLIS));
@@ -82,6 +84,7 @@ final class PairQuarantine {
                 copy.role,
                 null,
                 attributed && (heardAfterLastFailure || copy.partition.connection == null),
+                copy.partition.connection != null && !restarted,
                 clock.getNanos()));
     }
 
@@ -125,7 +128,7 @@ final class PairQuarantine {
 
     /** Returns whether the partition may receive a copy without an operator's request. */
     boolean isPartitionAllowed(int partitionId) {
-        if (retryCount < 0) {
+        if (retryCount < 0 || mayEndWithNetworkCut()) {
             return true;
         }
         List<PartitionView> stoppedPartitions = getStoppedPartitions();
@@ -149,6 +152,13 @@ final class PairQuarantine {
                                 .map(partition -> partition.member.getName())
                                 .collect(Collectors.joining(", "))
                         + " stopped in turn while loading or serving it; it is retried when one of them has restarted";
+    }
+
+    /** A cut may hide every stopped partition. Only two silences in turn suggest that the pair hangs its partitions. */
+    private boolean mayEndWithNetworkCut() {
+        Failure last = getLastFailure();
+        return last.silent()
+                && !(last.attributed() && failures.get(failures.size() - 2).silent());
     }
 
     private List<PartitionView> getStoppedPartitions() {

@@ -14,18 +14,18 @@ final class PartitionLosses {
             if (failures.isRunning(partition)) {
                 partition.lossRecorded = false;
             } else {
-                recordLoss(partition, isSilenceShared(view, partition));
+                recordLoss(partition, isSilenceShared(view, partition), false);
             }
         }
         view.pairs.forEach(pair -> pair.quarantine.updateFailures(pair.copies, failures));
     }
 
     static void recordLoss(PartitionView partition) {
-        recordLoss(partition, false);
+        recordLoss(partition, false, true);
     }
 
     /** The loss is attributed to the only suspect that was not serving yet, or else to the only suspect. */
-    private static void recordLoss(PartitionView partition, boolean sharedSilence) {
+    private static void recordLoss(PartitionView partition, boolean sharedSilence, boolean restarted) {
         if (partition.lossRecorded) {
             return;
         }
@@ -36,8 +36,8 @@ final class PartitionLosses {
         List<PairCopy> loadingSuspects =
                 suspects.stream().filter(copy -> copy.role != PairRole.OWNER).toList();
         List<PairCopy> candidates = loadingSuspects.isEmpty() ? suspects : loadingSuspects;
-        partition.copies.forEach(
-                copy -> copy.pair.quarantine.recordLoss(copy, !sharedSilence && candidates.equals(List.of(copy))));
+        partition.copies.forEach(copy ->
+                copy.pair.quarantine.recordLoss(copy, !sharedSilence && candidates.equals(List.of(copy)), restarted));
     }
 
     /** Returns whether another partition fell silent at the same time, which points to the network. */
