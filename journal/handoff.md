@@ -69,3 +69,11 @@ connection to either partition resets the count. The time without a subscription
 gateway that is connected and does not subscribe. It first gets the transport's 3 s, because a pause of 1.8 s otherwise
 cancelled orders only on the pairs that had moved. A takeover after the owner's failure has no counts to inherit, and
 waits the whole second.
+
+## A takeover by the target at the seal
+
+In seed 22035603 at 7130944, the coordinator ordered a migration's target to take the pair over 0.5 ms before the source sealed.
+The target closed their connection, the source took that for a failure, and its take-back fenced the successor although the
+coordinator held the source to be cut off from the gateways. Accepting the handoff during a takeover was not built: once the
+target has promises for a new term, the granted epoch is already fenced. The target now announces its takeover before it
+closes, and a sealed source becomes a follower. The same seed then has one new term instead of two.

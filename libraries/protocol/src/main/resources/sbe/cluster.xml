@@ -441,6 +441,10 @@
   <sbe:message name="HandoffConfirmed" id="146">
   </sbe:message>
 
+  <!-- Target to source: it was ordered to take the pair over, so a sealed source must not take it back. -->
+  <sbe:message name="TargetTakeover" id="147">
+  </sbe:message>
+
   <!-- Any node to each coordinator, on a connection of its own: holder derives from a committed entry that the
        journal denies. The response is LossAccepted, once an operator has accepted the loss. -->
   <sbe:message name="LossEvidence" id="170">

@@ -110,6 +110,17 @@ class PairTransitionTest {
     }
 
     @Test
+    void shouldNotTakeThePairBackFromATargetThatTakesItOverAtTheSeal() {
+        coordinator.runAtPhase(MigrationPhase.CUTOVER, () -> {
+            coordinator.cutOneWay(0, 1);
+            coordinator.sendTakeoverRequest(1, firstEpoch);
+        });
+        coordinator.migratePair(0, firstEpoch);
+        assertThat(coordinator.takeRoles(0)).contains("SEALED").doesNotContain("TAKING_OVER");
+        assertThat(coordinator.takeRoles(1)).endsWith("TAKING_OVER", "OWNER");
+    }
+
+    @Test
     void shouldDropAnUnloadedTargetIfTheSourceEnds() {
         migrateAndKill(MigrationPhase.SNAPSHOT, 0);
         assertRoles(1, ABSENT, "TARGET", ABSENT);

@@ -94,8 +94,22 @@ final class ScriptedCoordinator implements ConnectionHandler {
     }
 
     void takeOverPair(int partitionId, long observedEpoch) {
+        sendTakeoverRequest(partitionId, observedEpoch);
+        runUntilSettled();
+    }
+
+    /** Does not advance the simulated time, so a callback may call it. */
+    void sendTakeoverRequest(int partitionId, long observedEpoch) {
+        assertThat(connections[partitionId].isOpen()).isTrue();
         beginMessage(new TakeOverPairEncoder()).pairId(PAIR_ID).observedEpoch(observedEpoch);
-        sendRequest(partitionId);
+        connections[partitionId].send(message.getBuffer(), message.getLength());
+    }
+
+    void cutOneWay(int senderId, int receiverId) {
+        world.getNetwork()
+                .cutOneWay(
+                        createMember(Role.PARTITION, senderId).host(),
+                        createMember(Role.PARTITION, receiverId).host());
     }
 
     void followPair(int partitionId) {

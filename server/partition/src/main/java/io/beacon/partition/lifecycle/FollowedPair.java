@@ -91,6 +91,9 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
             LOG.info("taking over: pairId={}, observedEpoch={}", getPairId(), Epochs.formatEpoch(observedEpoch));
             takeoverMinimumEpoch = observedEpoch;
             transitions.onRoleChange();
+            if (migration != null) {
+                migration.announceTakeover();
+            }
             closeMigration();
             loadCheckpoint();
         }

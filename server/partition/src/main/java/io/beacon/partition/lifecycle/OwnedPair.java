@@ -272,6 +272,11 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
         }
     }
 
+    @Override
+    public void onTargetTakeover() {
+        transitions.onFenced(this);
+    }
+
     void startMigration(MigrationReport report, Address targetAddress) {
         checkpoints.cancelStore();
         retainsCopy = false;

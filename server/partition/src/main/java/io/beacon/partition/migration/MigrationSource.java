@@ -38,4 +38,7 @@ public interface MigrationSource {
 
     /** Follows {@link #onMigrationEnded} when the target has confirmed the handoff, or has failed to. */
     void onHandoffEnded(boolean confirmed);
+
+    /** The target starts a new term instead of the epoch that the seal granted. */
+    void onTargetTakeover();
 }

@@ -14,6 +14,7 @@ import io.beacon.protocol.codec.MigrationDiscardEncoder;
 import io.beacon.protocol.codec.MigrationOfferEncoder;
 import io.beacon.protocol.codec.MigrationPhase;
 import io.beacon.protocol.codec.MigrationProgressDecoder;
+import io.beacon.protocol.codec.TargetTakeoverDecoder;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
@@ -107,6 +108,12 @@ public final class SourceMigration implements ConnectionHandler {
                 report.enterPhase(MigrationPhase.COMPLETED);
                 close();
                 pair.onHandoffEnded(true);
+            }
+            case TargetTakeoverDecoder.TEMPLATE_ID -> {
+                // Before the seal, the source serves until the takeover fences it.
+                if (report.getPhase() == MigrationPhase.CUTOVER) {
+                    pair.onTargetTakeover();
+                }
             }
             default -> {
                 if (sender != null) {

@@ -18,6 +18,7 @@ import io.beacon.protocol.codec.MigrationDiscardDecoder;
 import io.beacon.protocol.codec.MigrationOfferDecoder;
 import io.beacon.protocol.codec.MigrationProbeDecoder;
 import io.beacon.protocol.codec.MigrationProgressEncoder;
+import io.beacon.protocol.codec.TargetTakeoverEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
@@ -126,6 +127,12 @@ public final class TargetMigration implements ConnectionHandler {
             awaitedProbeSequence = -1;
             sendProgress();
         }
+    }
+
+    /** Call before {@link #close}, which a sealed source would otherwise take for a failure of this target. */
+    public void announceTakeover() {
+        context.beginMessage(new TargetTakeoverEncoder());
+        context.sendMessage(connection);
     }
 
     public void close() {
