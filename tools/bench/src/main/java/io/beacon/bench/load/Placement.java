@@ -44,7 +44,7 @@ public record Placement(int processIndex, int processCount, boolean onGatewayMac
         for (List<SessionPlan> subset : sessions.stream()
                 .collect(Collectors.partitioningBy(session -> needsSeparateThread(plan, session)))
                 .values()) {
-            sessionsByThread.addAll(plan.divideSessions(subset, Math.min(threadCount, subset.size())));
+            sessionsByThread.addAll(plan.divideSessions(subset, Math.min(Math.max(1, threadCount), subset.size())));
         }
         return sessions.isEmpty() ? List.of(sessions) : sessionsByThread;
     }
