@@ -12,7 +12,7 @@ agreed with the product on its first run, so `docs/matching-rules.md` was suffic
 Runs 1 to 7 used only the binary protocol without TLS. They checked promises 1 to 8 and 11 to 13, and the effect of the entries
 of promise 10. The [third check](#third-check-three-protocols-tls-and-market-data) covers the rest.
 The [fourth check](#fourth-check-acting-leaders-overload-and-long-resumes) adds overload, and the
-[fifth](#fifth-check-the-cause-of-finding-18) is the latest.
+[sixth](#sixth-check-rules-version-2-the-catalog-and-the-upgrade) is the latest.
 
 | # | Promise | Source | How it is checked |
 |---|---|---|---|
@@ -489,3 +489,116 @@ reset therefore exceeded `gateway_loss_millis`. The gateway's other links were u
     logged on 13 times during the fault. The cause was not determined. No request was lost.
 
 Not checked: a higher `gateway_loss_millis`, the link fault with TLS, and cutover latency without faults (promise 9, the 50 ms limit).
+
+## Sixth check: rules version 2, the catalog and the upgrade
+
+A sixth author, who read tests but no product logic, extended the tool from the docs. It is now `verification/promise-check`.
+
+**No run lost, repeated or reordered a command, or had two emitters in an epoch. Promise 20 is violated while feeds regenerate
+(finding 27), and promise 9, the 50 ms limit, was not confirmed.**
+
+| # | New promise | How it is checked |
+|---|---|---|
+| 24 | A revocation cancels the key's orders, and no other | No open order at the end; no ack, fill or login after the admin API's response |
+| 25 | A lost login ends, and its pair applies none of its later commands | No ack of that generation after a `DISCONNECTED` cancellation |
+| 26 | A session that stays logged in loses no order | Its connection ends within 5 s of such a cancellation. A stall is no longer an excuse. |
+| 27 | A large mass cancel or list takes effect at its entry, and its reports follow | The matcher, on accounts of 1,100 to 5,000 orders; a `CONTINUE_SCANS` within 2 s |
+
+The matcher agreed with the product on its first run. It had to assume three rules that `matching-rules.md` does not state: an order
+without a pending report costs a step; a scan stops running when its last order leaves the pass; and a cancellation that selects no order
+still starts a scan. As a control, the tool reported 295 violations of promise 24 on 8d37aaa. That run lost no gateway, so only unit tests
+show that the checks of promises 25 to 27 can fail.
+
+### Runs
+
+Each run recorded 21 sessions, 7 on each protocol, and revoked 9 of their keys. A profile is `run-local` on one 8-core virtual machine, with a
+surge of 15,000 commands/s. "Cluster" is 11 virtual machines and one for the clients, with a surge of 8,000.
+
+| Run | Commit | Set-up | Seed | Commands | Outcomes | Handoffs | Violations, all `silent_subscription` |
+|---|---|---|---|---|---|---|---|
+| 75 | 6a26c85 | `mixed` | 510001 | 558,795 | 3,628,851 | 647 | 0 |
+| 76 | a9f8e56 | `overload` | 510002 | 1,253,389 | 4,340,151 | 569 | 0 |
+| 77 | 5f24b5f | `mixed`, TLS | 510003 | 501,008 | 3,224,474 | 412 | **24** |
+| 78 | 5f24b5f | Cluster, TLS | 510004 | 663,324 | 2,713,448 | 252 | **30** |
+| 79 | 89ee765 | `migration` | 510005 | 565,853 | 3,429,899 | 402 | 0 |
+| 80 | d4494a6 | `overload`, TLS | 510006 | 1,244,941 | 4,387,560 | 411 | 0 |
+| 81 | d4494a6 | Cluster | 510007 | 660,996 | 2,705,221 | 400 | 0 |
+| 82 | 6cac881 | `retention` | 510008 | 280,513 | 2,863,485 | 832 | **12** |
+| 83 | 08a23c2 | `mixed`, TLS | 510009 | 617,525 | 3,600,292 | 420 | **22** |
+| 84 | 08a23c2 | `overload` | 510011 | 1,558,559 | 4,737,810 | 677 | 0 |
+| 85 | d0a86ed | `retention` | 510012 | 245,024 | 2,759,332 | 853 | **4** |
+| 86 | 7130944 | `mixed`, TLS | 86420911 | 617,512 | 3,653,039 | 540 | 0 |
+| 87 | 7130944 | `migration` | 86420912 | 521,156 | 3,305,314 | 453 | 0 |
+| 88 | 7130944 | `overload` | 86420913 | 1,375,119 | 4,559,653 | 622 | 0 |
+| 89 | 7130944 | `mixed` | 86420914 | 597,621 | 3,564,001 | 602 | 0 |
+| 90 | 7130944 | Cluster, TLS | 86420915 | 627,385 | 2,578,559 | 325 | **49** |
+| 91 | 7130944 | One machine, no fault | 86420916 | 568,184 | 3,419,253 | 800 | 0 |
+
+Runs 86 to 89 had 75 faults. Run 90 had 4 network cuts, and power losses of a partition, one replica, all replicas, and twice the whole
+cluster: with journal disks at 200 IOPS, and with one replica, the feeds, the gateways and ZooKeeper then emptied. Sessions waited 9.9 s
+after the loss of all replicas, and 23.0 and 18.5 s after that of the cluster. Run 81 had finding 18's link fault, which no longer cancelled a
+connected session's orders, and a power loss of all replicas just after one had restarted empty.
+
+| Promises | Evidence in runs 86 to 90 |
+|---|---|
+| 1, 5, 15, 17 | 7,608,170 reports and FIX answers agree with the stream, as do 70,642,264 feed deliveries |
+| 2, 3 | 17,660,566 outcomes without a gap, all reproduced by the Python matcher, with 653,656 trades; 30 passing replays |
+| 4 | 2,542 handoffs, and 98 takeovers after the first epochs |
+| 6 to 8, 11 to 14, 22, 23 | 3,738,793 commands, 71,315 retryable refusals and 859 disconnects with unresolved commands. Each command has one result, except the last ones of a revoked key. |
+| 9 | **Run 91: 718 of 799 cutovers were under 50 ms, and the recorded p99 was 112 ms.** The generator's own send lag had a p99 of 34 ms, and 141 ms in the worst second, so this machine cannot decide it. |
+| 10, 21, 25, 26 | 30,999 orders cancelled on disconnect, 2,141 of them by `GATEWAY_LOST`, within 3.2 s |
+| 16 | 242,133 messages resent by gateways and 92,913 requests resent by clients |
+| 18, 20 | 1,073,202 books and 1,298,352 trades compared; silence of at most 1.8 s on market data and **8.2 s** on the stream |
+| 24 | 45 revoked keys with 10,641 orders |
+| 27 | 964,132 reports in 1,498 `CONTINUE_SCANS` entries, and 606,843 before a later command's ack |
+
+### Known faults of 8d37aaa, tried with real processes
+
+| Case | Last tried on | Result |
+|---|---|---|
+| ZooKeeper lost; everything but two journal disks lost; a second journal group; a pair from the command and one from the file; a new secret | 2cbf87b | Correct |
+| Journals restored from old copies: in a stopped or a running cluster, with later catalog changes, or with feeds that start late | 8a63c3d to 2cbf87b | Correct after findings 22 and 26. Without a feed, the pair trades until one starts. |
+| A revoked key's order; about 110 ambiguous inputs | 2cbf87b | Correct after finding 23 |
+| Cancel-on-disconnect in 7 cuts and pauses | d0a86ed | Correct. Another pair accepted a lost login's orders for up to 0.3 s more, and then cancelled them. |
+| A replica at a wrong address; `EIO`; damaged archives | 8a63c3d, 89ee765 | Not ready, and repaired where a copy exists |
+| 4,000 incomplete messages on each of 11 ports | 6cac881 | Correct after finding 24 |
+| `memory-limit` | 89ee765 | No violation; see finding 28 |
+| 60,000 FIX logons, 40M commands, then `replay` | 4a0fe4a | Correct |
+| 120 FIX sessions with 10,000 orders each, moved to a second gateway; `SequenceReset` | 8a63c3d; 2cbf87b | Correct |
+| Upgrade from 8d37aaa, with and without ZooKeeper's data | 7130944 | The same 88,385 outcomes, and the same books without the revoked key's orders. An added pair, keys, a halt, a resume and a FIX session survive. |
+
+### Findings
+
+Findings 22 to 26 are fixed, and all but 25 were retested.
+
+22. After a restore of the journals, `cluster start` stopped every node, so `journal accept-loss` reached no coordinator.
+23. A FIX status request ignored a wrong `Symbol` and `Side`, and the rejection of a market order's price named no field.
+24. 4,000 FIX connections without a logon kept valid clients out.
+25. A new secret no longer invalidates keys, which no page said, and no command revoked them in bulk.
+26. After a restore of the journals under running coordinators, every change of the catalog timed out, `accept-loss` included.
+27. **Open: subscribers get only heartbeats for up to 8.2 s on a trading pair**, after both feeds lost their disks or their power. Resumes took
+    up to 25.1 s. This is finding 16. One run of 8d37aaa without TLS had 3.3 s, which is too little data to show a regression.
+28. **Open:** in `memory-limit` on 8 cores, retries of the memory refusal reached 1.2M per second and saturated the generator, so the run does
+    not show that other pairs are unaffected.
+29. **Open: finding 21 remains.** Under the link fault, a FIX session needed 26.6 s to log on (run 81).
+30. **Open:** the simulation's liveness check draws no cut between journal replicas, although invariant 17 covers it; see
+    [partial cuts](partial-cuts.md). One such cut of 15 s in run 90 caused no stall.
+
+### Changed tests
+
+The changes to the tests of 8d37aaa were read up to 73d1fb9. The deleted test classes are those of removed or replaced mechanisms. On 08a23c2 the
+simulation detected all 21 defects of `tools/mutations.py`.
+
+| Less strict | Result |
+|---|---|
+| `StandbyTest` lost a kill, `SurgeDetectorTest` a case, `ThrottleTest` changed a rate, and the feed's tests ran rules version 1 | Restored, or replaced by an assertion |
+| Of five surges, only two must be detected in 250 ms; saturating bursts of 50 ms cause one move instead of none | Kept: the placement policy changed |
+| `PairStateTest` allows 256 KiB instead of 160 | Kept: a level has twice the size |
+| The reference matcher's older unit tests run only rules version 1 | Unchanged |
+
+### Mistakes and gaps
+
+- `stalled_scan` first reported run 76, where the journal had no quorum. It now starts at the entry's delivery, and the same recording passes.
+- A first `memory-limit` run, on 8a63c3d, shared its 8 cores with another cluster and a recorder. It failed with 59,577 unresolved commands and 137
+  violations; those that were read are reports beyond the end of the recorded stream. Its data was not kept, so the cause is not established.
+- Not checked: the Java `Report`, a replica that stays far behind, full disks, torn blocks, and faults at the full surge.
