@@ -533,6 +533,7 @@ surge of 15,000 commands/s. "Cluster" is 11 virtual machines and one for the cli
 | 89 | 7130944 | `mixed` | 86420914 | 597,621 | 3,564,001 | 602 | 0 |
 | 90 | 7130944 | Cluster, TLS | 86420915 | 627,385 | 2,578,559 | 325 | **49** |
 | 91 | 7130944 | One machine, no fault | 86420916 | 568,184 | 3,419,253 | 800 | 0 |
+| 92 | 73d1fb9 | `migration`, with a surge of 5,000 | 86420917 | 575,211 | 1,978,318 | 488 | 0 |
 
 Runs 86 to 89 had 75 faults. Run 90 had 4 network cuts, and power losses of a partition, one replica, all replicas, and twice the whole
 cluster: with journal disks at 200 IOPS, and with one replica, the feeds, the gateways and ZooKeeper then emptied. Sessions waited 9.9 s
