@@ -4,7 +4,8 @@ The runs behind [the performance page](../docs/performance.md). None had a viola
 in ms. Wait is the total time in seconds that the vCPUs waited for the host; above 60 a run is disturbed. Worst is the
 worst-window p99. The scenarios ran on several commits, and most were not repeated on the last one.
 
-The next section has the current runs; the ones after it are earlier.
+[Runs of 67142b3](#runs-of-67142b3), the last section, has the current runs. The sections before [those of 5f24b5f](#runs-of-5f24b5f)
+cover version 0.1.0.
 
 ## Runs on the code of 5dc5fae
 
@@ -164,3 +165,186 @@ killed 127 / 433, paused 458 / 757, cut off 407 / 975; two nodes at once 679 / 1
 160,000/s and 50 s. The first file, run once on the code of d463b38 (seed 873768850), had no violation and refused 36% of
 `hot`. Its first migration completed in 10.6 s with a cutover p99 of 43. Its second took 15.0 s and completed only as the
 load ended, so that run does not show convergence at the full rate for such a target.
+
+## Figures published with 0.1.0 (8d37aaa)
+
+The floors and goals in this section are those of that version.
+
+Times are in ms. "Infinite" means that over 1% of the commands were still refused after their last attempt.
+
+A run is **disturbed** if the vCPUs waited over 60 s in total for the host. Such runs are included. **Latency depends on the
+host.** On a second VM of the same type, with a contended host and other work, `slice` had a worst window of 13 to 63 and
+`choke` missed its floor in most runs. A large writeback to the journal's disk [stalls every pair](../docs/deployment.md#disk).
+
+### Targets
+
+`slice` has 6,000 connections and 320,000 commands/s at its peak, 200,000/s of them on a pair with 2.1M resting orders.
+In one of its 6 runs, every population had a worst window of 42 to 48, outside both migrations. The cause is not known; the
+other five had 5.2 to 12.
+
+| Measure | Floor | Goal | Median | Worst | Runs | Result |
+|---|---|---|---|---|---|---|
+| Violations and unresolved commands | 0 | 0 | 0 | 0 | All on this page | Met |
+| `slice`: worst-window p99, worst population | 50 | 5 | 7.5 | 48 | 6 | Floor met |
+| `slice`: p99 of a run's slower cutover | 50 | 5, and 2× settled | 7.7 | 8.7 | 6 | Floor met; within 2× settled |
+| `slice`: refused | 0.1% | 0 | 0 | 0 | 6 | Goal met |
+| `slice`: settled p99 of `hot` | 10 | 0.7 (half of Aeron's) | 4.9 | 5.7 | 6 | Floor met |
+| Snapshot pause, 2M orders | 5 | 0.2 | 0.36 | 0.78 | 6 | Floor met |
+| Snapshot pause, 10M orders | 5 | 0.2 | 1.0 | 2.3 | 3 | Floor met |
+| Threshold to migration start, `slice` | 1,000 | 250 | 194 | 197 | 6 | Goal met |
+| Migration, 2M orders at 200,000/s | 3,000 | 500 | 169 | 194 | 6 | Goal met |
+| `choke`: `colocated` worst-window p99 | 50 | 5 | 24 | 35 | 5 | Floor met, but [not on a contended host](#overload-with-and-without-migration) |
+| Recovery, owner killed (`crash`, 8 faults) | 3,000 | 250 | 123 | 836 | 1 | Floor met; goal at the median |
+| Recovery, owner paused (`crash`, 7 faults) | 3,000 | 750 | 409 | 522 | 1 | Goal met |
+| Recovery, owner cut off (`crash`, 9 faults) | 3,000 | 750 | 424 | 572 | 1 | Goal met |
+| One pair with p99 under 50 ms (`capacity`, 48 connections) | 500,000/s | 4.0M/s (2× Aeron's) | 1.0M/s | 1.0M/s | 3 | Floor met |
+| [Matcher](../docs/matcher-performance.md), 1,000 orders, speed relative to exchange-core | 1 | 2 | 1.12 | 1.09 | 3 | Floor met |
+| Matcher, 2M orders | 1 | 2 | 1.84 | 1.77 | 3 | Floor met |
+| [Memory per resting order](../docs/matcher-performance.md#memory-and-snapshots) | 128 B | 80 B | 77 B | | 1 | Goal met |
+| [`venue`: cutover p99 at 1.4M/s](../docs/deployment.md#measurements) | 50 | 2× settled | see the link | | 5 | **Floor missed** |
+
+The latency goals are missed because the p99 is already 3.3 to 3.7 without a surge; see the
+[analysis](latency.md). One pair's rate is limited by [its partition's thread](capacity.md).
+
+Each `slice` run alternated with one of the tag `baseline`, whose median and worst were: worst window 14 and 23, cutover p99
+13 and 17, settled p99 7.8 and 10.
+
+### Other scenarios
+
+Several have a cutover p99 above the 50 ms of the [promises](../docs/guarantees.md). That figure includes the retries of refused
+commands; "first answer" ends at a command's first ack or refusal.
+
+| Scenario | Connections | Runs | Result |
+|---|---|---|---|
+| `slow-catch-up` | 6,000 | 3, one disturbed | All 6 migrations complete, throttled, in 8 to 12 s. A run's worst cutover p99: median 47, **worst 92**; first answer 40 and 65. 20 to 22% of `hot` is refused. Worst window, median and worst: `hot` infinite, `colocated` 24 and 25, `shared_session` 28 and 58, `other` 22 and 24. |
+| `correlated` | 96 | 3 | 15 or 16 migrations each. Cutover p99: median 6, worst 18. Detection: at most 194. Worst window, median and worst: `hot` 18 and 21, `colocated` 12 and 16. |
+| `failover` | 6,000 | 3 | Recovery, median and worst: owner killed 91 and 93, owner paused 404 and 408, journal replica killed 13 and 16, gateway killed 573 and 602. |
+| `crash` | 6,000 | 1, on the second VM | 81 faults; 151 migrations complete and 40 abort. The longest recoveries are from a paused gateway, 1,843, and a cut-off one, 2,114. |
+| `overload` | 48 | 3 | Goodput 1.2M to 1.9M/s of 2.1M/s. The p99 is 5 to 10 again one second after the surge. |
+| `headroom` | 60 | 3 | 10.1M orders move in 0.6 to 0.7 s during the ramp, with a cutover p99 of 8 to 15. At 1M/s they move in 1.2 to 1.7 s, with a cutover p99 of 22, and **100 at worst**. That rate is near the thread's limit on this book: 0.5 to 7% of `hot` is refused, mostly outside the migrations. |
+| `flood` | 43 | 1 | Worst window 11 beside a flooding session, and 74 when the fill-or-kill scans begin. |
+| `venue-local` | 60,000 | 3 | Nothing refused. Median and worst: worst window 14 and 21, cutover p99 9.4 and 12.4, settled p99 7.7 and 8.3; settled p50 of `hot` 3.8 and 3.9, its p99 6.5 and 7.3 (11.8 beside builds on 8 cores). |
+| `rolling-restart` | 6,000 | 1 | 19 restarts and 83 migrations, with a cutover p99 of 6, and 52 at worst. Longest latency: 1,155 for a gateway, 52 for other roles. |
+
+### Protocols and TLS
+
+The tables have one run each, at commit `437c83e` or earlier.
+
+| Scenario | Connections | Commands/s | Settled p50 | Settled p99 | Worst window | Cutover p99 |
+|---|---|---|---|---|---|---|
+| `websocket-binary` | 200 | 50,000 | 1.7 | 2.7 | 3.4 | |
+| `websocket` | 200 | 50,000 | 1.8 | 3.0 | 13 | |
+| `fix` | 32 | 10,000 | 3.8 | 6.0 | 11 | 7.5 |
+| `mixed-protocol` | 432 | 37,500 | 1.9 | 4.6 | 6.2 | 7.6, 5.7 |
+
+| Capacity of one gateway | Connections | Highest step with p99 under 50 in every second | p99 there | Next step |
+|---|---|---|---|---|
+| `websocket-capacity` | 200 | 300,000/s | 15 to 18 | 400,000/s is sustained, with a p99 of 110 in its first second |
+| `fix-capacity`, 4 FIX threads | 32 | 60,000/s | 19 to 28 | Not tried |
+
+The binary protocol's limit per gateway was not reached: in `capacity`, two gateways carry the partition's whole rate.
+
+With TLS, one run of `slice` had a worst window of 38 and a cutover p99 of 8 and 11. Its **settled p99 of 16** misses the
+floor: the gateway shards and load threads are nearly saturated.
+
+### Overload with and without migration
+
+In `choke` (60 connections), one pair steps to 1,120,000 commands/s on a partition whose nine other pairs total 562,500/s.
+Each cell is the median and the worst of 5 runs with migration, or of 3 without.
+
+| Population | Worst-window p99, migration | Without | Settled p99, migration | Without | Refused, migration | Without |
+|---|---|---|---|---|---|---|
+| `hot` | 692, 1,237 | infinite | 65, 252 | infinite | 3%, 9% | 44%, 52% |
+| `colocated` | 24, 35 | 24, 41 | 16, 30 | 18, 27 | 0, 0.04% | 0 |
+| `shared_session` | 83, 104 | 63, 107 | 26, 48 | 50, 97 | 0 | 0 |
+| `other` | 16, 26 | 24, 41 | 12, 19 | 15, 22 | 0 | 0 |
+
+Admission control alone protects the other pairs; the migration is what ends most of the hot pair's refusals. It starts 0.1 s
+after the threshold and takes 0.3 to 0.4 s. The backlog of that time then drains on the target, so the hot pair's **cutover
+p99 is 688**, and 1,180 at worst; first answer 84, and 115 at worst.
+
+The scenario keeps about 24 cores busy. Three of four other runs, as the first or second on a new VM whose vCPUs waited 25 to
+71 s for the host, gave `colocated` [65 to 219](overload.md#the-storm-after-the-cutover).
+
+### Peers
+
+Aeron Cluster, with 3 members at file sync level 1, echoes messages: it has no gateway and no matching, and it busy-spins.
+It ran directly after each of the three runs of `capacity`, on the same VM.
+
+| | Beacon | Aeron Cluster |
+|---|---|---|
+| Highest step with a p99 under 50 ms | 1.0M, 1.0M, 1.4M/s | 2.0M/s in each |
+| Goodput above that | 1.3M to 2.1M/s | 2.3M to 2.7M/s |
+| p99 at 1.0M/s; Beacon's is the worse of the step's two seconds | 6.5, 17, 6.8 | 1.9, 1.8, 3.5 |
+| p99 at 200,000/s | see `slice` | 1.4, 1.3, 1.3 |
+
+For exchange-core, see [matcher performance](../docs/matcher-performance.md).
+
+## Runs of 5f24b5f
+
+One run each on an otherwise idle 32-core VM, with 0 to 6% of steal time and no violation. The seeds are not recorded here.
+Worst is that of the worst population, unless one is named.
+
+| Scenario | Figures |
+|---|---|
+| `memory-limit` | Worst: `colocated` 5.3, `other` 5.7 |
+| `slice` | Worst 97 |
+| `mass-cancel` | Worst 49.7 |
+| `fill-or-kill-burst` | Worst 5.7 |
+| `choke` | Worst 52, cutover p99 25, 0.16% refused |
+| `capacity` | 1.4M/s |
+| `weak-source` | Worst: `hot` 205, `colocated` 123. First response 43 |
+| `growing-book` | Worst 30. The migration began 238 ms into the surge |
+| `venue-local` | Worst 122 |
+| `slow-catch-up` | Cutover p99 139, first response 118 |
+| `staggered-surges` | Worst 84, no reversed migration |
+
+## Runs of 67142b3
+
+All 26 runs of one series on a new, otherwise idle 32-core VM, in their order within each table. None had a violation or an
+unresolved command. Worst lists `hot`, `colocated`, `shared_session` and `other`. Refused is that of the worst population.
+8d37aaa does not report steal time; its runs had a wait of 1 to 8 s.
+
+| `slice` | Seed | Steal | Worst | At second | Settled p50, p99 of `hot` | Refused | Cutover p99 | Duration | Pause | Cores |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 8d37aaa | 457806888 | | 8.8, 8.4, 8.8, 7.9 | 27.6 | 2.45, 5.6 | 0 | 8.5, 5.2 | 153, 167 | 0.45 | 12.7 |
+| 67142b3 | 993454069 | 42% | 461, 256, 222, 247 | 6.2 | 58.6, 194 | 2.3% | 473, 504 | 40, 1,086 | 12.2 | 8.7 |
+| 8d37aaa | 306025454 | | 6.8, 7.0, 6.6, 6.9 | 18.3 | 2.40, 5.0 | 0 | 8.7, 6.9 | 133, 153 | 0.30 | 12.4 |
+| 67142b3 | 364791516 | 0% | 136, 151, 124, 116 | 12.5 | 2.53, 12.0 | 0.012% | 8.0, 11.0 | 8.7, 203 | 0.67 | 13.5 |
+| 8d37aaa | 722799680 | | 6.6, 6.2, 6.6, 6.4 | 13.7 | 2.43, 4.8 | 0 | 5.1, 7.2 | 128, 160 | 0.53 | 12.5 |
+| 67142b3 | 706245435 | 1% | 20, 20, 19, 19 | 16.1 | 2.67, 10.5 | 0 | 6.2, 11.6 | 9.5, 182 | 0.38 | 13.9 |
+| 67142b3 | 70952701 | 8% | 18, 15, 18, 15 | 18.1 | 5.21, 11.1 | 0 | 7.3, 12.3 | 12, 221 | 1.84 | 13.0 |
+| 67142b3 | 550759192 | 0% | 73, 81, 70, 41 | 8.2 | 2.38, 9.8 | 0 | 8.1, 5.2 | 11, 175 | 0.70 | 13.4 |
+
+On 67142b3 the first migration went to a standby. The first response equals the cutover p99, except in the run with 42% of
+steal time, the first of 67142b3 on that VM: 183 and 181. The last run had a second spike, at 22.0 s. The spikes reach `other`
+too, so a stall of the hot pair's matcher alone does not explain them. Their cause was not investigated in this series.
+
+| `choke` | Seed | Steal | Worst | Refused | Hot pair's cutover p99 | First response | Duration | Other migrations |
+|---|---|---|---|---|---|---|---|---|
+| 8d37aaa | 95465674 | | 410, 17, 61, 16 | 2.1% | 262 | 86 | 355 | 0 |
+| 67142b3 | 764337345 | 6% | 53, 21, 34, 19 | 0.15% | 18 | 18 | 17 | 3 |
+| 8d37aaa | 359001417 | | 537, 15, 81, 19 | 2.7% | 496 | 83 | 305 | 0 |
+| 67142b3 | 931682735 | 0% | 270, 28, 56, 28 | 1.3% | 389 | 63 | 31 | 2 |
+| 8d37aaa | 32191547 | | 1,004, 18, 188, 16 | 4.4% | 1,012 | 100 | 317 | 0 |
+| 67142b3 | 300970599 | 0% | 18, 17, 16, 9.0 | 0 | 17 | 17 | 23 | 0 |
+
+On 67142b3 the hot pair's migration began 40, 223 and 94 ms into the surge; the latest start gave the worst run.
+
+| Scenario | Seed | Steal | Figures |
+|---|---|---|---|
+| `memory-limit` | 158769218 | 8% | Worst infinite, 49.7, 48, 40. Cutover p99 39 |
+| `memory-limit` | 614547269 | 0% | Worst infinite, 5.4, 6.3, 5.4. Cutover p99 6.5 |
+| `memory-limit` | 768330530 | 0% | Worst infinite, 5.3, 4.8, 4.2. Cutover p99 7.9 |
+| `memory-limit` | 589176949 | 0% | Worst infinite, 6.5, 5.2, 5.3. Cutover p99 7.7 |
+| `memory-limit` | 307076393 | 0% | Worst infinite, 4.6, 4.9, 4.3. The report lists no migration; not investigated |
+| `venue-local` | 572768583 | 0% | Worst 76, 92, 65, 10, at 8.9 s. 0.012% refused. 22 migrations, at worst: cutover p99 11.2, duration 246 |
+| `venue-local` | 528364415 | 0% | Worst 75, 61, 71, 9.9, at 9.1 s. 0.038% refused. 13 migrations, at worst: cutover p99 18.6, duration 317 |
+| `venue-local` | 149537447 | 0% | Worst 69, 56, 58, 9.3, at 17.1 s. 0.015% refused. 40 migrations, at worst: cutover p99 13.7, duration 287 |
+| `capacity` | 903245993 | 0% | 1.8M/s, p99 9.2; goodput above it 1.7M to 2.1M/s |
+| `capacity` | 891765104 | 1% | 1.8M/s, p99 16.5; 1.9M to 2.1M/s |
+| `mass-cancel` | 361432227 | 3% | Worst 42, 42, 41, 39, at 18.3 s. 0.003% refused. Cutover p99 7.8, 8.7; duration 9.3, 368; pause 1.28 |
+| `capacity` | 324125683 | 3% | 1.8M/s, p99 39; 1.6M to 1.9M/s |
+
+Each `memory-limit` run refused 80% of `hot`, whose book is at the limit. The worst window of `mass-cancel` includes the
+reconnection of 8,000 sessions at 19 s, and none of the mass cancels.
