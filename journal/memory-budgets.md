@@ -29,3 +29,10 @@ and archive indexes. Fixing those five would have left the next one, so each rol
   takeovers. With three coordinators on a contended host, the run with 600,000 keys timed out at 529,000 and logged 2,126 fenced
   owners; the cause is not known.
 - Cancelling an owner's regeneration for lack of memory has no test of its own.
+
+## `memory-limit` with too few cores
+
+On 6 cores at 73d1fb9, the scenario failed with 2,036 unresolved commands and 192 violations; those printed were all beyond the end
+of the recorded stream. With `drain_timeout_seconds: 120` instead of 8 it passed: the one generator thread, sending 29M refused
+attempts, was 28 s behind its schedule. So the recording had been cut while commands were still being sent. The independent check
+saw the same pattern once. A run that ends this way should say so instead of listing violations; that is not built.

@@ -55,7 +55,6 @@ public final class ReportBuilder {
             Catalog catalog,
             VerificationResult verification) {
         LatencyDistribution total = statistics.all.latencies.mergeBuckets(seconds -> true);
-        Report.Latencies overall = summarizeGroup(statistics.all);
         List<Report.Migration> migrationResults = migrations.stream()
                 .map(migration -> migration.createResult(measureSurgeToMigrationMillis(migration)))
                 .toList();
@@ -77,12 +76,12 @@ public final class ReportBuilder {
                 run.connectionLossCount(),
                 describeTopology(catalog),
                 mapPopulations(this::summarizeGroup),
-                overall,
+                summarizeGroup(statistics.all),
                 CutoverBound.evaluateMigrations(migrationResults),
                 migrationResults,
                 run.faults().stream().map(this::measureFault).toList(),
                 run.events(),
-                describeGenerator(overall),
+                describeGenerator(),
                 new Report.Machine(
                         Runtime.getRuntime().availableProcessors(),
                         System.getProperty("os.name") + " " + System.getProperty("os.arch"),
@@ -193,14 +192,14 @@ public final class ReportBuilder {
                 maxLatencyMillis);
     }
 
-    private Report.Generator describeGenerator(Report.Latencies overall) {
+    private Report.Generator describeGenerator() {
         RunRecord.GeneratorUsage usage = run.generatorUsage();
         LatencyDistribution lags = statistics.sendLags.mergeBuckets(seconds -> true);
         LatencySeries.Window worst = statistics.sendLags.findWorstWindow(0);
         return new Report.Generator(
                 usage.threadCount(),
                 usage.utilization(),
-                isGeneratorBottleneck(overall),
+                isGeneratorBottleneck(),
                 lags.getPercentileMillis(50),
                 lags.getPercentileMillis(99),
                 worst == null ? null : worst.p99Millis(),
@@ -209,17 +208,17 @@ public final class ReportBuilder {
                 usage.collectionMillis());
     }
 
-    private boolean isGeneratorBottleneck(Report.Latencies overall) {
-        Double latencyMillis = overall.worstWindowP99Ms();
-        Double startSeconds = overall.worstWindowStartSeconds();
-        if (latencyMillis == null || startSeconds == null) {
+    /** Uses the result delays, because no lag is half of the infinite latency of commands that were never accepted. */
+    private boolean isGeneratorBottleneck() {
+        LatencySeries.Window worst = statistics.resultDelays.findWorstWindow(periods.getSurgeStartSeconds());
+        if (worst == null) {
             return false;
         }
         Double lagMillis = statistics
                 .sendLags
-                .mergeBuckets(seconds -> seconds >= startSeconds && seconds < startSeconds + 1)
+                .mergeBuckets(seconds -> seconds >= worst.startSeconds() && seconds < worst.startSeconds() + 1)
                 .getPercentileMillis(99);
-        return lagMillis != null && lagMillis >= latencyMillis / 2;
+        return lagMillis != null && lagMillis >= worst.p99Millis() / 2;
     }
 
     private List<Report.Second> createTimeSeries() {

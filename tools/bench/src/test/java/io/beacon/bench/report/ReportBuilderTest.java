@@ -149,6 +149,9 @@ class ReportBuilderTest {
 
         sendLagMicrosByMillis = millis -> millis >= 5000 && millis < 5100 ? 30_000 : 0;
         assertThat(buildReport(latencyMicrosByMillis).generator().bottleneck()).isTrue();
+        IntUnaryOperator withRefusals =
+                millis -> millis / 1000 == 3 ? Sample.INFINITE_MICROS : latencyMicrosByMillis.applyAsInt(millis);
+        assertThat(buildReport(withRefusals).generator().bottleneck()).isTrue();
 
         sendLagMicrosByMillis = millis -> millis >= 8000 && millis < 8100 ? 30_000 : 0;
         assertThat(buildReport(latencyMicrosByMillis).generator().bottleneck()).isFalse();
