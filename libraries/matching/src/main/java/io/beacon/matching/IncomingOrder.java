@@ -17,6 +17,9 @@ final class IncomingOrder {
     /** Visiting this many orders costs less than the sums, and decides most FILL_OR_KILL orders. */
     private static final int ORDERS_PER_ROUND = 512;
 
+    /** Skipped own orders show no progress, but only the account's index avoids them, and that costs far more. */
+    private static final int OWN_ORDERS_PER_ROUND = 16 * ORDERS_PER_ROUND;
+
     private final OrderBook book;
     private final AccountScans scans;
     private final LiquidityCheck liquidityCheck;
@@ -32,6 +35,7 @@ final class IncomingOrder {
 
     private int nextCheckedIndex;
     private int checkedOrderCount;
+    private int ownOrderCount;
 
     /** unconfirmedQuantity at the start of the current round. */
     private long roundStartQuantity;
@@ -62,6 +66,7 @@ final class IncomingOrder {
         limitKey = orderType == EntryRecord.MARKET ? 0 : OrderBook.getKey(makerSide, getPrice(taker));
         if (orderType == EntryRecord.FILL_OR_KILL) {
             checkedOrderCount = 0;
+            ownOrderCount = 0;
             unconfirmedQuantity = getRemainingQuantity(taker);
             roundStartQuantity = unconfirmedQuantity;
             sumsRead = false;
@@ -89,7 +94,7 @@ final class IncomingOrder {
     }
 
     private void checkNextOrder() {
-        if (nextCheckedIndex == NO_RECORD || (++checkedOrderCount % ORDERS_PER_ROUND == 0 && finishRound())) {
+        if (nextCheckedIndex == NO_RECORD) {
             cancelTaker(OutcomeReason.UNFILLED);
             return;
         }
@@ -105,6 +110,11 @@ final class IncomingOrder {
             unconfirmedQuantity -= Math.min(unconfirmedQuantity, getRemainingQuantity(maker));
         }
         nextCheckedIndex = book.findNextOrder(maker);
+        boolean endsRound =
+                isOwnOrder ? ++ownOrderCount % OWN_ORDERS_PER_ROUND == 0 : ++checkedOrderCount % ORDERS_PER_ROUND == 0;
+        if (endsRound && finishRound()) {
+            cancelTaker(OutcomeReason.UNFILLED);
+        }
     }
 
     /**

@@ -43,16 +43,19 @@ class CommandCostTest {
         verifyKilled(2, CANCEL_MAKER, priceCount, ORDER_COUNT / 2 + 3);
     }
 
-    @Test
-    void shouldNotIndexTheTakersOrdersWhileTheVisitConverges() {
+    @ParameterizedTest
+    @CsvSource({"0", "899"})
+    void shouldNotIndexTheTakersOrdersWhileTheVisitConverges(int skippedOwnOrderCount) {
         applyEntry(Entries.createUnlimitedConfiguration());
         for (int price = 1; price <= ORDER_COUNT; price++) {
-            applyEntry(createSell(price <= 900 ? 1 : 2, price, 1));
+            applyEntry(createSell(price > skippedOwnOrderCount && price <= 900 ? 1 : 2, price, 1));
         }
         long sizeBytes = state.getSizeBytes();
 
         RecordQueue outcomes = Journals.createOutcomeQueue(state);
-        state.applyEntries(createFillOrKill(2, ORDER_COUNT, 900).buffer(), 0, 1, 2 * WORK_BUDGET, outcomes);
+        EntryEncoder order =
+                createFillOrKill(2, ORDER_COUNT, 900 - skippedOwnOrderCount).selfTradePrevention(CANCEL_MAKER);
+        state.applyEntries(order.buffer(), 0, 1, 2 * WORK_BUDGET, outcomes);
         outcomes.reset(1);
 
         assertThat(state.getRestingOrderCount()).isEqualTo(ORDER_COUNT - 900);
