@@ -40,6 +40,10 @@ standby at once. Their largest ordinary fill-or-kill orders take about 600 resti
 a dominant account for an order that was going to fill; no stack confirmed this. The visit now continues for as long as each 512
 orders halve the missing quantity. An order that takes over about 1,000 others still builds the index.
 
+That guess was wrong: the scenarios' orders are almost never that large, and `venue-local` still had a worst window of 75 ms (median
+of 3). A log of two `slice` runs showed visits of 392 to 467 orders that then filled, probably across runs of the taker's own orders,
+which halve nothing. Skipped own orders now end a round only after 8,192. `venue-local` then had 14 ms (median of 5).
+
 ## Mass cancel and lists
 
 A faster cancel was not built: 400,000 reports also have to pass the publisher and one gateway thread, ahead of other traders'

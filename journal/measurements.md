@@ -348,3 +348,19 @@ On 67142b3 the hot pair's migration began 40, 223 and 94 ms into the surge; the 
 
 Each `memory-limit` run refused 80% of `hot`, whose book is at the limit. The worst window of `mass-cancel` includes the
 reconnection of 8,000 sessions at 19 s, and none of the mass cancels.
+
+## Commit 86d3ded
+
+Consecutive runs on an idle 32-core VM, without a violation or an unresolved command. Times are in ms.
+
+| Scenario | Seed | Worst window | Slowest cutover p99 | Migrations | Steal time |
+|---|---|---|---|---|---|
+| `venue-local` | 460062135 | 36.9 | 35.8 | 41 | 9% |
+| `venue-local` | 846151951 | 14.0 | 16.0 | 19 | 2% |
+| `venue-local` | 52330599 | 13.6 | 18.7 | 72 | 0% |
+| `venue-local` | 878686473 | 12.5 | 13.6 | 22 | 0% |
+| `venue-local` | 383915204 | 24.3 | 29.8 | 128 | 0% |
+| `slice` | 964952491 | 22.5 | 6.4 | 2 | 0% |
+
+The first two migrations of each `venue-local` run moved pairs of about 80 commands/s, all with `sourceCost=1.25` and
+`targetCost=0.962`, from partitions with a utilization of 0.00. That was not investigated.
