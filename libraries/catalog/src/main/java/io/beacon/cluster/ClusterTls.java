@@ -84,7 +84,7 @@ public final class ClusterTls {
         return section.enabled ? readAuthorities() : null;
     }
 
-    boolean isUsedBy(Role role) {
+    public boolean isUsedBy(Role role) {
         return switch (role) {
             case GATEWAY, FEED, COORDINATOR -> section.enabled;
             case PARTITION, JOURNAL -> encryptsLinks;

@@ -3,8 +3,10 @@ package io.beacon.runtime;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.net.http.HttpClient;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
@@ -42,6 +44,15 @@ public final class ClientTls {
     public static ClientTls trustAuthorities(Path caFile) {
         SslContextBuilder builder = createBuilder().trustManager(TlsProtocol.readCertificates(caFile));
         return new ClientTls(TlsContexts.buildContexts(builder), null, false);
+    }
+
+    /** Returns a client for the nodes' HTTP ports, which uses no proxy. tls is null for a cluster without TLS. */
+    public static HttpClient createHttpClient(@Nullable ClientTls tls, Duration connectTimeout) {
+        HttpClient.Builder builder = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .connectTimeout(connectTimeout);
+        return (tls == null ? builder : builder.sslContext(tls.getJdkContext())).build();
     }
 
     /** Returns a copy that expects a certificate for hostName, whichever address it connects to. */

@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
  * it. An exception that escapes a callback stops the node, except in a handler of a {@link ConnectionKind#CLIENT}
  * connection, where it closes that connection.
  */
-public interface Environment {
+public interface Environment extends LatencyRecorder {
     /** Runs after each batch of network events, timers and completions. */
     interface Poller {
         /** Does a bounded amount of work. Returns true to be called again without waiting for an event. */
@@ -63,6 +63,10 @@ public interface Environment {
 
     /** Offers a source for periodic sampling on this thread. An environment without monitoring ignores it. */
     default void addMetricSource(MetricSource source) {}
+
+    /** An environment without monitoring ignores it. */
+    @Override
+    default void recordLatency(LatencyStage stage, long latencyNanos, long count) {}
 
     /** Returns the node's data directory. */
     Disk getDisk();

@@ -33,6 +33,7 @@ final class EventLoop {
     private static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
     private final String threadName;
+    private final StageLatencies latencies = new StageLatencies();
     private final ManualIoEventLoop netty;
     private final DirectSocketSelector selector;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
@@ -48,6 +49,7 @@ final class EventLoop {
     private int runningStageCount;
     private boolean busy;
     private long busyStartNanos;
+    private long iterationStartNanos;
     private long busyNanos;
 
     EventLoop(String threadName) {
@@ -96,6 +98,10 @@ final class EventLoop {
         runningStageCount += difference;
     }
 
+    StageLatencies getLatencies() {
+        return latencies;
+    }
+
     boolean isRunning() {
         return running;
     }
@@ -109,6 +115,7 @@ final class EventLoop {
         if (!busy) {
             busy = true;
             busyStartNanos = System.nanoTime();
+            iterationStartNanos = busyStartNanos;
         }
     }
 
@@ -210,9 +217,13 @@ final class EventLoop {
             int eventCount = netty.run(busy || spinning ? DO_NOT_BLOCK : timeoutNanos, MAX_TASK_BATCH_NANOS);
             if (failure == null && (busy || eventCount > 0 || runningStageCount > 0)) {
                 markBusy();
-                if (!round.getAsBoolean()) {
+                boolean hasMoreWork = round.getAsBoolean();
+                long nowNanos = System.nanoTime();
+                latencies.recordLatency(LatencyStage.EVENT_LOOP, nowNanos - iterationStartNanos, 1);
+                iterationStartNanos = nowNanos;
+                if (!hasMoreWork) {
                     busy = false;
-                    idleStartNanos = System.nanoTime();
+                    idleStartNanos = nowNanos;
                     busyNanos += idleStartNanos - busyStartNanos;
                     sleepUntilNextBatch(idleStartNanos);
                 }

@@ -18,7 +18,7 @@ public record Metric(String name, Type type, String help, List<String> labelName
         return new Metric(name, Type.GAUGE, help, List.of(labelNames));
     }
 
-    public static Metric createHistogram(String name, String help) {
-        return new Metric(name, Type.HISTOGRAM, help, List.of());
+    public static Metric createHistogram(String name, String help, String... labelNames) {
+        return new Metric(name, Type.HISTOGRAM, help, List.of(labelNames));
     }
 }

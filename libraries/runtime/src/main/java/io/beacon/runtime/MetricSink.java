@@ -6,5 +6,5 @@ public interface MetricSink {
     void addValue(Metric metric, double value, Object... labelValues);
 
     /** Takes ownership of counts, which has one count, not cumulative, for each of upperBounds. */
-    void addHistogram(Metric metric, double[] upperBounds, long[] counts, double sum);
+    void addHistogram(Metric metric, double[] upperBounds, long[] counts, double sum, Object... labelValues);
 }

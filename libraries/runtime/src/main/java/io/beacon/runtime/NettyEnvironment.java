@@ -215,6 +215,17 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
         metricSources.add(source);
     }
 
+    @Override
+    public void recordLatency(LatencyStage stage, long latencyNanos, long count) {
+        loop.getLatencies().recordLatency(stage, latencyNanos, count);
+    }
+
+    /** Returns what was recorded for stage since the last call. */
+    public LatencyHistogram takeLatencies(LatencyStage stage) {
+        loop.requireOwnThread();
+        return loop.getLatencies().takeHistogram(stage);
+    }
+
     /** Call on this environment's thread. */
     public List<MetricSource> getMetricSources() {
         return List.copyOf(metricSources);

@@ -1,9 +1,9 @@
 package io.beacon.coordinator;
 
-import io.beacon.cluster.LatencyBuckets;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.Overview.MigrationImpact;
 import io.beacon.protocol.codec.GatewayTrafficDecoder;
+import io.beacon.runtime.LatencyBuckets;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,7 +1,7 @@
 package io.beacon.coordinator;
 
-import io.beacon.cluster.LatencyBuckets;
 import io.beacon.coordinator.admin.Overview;
+import io.beacon.runtime.LatencyBuckets;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 

@@ -2,7 +2,7 @@ package io.beacon.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.cluster.LatencyBuckets;
+import io.beacon.runtime.LatencyBuckets;
 import org.junit.jupiter.api.Test;
 
 class TrafficSeriesTest {

@@ -13,6 +13,7 @@ import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.runtime.LatencyStage;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -178,6 +179,8 @@ final class PairChannel implements PairSubscription.Listener {
 
     private void forwardEntry(Slot slot) {
         slot.state = Slot.State.FORWARDED;
+        slot.forwardNanos = resources.clock().getNanos();
+        resources.environment().recordLatency(LatencyStage.GATEWAY_QUEUE, slot.forwardNanos - slot.arrivalNanos, 1);
         slot.getSessionPair().forwarded = true;
         window.addLast(slot);
         if (firstUnsent == null) {
@@ -188,6 +191,8 @@ final class PairChannel implements PairSubscription.Listener {
     private void onAck(int partitionId, long epoch) {
         Slot command = removeAnsweredEntry();
         if (command != null) {
+            long roundTripNanos = resources.clock().getNanos() - command.forwardNanos;
+            resources.environment().recordLatency(LatencyStage.LINK_ROUND_TRIP, roundTripNanos, 1);
             command.getSessionPair().session.onAck(command, partitionId, epoch, outcome.buffer(), outcome.offset());
         }
     }

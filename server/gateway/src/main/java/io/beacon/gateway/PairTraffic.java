@@ -1,6 +1,6 @@
 package io.beacon.gateway;
 
-import io.beacon.cluster.LatencyBuckets;
+import io.beacon.runtime.LatencyBuckets;
 
 /** The results that a shard has sent to its clients on one pair since the last GatewayTraffic report. */
 final class PairTraffic {

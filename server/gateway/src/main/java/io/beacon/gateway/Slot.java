@@ -37,6 +37,7 @@ final class Slot {
 
     long requestSequence;
     long arrivalNanos;
+    long forwardNanos;
 
     int pairId;
     int partitionId;

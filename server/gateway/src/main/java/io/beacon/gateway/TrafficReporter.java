@@ -1,13 +1,13 @@
 package io.beacon.gateway;
 
-import static io.beacon.cluster.LatencyBuckets.BUCKETS_PER_DOUBLING;
-import static io.beacon.cluster.LatencyBuckets.BUCKET_COUNT;
+import static io.beacon.runtime.LatencyBuckets.BUCKETS_PER_DOUBLING;
+import static io.beacon.runtime.LatencyBuckets.BUCKET_COUNT;
 
 import io.beacon.cluster.CoordinatorClient;
-import io.beacon.cluster.LatencyBuckets;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.GatewayTrafficEncoder;
 import io.beacon.protocol.codec.RefusalReason;
+import io.beacon.runtime.LatencyBuckets;
 import io.beacon.runtime.Metric;
 import io.beacon.runtime.MetricSink;
 import java.util.ArrayList;

@@ -4,6 +4,7 @@ import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
 import io.beacon.cluster.QueueReserve;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.LatencyStage;
 import io.beacon.runtime.Metric;
 import io.beacon.runtime.MetricSink;
 import io.beacon.runtime.Worker;
@@ -323,7 +324,9 @@ final class JournalStorage {
         writeFailureMessage = null;
         writing = false;
         syncCount++;
-        totalSyncNanos += environment.getMonotonicNanos() - syncStartNanos;
+        long syncNanos = environment.getMonotonicNanos() - syncStartNanos;
+        totalSyncNanos += syncNanos;
+        environment.recordLatency(LatencyStage.JOURNAL_SYNC, syncNanos, 1);
         position += sealedBatch.getBuffer().position();
         filledBytes += SegmentFormat.BATCH_HEADER_LENGTH + sealedBatch.getRecordBytes();
         if (closingContent != null) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class MetricSample implements MetricSink {
     record Value(Metric metric, double value, Object[] labelValues) {}
 
-    record Histogram(Metric metric, double[] upperBounds, long[] counts, double sum) {}
+    record Histogram(Metric metric, double[] upperBounds, long[] counts, double sum, Object[] labelValues) {}
 
     final long monotonicNanos;
     final List<Value> values = new ArrayList<>();
@@ -39,7 +39,7 @@ final class MetricSample implements MetricSink {
     }
 
     @Override
-    public void addHistogram(Metric metric, double[] upperBounds, long[] counts, double sum) {
-        histograms.add(new Histogram(metric, upperBounds, counts, sum));
+    public void addHistogram(Metric metric, double[] upperBounds, long[] counts, double sum, Object... labelValues) {
+        histograms.add(new Histogram(metric, upperBounds, counts, sum, labelValues));
     }
 }

@@ -11,10 +11,13 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers /health, /ready and /metrics for one process. Each event loop publishes a sample on its own timer, and a request
+ * Answers /health, /ready, /metrics and /latencies for one process. Each event loop publishes a sample on its own timer, and a request
  * reads only the latest samples, so it neither waits for a loop nor gives it work. Thread safe.
  */
 public final class NodeMonitor {
@@ -26,6 +29,7 @@ public final class NodeMonitor {
     private final Duration sampleInterval;
     private final Duration stallTimeout;
     private final Map<String, MetricSample> samplesByThreadName = new ConcurrentSkipListMap<>();
+    private final Map<String, LatencyHistory> latenciesByThreadName = new ConcurrentSkipListMap<>();
     private final List<MetricSource> probes = new CopyOnWriteArrayList<>();
 
     public NodeMonitor() {
@@ -42,9 +46,12 @@ public final class NodeMonitor {
         MetricSample initial = new MetricSample(System.nanoTime());
         initial.notReadyReason = "starting: thread=" + threadName;
         samplesByThreadName.put(threadName, initial);
+        LatencyHistory latencies = new LatencyHistory(threadName, environment);
+        latenciesByThreadName.put(threadName, latencies);
         environment.execute(() -> {
-            publishSample(threadName, environment);
-            environment.scheduleRepeating(sampleInterval.toNanos(), () -> publishSample(threadName, environment));
+            publishSample(threadName, environment, latencies);
+            environment.scheduleRepeating(
+                    sampleInterval.toNanos(), () -> publishSample(threadName, environment, latencies));
         });
     }
 
@@ -53,23 +60,35 @@ public final class NodeMonitor {
         probes.add(probe);
     }
 
-    /** Answers a GET request, or returns null if path is none of the three. */
+    /** Answers a GET request, or returns null if path is none of the four. */
     public @Nullable HttpResult handleRequest(String path, BooleanSupplier readAllowed) {
         return switch (path) {
             case "/health" -> createResult(findStalledThread(), "running");
             case "/ready" -> createResult(findNotReadyReason(collectSamples()), "ready");
-            case "/metrics" ->
-                readAllowed.getAsBoolean()
-                        ? formatMetrics()
-                        : HttpResult.createText(
-                                401, "send the output of 'beacon key monitoring-token' as a bearer token");
+            case "/metrics" -> respondIfAllowed(readAllowed, this::formatMetrics);
+            case "/latencies" -> respondIfAllowed(readAllowed, this::formatLatencies);
             default -> null;
         };
     }
 
-    private void publishSample(String threadName, NettyEnvironment environment) {
+    private static HttpResult respondIfAllowed(BooleanSupplier readAllowed, Supplier<HttpResult> response) {
+        return readAllowed.getAsBoolean()
+                ? response.get()
+                : HttpResult.createText(401, "send the output of 'beacon key monitoring-token' as a bearer token");
+    }
+
+    private HttpResult formatLatencies() {
+        Stream<String> rows = latenciesByThreadName.values().stream()
+                .flatMap(LatencyHistory::getSummaries)
+                .map(LatencySummary::formatRow);
+        return HttpResult.createText(
+                200, Stream.concat(Stream.of(LatencySummary.HEADER), rows).collect(Collectors.joining("\n")));
+    }
+
+    private void publishSample(String threadName, NettyEnvironment environment, LatencyHistory latencies) {
         MetricSample sample = new MetricSample(System.nanoTime());
         sample.addValue(BUSY_TIME, environment.getBusyNanos() / 1e9, threadName);
+        latencies.recordSample(sample);
         sample.readSources(environment.getMetricSources());
         samplesByThreadName.put(threadName, sample);
     }

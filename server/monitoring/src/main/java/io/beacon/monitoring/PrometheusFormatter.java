@@ -32,17 +32,17 @@ final class PrometheusFormatter {
 
     static HttpResult formatSamples(List<MetricSample> samples) {
         Map<Metric, Map<Labels, Double>> values = new HashMap<>();
-        Map<Metric, List<MetricSample.Histogram>> histograms = new HashMap<>();
+        Map<Metric, Map<Labels, List<MetricSample.Histogram>>> histograms = new HashMap<>();
         for (MetricSample sample : samples) {
             for (MetricSample.Value value : sample.values) {
-                List<String> labelValues =
-                        Arrays.stream(value.labelValues()).map(String::valueOf).toList();
                 values.computeIfAbsent(value.metric(), metric -> new HashMap<>())
-                        .merge(Labels.of(value.metric().labelNames(), labelValues), value.value(), Double::sum);
+                        .merge(createLabels(value.metric(), value.labelValues()), value.value(), Double::sum);
             }
             for (MetricSample.Histogram histogram : sample.histograms) {
                 histograms
-                        .computeIfAbsent(histogram.metric(), metric -> new ArrayList<>())
+                        .computeIfAbsent(histogram.metric(), metric -> new HashMap<>())
+                        .computeIfAbsent(
+                                createLabels(histogram.metric(), histogram.labelValues()), labels -> new ArrayList<>())
                         .add(histogram);
             }
         }
@@ -50,7 +50,7 @@ final class PrometheusFormatter {
         JVM_REGISTRY.scrape().forEach(snapshots::add);
         values.forEach((metric, series) -> snapshots.add(
                 metric.type() == Metric.Type.COUNTER ? createCounter(metric, series) : createGauge(metric, series)));
-        histograms.forEach((metric, parts) -> snapshots.add(createHistogram(metric, parts)));
+        histograms.forEach((metric, series) -> snapshots.add(createHistogram(metric, series)));
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         try {
             PrometheusTextFormatWriter.create().write(body, new MetricSnapshots(snapshots));
@@ -90,7 +90,21 @@ final class PrometheusFormatter {
         return builder.build();
     }
 
-    private static MetricSnapshot createHistogram(Metric metric, List<MetricSample.Histogram> parts) {
+    private static Labels createLabels(Metric metric, Object[] labelValues) {
+        return Labels.of(
+                metric.labelNames(),
+                Arrays.stream(labelValues).map(String::valueOf).toList());
+    }
+
+    private static MetricSnapshot createHistogram(Metric metric, Map<Labels, List<MetricSample.Histogram>> series) {
+        HistogramSnapshot.Builder builder =
+                HistogramSnapshot.builder().name(PREFIX + metric.name()).help(metric.help());
+        series.forEach((labels, parts) -> builder.dataPoint(sumHistograms(labels, parts)));
+        return builder.build();
+    }
+
+    private static HistogramSnapshot.HistogramDataPointSnapshot sumHistograms(
+            Labels labels, List<MetricSample.Histogram> parts) {
         int boundCount = parts.get(0).upperBounds().length;
         double[] upperBounds = Arrays.copyOf(parts.get(0).upperBounds(), boundCount + 1);
         upperBounds[boundCount] = Double.POSITIVE_INFINITY;
@@ -102,13 +116,10 @@ final class PrometheusFormatter {
                 counts[index] += part.counts()[index];
             }
         }
-        return HistogramSnapshot.builder()
-                .name(PREFIX + metric.name())
-                .help(metric.help())
-                .dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
-                        .classicHistogramBuckets(ClassicHistogramBuckets.of(upperBounds, counts))
-                        .sum(sum)
-                        .build())
+        return HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                .classicHistogramBuckets(ClassicHistogramBuckets.of(upperBounds, counts))
+                .labels(labels)
+                .sum(sum)
                 .build();
     }
 }

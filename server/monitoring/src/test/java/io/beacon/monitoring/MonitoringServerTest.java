@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.runtime.Address;
 import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.LatencyStage;
 import io.beacon.runtime.Metric;
 import io.beacon.runtime.MetricSink;
 import io.beacon.runtime.MetricSource;
@@ -80,6 +81,22 @@ class MonitoringServerTest {
     }
 
     @Test
+    void shouldExportStageLatenciesAsTotalsAndByInterval() throws Exception {
+        NettyEnvironment environment = environments.get(0);
+        environment.execute(() -> {
+            environment.recordLatency(LatencyStage.COMMIT, 1_000_000, 98);
+            environment.recordLatency(LatencyStage.COMMIT, 20_000_000, 2);
+        });
+        waitForText("/latencies", ",shard-0,commit,100,1048,20000,20000");
+        environment.execute(() -> environment.recordLatency(LatencyStage.COMMIT, 500_000, 1));
+        waitForText("/latencies", ",shard-0,commit,1,500,500,500");
+        waitForText("/metrics", "beacon_stage_latency_seconds_count{stage=\"commit\"} 101");
+        assertThat(sendRequest("/metrics"))
+                .contains("beacon_stage_latency_seconds_bucket{stage=\"commit\",le=\"0.001048576\"} 99");
+        assertThat(monitor.handleRequest("/latencies", () -> false).status()).isEqualTo(401);
+    }
+
+    @Test
     void shouldGiveTheReasonWhileNotReady() throws Exception {
         notReadyReason = "loading the journal";
         waitForResponse("/ready", "503 loading the journal");
@@ -114,6 +131,12 @@ class MonitoringServerTest {
         assertThat(remote.isAllowed("localhost:9", null)).isFalse();
         assertThat(remote.isAllowed("node.example:9", authorization)).isTrue();
         assertThat(monitor.handleRequest("/metrics", () -> false).status()).isEqualTo(401);
+    }
+
+    private void waitForText(String path, String expectedText) throws Exception {
+        while (!sendRequest(path).contains(expectedText)) {
+            Thread.sleep(10);
+        }
     }
 
     private void waitForResponse(String path, String expectedPrefix) throws Exception {

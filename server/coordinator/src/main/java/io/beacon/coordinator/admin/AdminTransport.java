@@ -41,11 +41,7 @@ final class AdminTransport {
     private final Duration leaderTimeout;
 
     AdminTransport(List<Address> coordinators, String token, @Nullable ClientTls tls, Duration leaderTimeout) {
-        HttpClient.Builder builder = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .proxy(HttpClient.Builder.NO_PROXY)
-                .connectTimeout(PROBE_TIMEOUT);
-        http = (tls == null ? builder : builder.sslContext(tls.getJdkContext())).build();
+        http = ClientTls.createHttpClient(tls, PROBE_TIMEOUT);
         scheme = tls == null ? "http://" : "https://";
         this.coordinators = coordinators;
         this.token = token;

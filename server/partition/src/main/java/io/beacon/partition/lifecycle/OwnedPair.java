@@ -7,12 +7,12 @@ import io.beacon.partition.checkpoint.CheckpointSchedule;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.ingress.Ingress;
 import io.beacon.partition.matcher.PairReplica;
-import io.beacon.partition.memory.GrowthLimit;
 import io.beacon.partition.migration.MigrationReport;
 import io.beacon.partition.migration.MigrationSource;
 import io.beacon.partition.migration.SourceMigration;
 import io.beacon.partition.publisher.OutcomeRegeneration;
 import io.beacon.partition.publisher.Publisher;
+import io.beacon.partition.publisher.PublisherSchedule;
 import io.beacon.partition.sequencer.ScanContinuation;
 import io.beacon.partition.sequencer.Sequencer;
 import io.beacon.partition.sequencer.WriterEvents;
@@ -25,7 +25,6 @@ import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntHashMap;
@@ -49,15 +48,6 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(OwnedPair.class);
-    /** A new owner keeps its outcomes this long, so that consumers can resume from their cursors. */
-    private static final long RESUBSCRIPTION_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    /** Idle cursors cost a message per pair and gateway shard. The interval must stay well below the outcome retention. */
-    private static final int IDLE_CURSOR_TICK_COUNT = 4;
-
-    private static final int FEED_HEARTBEAT_TICK_COUNT = 20;
-
-    private static final long NO_SAMPLE = Long.MAX_VALUE;
 
     private final PartitionContext context;
     private final PairServices services;
@@ -71,22 +61,16 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
     private final OutcomeRegeneration regeneration;
     private final LogWriter writer;
     private final ScanContinuation scanContinuation;
-
-    private final GrowthLimit growthLimit;
+    private final CreditUpdater credits;
+    private final PublisherSchedule publisherSchedule;
+    private final PairLatencies latencies;
     private final long epoch;
     private final long epochStartSequence;
-    private final long startNanos;
     private final Runnable onActive;
     private @Nullable SourceMigration migration;
     private boolean active;
     private boolean sealed;
     private boolean retainsCopy;
-    private long tickCount;
-    private long previousCommittedSequence;
-    private long sizeLimitBytes = Long.MAX_VALUE;
-    private long sampledSequence = NO_SAMPLE;
-    private long sampledCommitNanos;
-    private long queueDelayNanos;
 
     OwnedPair(PairServices services, Transitions transitions, CheckpointSchedule checkpoints, EpochStart start) {
         this.services = services;
@@ -100,18 +84,16 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
         WriterEvents events = start.events();
         epoch = events.getEpoch();
         epochStartSequence = events.getEpochStartSequence();
-        startNanos = context.getNanos();
-        admission = new PairAdmission(
-                startNanos,
-                replica.getAppliedSequence(),
-                context.getEnvironment().getBusyNanos());
+        credits = new CreditUpdater(context, replica);
+        admission = credits.getAdmission();
         sequencer = new Sequencer(context, replica, writer, admission);
         scanContinuation = new ScanContinuation(replica, sequencer);
         publisher = new Publisher(context, services.publishing(), getPairId(), replica.getOutcomes(), epoch, admission);
-        growthLimit = new GrowthLimit(getPairId(), replica.getSizeBytes());
+        latencies = new PairLatencies(context::getNanos, context.getEnvironment(), epochStartSequence);
         checkpoints.postponeStore();
 
         regeneration = new OutcomeRegeneration(context, services.publishing(), replica, epoch);
+        publisherSchedule = new PublisherSchedule(context, replica, publisher, regeneration);
         ingress = new Ingress(
                 context,
                 replica,
@@ -138,6 +120,7 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
             Connection connection, CommandBatchDecoder batch, DirectBuffer buffer, int offset, int length) {
         if (batch.epoch() == epoch && ingress.isOpen()) {
             ingress.onCommandBatch(connection, batch, buffer, offset, length);
+            latencies.recordQueued(replica.getEntries().getNextSequence() - 1);
         }
     }
 
@@ -169,6 +152,7 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
     void sequenceCommands() {
         if (!sealed) {
             sequencer.sequenceEntries();
+            latencies.recordAppended(sequencer.getLastSequence());
         }
     }
 
@@ -176,10 +160,7 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
     public void onCommit(long committedSequence) {
         replica.advanceCommittedSequence(committedSequence);
         sequencer.onCommit();
-        if (sampledSequence == NO_SAMPLE) {
-            sampledSequence = committedSequence;
-            sampledCommitNanos = context.getNanos();
-        }
+        latencies.recordCommitted(committedSequence);
     }
 
     @Override
@@ -187,13 +168,15 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
         if (!active && replica.getCommittedSequence() >= epochStartSequence) {
             activate();
         }
-        updateCreditLimit();
-        boolean hasWork = active && publisher.publishOutcomes(false);
-        hasWork |= !sealed && regeneration.advance();
-        if (replica.getAppliedSequence() >= sampledSequence) {
-            queueDelayNanos = Math.max(queueDelayNanos, context.getNanos() - sampledCommitNanos);
-            sampledSequence = NO_SAMPLE;
+        if (credits.updateCredits(sequencer.getCommitLatency().getAverageNanos())) {
+            publisher.requestBatches();
         }
+        latencies.recordApplied(replica.getAppliedSequence());
+        boolean hasWork = active && publisher.publishOutcomes(false);
+        if (!hasWork) {
+            latencies.recordPublished(replica.getAppliedSequence());
+        }
+        hasWork |= !sealed && regeneration.advance();
         long firstKeptSequence = replica.getAppliedSequence() + 1;
         if (migration != null) {
             firstKeptSequence = Math.min(firstKeptSequence, migration.getFirstRequiredSequence());
@@ -218,17 +201,7 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
             return;
         }
 
-        publisher.publishOutcomes(++tickCount % IDLE_CURSOR_TICK_COUNT == 0);
-        // An owner that the journal does not answer may have been replaced.
-        if (tickCount % FEED_HEARTBEAT_TICK_COUNT == 0
-                && getCommitStallNanos() < FEED_HEARTBEAT_TICK_COUNT * PartitionContext.TICK_NANOS) {
-            publisher.sendFeedHeartbeats();
-        }
-        regeneration.onTick();
-        if (context.getNanos() - startNanos > RESUBSCRIPTION_NANOS && !regeneration.isRunning()) {
-            replica.trimOutcomes(publisher.getRequiredSequence());
-        }
-
+        publisherSchedule.onTick(getCommitStallNanos());
         if (migration == null) {
             checkpoints.storeAsOwner(replica, this::advanceCursors);
         }
@@ -390,7 +363,7 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
     }
 
     void setSizeLimitBytes(long limitBytes) {
-        sizeLimitBytes = limitBytes;
+        credits.setSizeLimitBytes(limitBytes);
     }
 
     @Override
@@ -407,27 +380,9 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
         return Math.max(sequencer.getCommitStallNanos(), context.getJournalSilenceNanos(replica.getDefinition()));
     }
 
-    /** Returns the longest time from a commit to the publication of its outcomes since the last call. */
+    /** Returns the longest time from a commit to its outcomes since the last call. */
     public long takeQueueDelayNanos() {
-        long result = queueDelayNanos;
-        queueDelayNanos = 0;
-        return result;
-    }
-
-    private void updateCreditLimit() {
-        // The matcher's thread has had no time yet for the entries that committed in this round.
-        boolean matcherIdle = replica.getAppliedSequence() >= previousCommittedSequence;
-        previousCommittedSequence = replica.getCommittedSequence();
-        admission.recordRound(
-                context.getNanos(),
-                replica.getAppliedSequence(),
-                matcherIdle,
-                context.getEnvironment().getBusyNanos(),
-                sequencer.getCommitLatency().getAverageNanos());
-        growthLimit.recordSize(replica.getSizeBytes(), replica.getRestingOrderCount(), sizeLimitBytes);
-        if (admission.setRefusingOrders(growthLimit.isReached())) {
-            publisher.requestBatches();
-        }
+        return latencies.takeLongestMatchingNanos();
     }
 
     private void activate() {

@@ -45,6 +45,7 @@ public record Report(
         Machine machine,
         VerificationResult verification,
         List<ResourceSample> resources,
+        List<StageLatency> stageLatencies,
         List<Second> timeSeries) {
 
     /** partitionCount excludes the spares. */
@@ -133,6 +134,29 @@ public record Report(
                     anonymousMebibytes + other.anonymousMebibytes,
                     cpuCores + other.cpuCores,
                     threadCount + other.threadCount);
+        }
+    }
+
+    /** One stage in one second. Each latency is the highest among the role's threads; slowestThread had maxMs. */
+    public record StageLatency(
+            int second,
+            String role,
+            String stage,
+            long count,
+            double p50Ms,
+            double p99Ms,
+            double maxMs,
+            String slowestThread) {
+        public StageLatency mergeThreads(StageLatency other) {
+            return new StageLatency(
+                    second,
+                    role,
+                    stage,
+                    count + other.count,
+                    Math.max(p50Ms, other.p50Ms),
+                    Math.max(p99Ms, other.p99Ms),
+                    Math.max(maxMs, other.maxMs),
+                    maxMs >= other.maxMs ? slowestThread : other.slowestThread);
         }
     }
 

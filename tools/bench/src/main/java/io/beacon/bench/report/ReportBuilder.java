@@ -89,6 +89,7 @@ public final class ReportBuilder {
                         run.stealFraction()),
                 verification,
                 run.resources(),
+                run.stageLatencies(),
                 createTimeSeries());
     }
 

@@ -21,6 +21,7 @@ public record RunRecord(
         List<InjectedFault> faults,
         List<Report.EventResult> events,
         List<Report.ResourceSample> resources,
+        List<Report.StageLatency> stageLatencies,
         @Nullable Double stealFraction) {
 
     public record GeneratorUsage(int threadCount, double utilization, long collectionCount, long collectionMillis) {}

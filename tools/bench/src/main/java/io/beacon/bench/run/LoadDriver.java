@@ -90,6 +90,8 @@ final class LoadDriver {
                 faults.listFaults(),
                 timeline.listResults(),
                 resources.listSamples(),
+                StageLatencyReader.readLatencies(
+                        cluster.getFile(), clock.getOriginEpochNanos(), scenario.durationSeconds),
                 stealFraction);
     }
 

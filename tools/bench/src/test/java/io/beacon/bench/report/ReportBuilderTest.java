@@ -279,6 +279,7 @@ class ReportBuilderTest {
                 faults,
                 List.of(),
                 List.of(),
+                List.of(),
                 0.125);
         ReportBuilder builder = new ReportBuilder(plan, run);
         SampleFile.readSamples(sampleDirectory, builder::recordSample);

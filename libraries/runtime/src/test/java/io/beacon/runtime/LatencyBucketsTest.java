@@ -1,4 +1,4 @@
-package io.beacon.cluster;
+package io.beacon.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.beacon.cluster;
+package io.beacon.runtime;
 
 /**
  * The histogram buckets of GatewayTraffic. Bucket 0 ends at 2^16 ns (66 us), each later power of two has 8 buckets, and
