@@ -5,6 +5,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.policy.PolicySettings;
+import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

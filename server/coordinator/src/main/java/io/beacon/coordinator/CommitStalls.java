@@ -3,6 +3,7 @@ package io.beacon.coordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.protocol.codec.PairRole;
+import io.beacon.runtime.RunClock;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -4,6 +4,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.journal.JournalClient;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.RunClock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,8 @@ import org.agrona.collections.LongHashSet;
 
 /** The state that a coordinator keeps whether or not it is the leader. */
 final class CoordinatorContext {
+    private static final long MAX_CLOCK_STEP_NANOS = 100_000_000;
+
     final Member member;
     final Catalog fileCatalog;
     final CoordinatorSettings settings;
@@ -51,7 +54,7 @@ final class CoordinatorContext {
         keyNonceSource = environment.getRandom();
         this.fileCatalog = fileCatalog;
         this.settings = settings;
-        clock = new RunClock(environment);
+        clock = new RunClock(environment, MAX_CLOCK_STEP_NANOS);
         leaderHeardNanos = clock.getNanos();
         view = new ClusterView(fileCatalog, settings.policy(), clock);
         failures = new FailureDetector(view, clock, settings);

@@ -1,5 +1,7 @@
 package io.beacon.coordinator;
 
+import io.beacon.runtime.RunClock;
+
 /**
  * Limits a periodic task to a fifth of the thread's time. With thousands of pairs, back-to-back rounds would otherwise
  * delay the heartbeats until running partitions count as failed.

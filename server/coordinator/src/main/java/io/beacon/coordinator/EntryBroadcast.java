@@ -1,5 +1,6 @@
 package io.beacon.coordinator;
 
+import io.beacon.runtime.RunClock;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;

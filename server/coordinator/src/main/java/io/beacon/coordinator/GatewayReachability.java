@@ -2,6 +2,7 @@ package io.beacon.coordinator;
 
 import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.UnreachablePartitionsDecoder;
+import io.beacon.runtime.RunClock;
 
 /**
  * Finds the partitions that run but that most gateways cannot reach. Such a partition is not ready, and loses its pairs.

@@ -17,6 +17,7 @@ import io.beacon.protocol.codec.SubmitEntryEncoder;
 import io.beacon.protocol.codec.TakeOverPairEncoder;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Connection;
+import io.beacon.runtime.RunClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Encodes the leader's messages to partitions. Any may be lost; callers repeat until a report shows the effect. */

@@ -10,6 +10,7 @@ import io.beacon.protocol.codec.LossAcceptedEncoder;
 import io.beacon.protocol.codec.LossEvidenceDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.RecordStore;
+import io.beacon.runtime.RunClock;
 import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -8,6 +8,7 @@ import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.catalog.KeyRegistry;
 import io.beacon.coordinator.catalog.KeyRegistry.IssuedKey;
+import io.beacon.runtime.RunClock;
 import java.util.List;
 import java.util.random.RandomGenerator;
 

@@ -3,6 +3,7 @@ package io.beacon.coordinator;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.runtime.CoordinatorStore;
+import io.beacon.runtime.RunClock;
 import java.util.Map;
 import java.util.function.Consumer;
 

@@ -1,6 +1,7 @@
 package io.beacon.coordinator;
 
 import io.beacon.cluster.Role;
+import io.beacon.runtime.RunClock;
 
 /**
  * Decides when a leader resigns because it hears no partition, or none that could serve some pair. It may be cut off

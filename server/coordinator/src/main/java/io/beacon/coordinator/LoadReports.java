@@ -6,6 +6,7 @@ import io.beacon.coordinator.policy.OverloadDetector;
 import io.beacon.coordinator.policy.SurgeDetector;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
+import io.beacon.runtime.RunClock;
 
 /** Applies PartitionLoad messages to the view, and derives load samples from their cumulative counters. */
 final class LoadReports {

@@ -9,6 +9,7 @@ import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.MigrationPhase;
 import io.beacon.runtime.CoordinatorStore;
+import io.beacon.runtime.RunClock;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

@@ -5,6 +5,7 @@ import io.beacon.coordinator.admin.MigrationRecord.Progress;
 import io.beacon.coordinator.admin.MigrationRecord.Trigger;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.MigrationStatusDecoder;
+import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

@@ -25,6 +25,7 @@ import io.beacon.protocol.codec.RelayedLeaderHeartbeatEncoder;
 import io.beacon.protocol.codec.UnreachablePartitionsDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
+import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -3,6 +3,7 @@ package io.beacon.coordinator;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.codec.LeaderContact;
 import io.beacon.runtime.Connection;
+import io.beacon.runtime.RunClock;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 

@@ -4,6 +4,7 @@ import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.policy.PlacementPlan;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.PairRole;
+import io.beacon.runtime.RunClock;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;

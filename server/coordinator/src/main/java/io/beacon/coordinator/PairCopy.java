@@ -1,6 +1,7 @@
 package io.beacon.coordinator;
 
 import io.beacon.protocol.codec.PairRole;
+import io.beacon.runtime.RunClock;
 
 /** One pair on one partition, as last reported. The fields mirror a row of PartitionLoad. */
 final class PairCopy {

@@ -1,6 +1,7 @@
 package io.beacon.coordinator;
 
 import io.beacon.protocol.codec.PairRole;
+import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

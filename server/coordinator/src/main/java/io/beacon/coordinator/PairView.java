@@ -7,6 +7,7 @@ import io.beacon.coordinator.policy.SurgeDetector;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.PairRole;
+import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -5,6 +5,7 @@ import io.beacon.coordinator.policy.OverloadDetector;
 import io.beacon.coordinator.policy.PolicySettings;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.PartitionReachabilityDecoder;
+import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.beacon.coordinator;
 
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
+import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -2,6 +2,7 @@ package io.beacon.coordinator;
 
 import io.beacon.coordinator.policy.PlacementPlan;
 import io.beacon.protocol.codec.PairRole;
+import io.beacon.runtime.RunClock;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

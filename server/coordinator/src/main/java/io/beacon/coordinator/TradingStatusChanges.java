@@ -1,6 +1,7 @@
 package io.beacon.coordinator;
 
 import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.runtime.RunClock;
 import java.util.Map;
 import java.util.TreeMap;
 

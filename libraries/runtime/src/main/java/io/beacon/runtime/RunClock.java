@@ -1,48 +1,47 @@
-package io.beacon.coordinator;
+package io.beacon.runtime;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.beacon.runtime.Environment;
-
 /**
- * The clock of all the coordinator's timeouts. It starts at 0 and stands still while the coordinator is paused, so that
- * its own pause never counts against another node. It must be read at least once per tick.
+ * The clock of every failure timeout. It starts at 0 and stands still while its thread is paused, so that a node's own
+ * pause never counts against a peer. Its owner must read it at least once per tick.
  */
-final class RunClock {
+public final class RunClock {
     /** A time before the start, from which every timeout has expired. */
-    static final long NEVER = Long.MIN_VALUE / 2;
-
-    private static final long MAX_STEP_NANOS = MILLISECONDS.toNanos(100);
+    public static final long NEVER = Long.MIN_VALUE / 2;
 
     private final Environment environment;
+    private final long maxStepNanos;
     private long lastMonotonicNanos;
     private long nowNanos;
     private long skippedNanos;
 
-    RunClock(Environment environment) {
+    /** The time between two readings that exceeds maxStepNanos is a pause. It should be at least two ticks. */
+    public RunClock(Environment environment, long maxStepNanos) {
         this.environment = environment;
+        this.maxStepNanos = maxStepNanos;
         lastMonotonicNanos = environment.getMonotonicNanos();
     }
 
-    long getNanos() {
+    public long getNanos() {
         long monotonicNanos = environment.getMonotonicNanos();
         long stepNanos = monotonicNanos - lastMonotonicNanos;
         lastMonotonicNanos = monotonicNanos;
-        nowNanos += Math.min(stepNanos, MAX_STEP_NANOS);
-        skippedNanos += Math.max(0, stepNanos - MAX_STEP_NANOS);
+        nowNanos += Math.min(stepNanos, maxStepNanos);
+        skippedNanos += Math.max(0, stepNanos - maxStepNanos);
         return nowNanos;
     }
 
-    boolean hasElapsed(long startNanos, long durationMillis) {
+    public boolean hasElapsed(long startNanos, long durationMillis) {
         return getNanos() - startNanos >= MILLISECONDS.toNanos(durationMillis);
     }
 
-    long getEpochNanos() {
+    public long getEpochNanos() {
         return environment.getEpochNanos();
     }
 
     /** Returns the paused time that the clock has skipped since the last call. */
-    long takeSkippedNanos() {
+    public long takeSkippedNanos() {
         long result = skippedNanos;
         skippedNanos = 0;
         return result;
