@@ -20,8 +20,6 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of closing a channel.
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection, FrameReader.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
-    private static final long MAX_SILENT_INTERVAL_COUNT =
-            TransportTimeouts.SILENCE_TIMEOUT_NANOS / TransportTimeouts.KEEPALIVE_INTERVAL_NANOS;
 
     private final NettyNetwork network;
     private final Channel channel;
@@ -29,17 +27,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private final Supplier<ConnectionHandler> handlerFactory;
     private final FrameReader reader;
     private final FrameWriter writer;
-    private final WritePacer pacer;
     private final @Nullable DirectSocket directSocket;
-    private final Runnable pacedWrite = this::writeWhenDue;
     private @Nullable ConnectionHandler handler;
-    /** Created when this end first sends or receives a block. */
-    private @Nullable BlockStream blocks;
-    /** The same object if this end sends blocks, which it does on an internal connection to another machine. */
-    private @Nullable BlockStream outputBlocks;
+    /** Null for a client, and until a link between nodes is authenticated. */
+    private @Nullable LinkFraming link;
 
-    private boolean awaitingPacer;
-    private boolean readingBlock;
     /** Null once it is complete. Until then the connection has no handler. */
     private @Nullable ConnectionSetup setup;
 
@@ -49,9 +41,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private boolean open;
     private boolean dirty;
     private boolean queuedBytesObserved;
-    private boolean sentInInterval;
-    /** Counts timer calls instead of elapsed time, so that a pause of this process counts as one interval. */
-    private int silentIntervalCount;
 
     NettyConnection(
             NettyNetwork network,
@@ -64,7 +53,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         this.kind = kind;
         this.setup = setup;
         this.handlerFactory = handlerFactory;
-        pacer = channel.parent() == null ? network.outgoingPacer : network.acceptedPacer;
         reader = new FrameReader(kind, this);
         writer = new FrameWriter(channel, network.outputPools, this::requestFlush);
         directSocket = Transport.createDirectSocket(channel, this);
@@ -77,13 +65,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     @Override
     public void send(DirectBuffer message, int length, DirectBuffer payload, int payloadOffset, int payloadLength) {
-        if (open && outputBlocks != null) {
-            outputBlocks.appendPrefix(length + payloadLength);
-            outputBlocks.appendBytes(message, 0, length);
-            outputBlocks.appendBytes(payload, payloadOffset, payloadLength);
-            sentInInterval = true;
-            requestPacedWrite();
-        } else if (open) {
+        if (open && (link == null || !link.tryAppendToBlock(message, length, payload, payloadOffset, payloadLength))) {
             if (kind != ConnectionKind.CLIENT_STREAM) {
                 writer.writePrefix(length + payloadLength);
             }
@@ -92,7 +74,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             if (account != null) {
                 account.addOutputBytes((long) length + payloadLength);
             }
-            sentInInterval = true;
             requestFlush();
         }
     }
@@ -100,7 +81,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void flush() {
         if (open) {
-            writePendingBlock();
+            if (link != null) {
+                link.writePendingBlock();
+            }
             writer.flush();
             if (account != null) {
                 account.setOutputBytes(writer.getQueuedBytes());
@@ -115,7 +98,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     @Override
     public long getQueuedBytes() {
-        long queuedBytes = open ? writer.getQueuedBytes() + getPendingBlockLength() : 0;
+        long queuedBytes = open ? writer.getQueuedBytes() + (link == null ? 0 : link.getPendingBlockLength()) : 0;
         queuedBytesObserved |= queuedBytes > 0;
         return queuedBytes;
     }
@@ -175,7 +158,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     /** Releases input. */
     void onInput(ByteBuf input) {
-        silentIntervalCount = 0;
+        if (link != null) {
+            link.recordInput();
+        }
         try {
             if (input instanceof PooledBuffer pooled) {
                 readInput(pooled);
@@ -200,14 +185,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     @Override
     public boolean onBlock(DirectBuffer buffer, int offset, int length) {
-        if (readingBlock) {
-            onInvalidLength(FrameReader.BLOCK_FLAG | length);
-            return false;
-        }
-        readingBlock = true;
-        boolean valid = getBlocks().readBlock(buffer, offset, length);
-        readingBlock = false;
-        if (!valid) {
+        if (link == null || !link.readBlock(buffer, offset, length)) {
             LOG.info("closing connection with a malformed block: remoteAddress={}", channel.remoteAddress());
             close();
         }
@@ -270,23 +248,23 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         return observed;
     }
 
-    void onKeepaliveInterval() {
-        if (!open) {
-            return;
+    void requestFlush() {
+        if (!dirty) {
+            dirty = true;
+            network.loop.markBusy();
+            network.requestFlush(this, kind);
         }
-        silentIntervalCount = channel.config().isAutoRead() ? silentIntervalCount + 1 : 0;
-        if (silentIntervalCount > MAX_SILENT_INTERVAL_COUNT) {
+    }
+
+    boolean isFlushRequested() {
+        return dirty;
+    }
+
+    void onKeepaliveInterval() {
+        if (open && link != null && !link.onKeepaliveInterval(channel.config().isAutoRead())) {
             LOG.info("closing silent connection: remoteAddress={}", channel.remoteAddress());
             close();
-        } else if (!sentInInterval && writer.getQueuedBytes() == 0) {
-            if (outputBlocks == null) {
-                writer.writePrefix(FrameReader.KEEPALIVE_PREFIX);
-            } else {
-                outputBlocks.writeBlock();
-            }
-            requestFlush();
         }
-        sentInInterval = false;
     }
 
     private void chargeInput() {
@@ -323,7 +301,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         if (kind == ConnectionKind.INTERNAL) {
             closeAccount();
             network.internalConnections.add(this);
-            outputBlocks = network.isRemote(channel) ? getBlocks() : null;
+            link = new LinkFraming(network, this, writer, channel.parent() != null, network.isRemote(channel));
         }
         try {
             handler = handlerFactory.get();
@@ -373,52 +351,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             }
         } finally {
             copy.release();
-        }
-    }
-
-    private BlockStream getBlocks() {
-        if (blocks == null) {
-            blocks = new BlockStream(network.getBlockCodec(), pacer, writer, new FrameReader(kind, this));
-        }
-        return blocks;
-    }
-
-    private void writePendingBlock() {
-        if (getPendingBlockLength() > 0 && !writer.isBlocked()) {
-            getBlocks().writeBlock();
-        }
-    }
-
-    private int getPendingBlockLength() {
-        return outputBlocks == null ? 0 : outputBlocks.getPendingLength();
-    }
-
-    /**
-     * Complete blocks are bulk data, which gains nothing by waiting. The accepting end may also answer each block at
-     * once, because the peer's pacer has limited their number.
-     */
-    private void requestPacedWrite() {
-        if (dirty
-                || writer.getQueuedBytes() > 0
-                || (pacer == network.acceptedPacer && getBlocks().tryAnswerBlock())) {
-            requestFlush();
-        } else if (!awaitingPacer) {
-            awaitingPacer = true;
-            network.loop.markBusy();
-            pacer.requestWrite(pacedWrite);
-        }
-    }
-
-    private void writeWhenDue() {
-        awaitingPacer = false;
-        requestFlush();
-    }
-
-    private void requestFlush() {
-        if (!dirty) {
-            dirty = true;
-            network.loop.markBusy();
-            network.requestFlush(this, kind);
         }
     }
 
