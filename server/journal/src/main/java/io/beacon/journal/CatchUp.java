@@ -23,15 +23,14 @@ final class CatchUp {
         /** The log is known to equal the target's log up to here. */
         private long matchSequence;
 
-        private int peerIndex;
+        private int route;
         private int failureCount;
         private long requestNanos;
 
-        Copy(PairLog log, LogPosition target, Runnable onComplete, int peerIndex) {
+        Copy(PairLog log, LogPosition target, Runnable onComplete) {
             this.log = log;
             this.target = target;
             this.onComplete = onComplete;
-            this.peerIndex = peerIndex;
         }
     }
 
@@ -39,9 +38,12 @@ final class CatchUp {
     private static final long MIN_READ_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MAX_TIMEOUT_SHIFT = 5;
 
+    /** A relayed result shares its connections with appends and acknowledgements. */
+    private static final int MAX_RELAYED_ENTRY_COUNT = 4096;
+
     private final Environment environment;
     private final JournalStorage storage;
-    private final ReplicaLinks peers;
+    private final PeerRoutes routes;
     private final int readEntryCount;
     private final MessageBuffer message = new MessageBuffer();
     private final JournalReadEncoder readEncoder = new JournalReadEncoder();
@@ -50,13 +52,11 @@ final class CatchUp {
     private final ArrayDeque<Copy> readyCopies = new ArrayDeque<>();
     private final ArrayDeque<Copy> delayedCopies = new ArrayDeque<>();
     private final Map<Long, Copy> copiesByRequestId = new LinkedHashMap<>();
-    private long nextRequestId = 1;
-    private int lastAnsweringPeerIndex;
 
-    CatchUp(Environment environment, JournalStorage storage, ReplicaLinks peers, JournalSettings settings) {
+    CatchUp(Environment environment, JournalStorage storage, PeerRoutes routes, JournalSettings settings) {
         this.environment = environment;
         this.storage = storage;
-        this.peers = peers;
+        this.routes = routes;
         readEntryCount = settings.readEntryCount();
     }
 
@@ -64,7 +64,7 @@ final class CatchUp {
     void copyLog(PairLog log, LogPosition target, Runnable onComplete) {
         Copy copy = copiesByPairId.get(log.getPairId());
         if (copy == null) {
-            copy = new Copy(log, target, onComplete, lastAnsweringPeerIndex);
+            copy = new Copy(log, target, onComplete);
             copiesByPairId.put(log.getPairId(), copy);
             readyCopies.add(copy);
         }
@@ -75,7 +75,7 @@ final class CatchUp {
     /** Returns whether the pair has a copy whose target some peer may still hold. */
     boolean isCopying(int pairId) {
         Copy copy = copiesByPairId.get(pairId);
-        return copy != null && copy.failureCount < peers.getLinkCount();
+        return copy != null && copy.failureCount < PeerRoutes.ROUTE_COUNT;
     }
 
     void cancelCopy(int pairId) {
@@ -87,9 +87,9 @@ final class CatchUp {
         }
     }
 
-    /** Returns whether some copy has failed on both peers since it last made progress. */
+    /** Returns whether some copy has failed on every route since it last made progress. */
     boolean hasUnavailableTarget() {
-        return copiesByPairId.values().stream().anyMatch(copy -> copy.failureCount >= peers.getLinkCount());
+        return copiesByPairId.values().stream().anyMatch(copy -> copy.failureCount >= PeerRoutes.ROUTE_COUNT);
     }
 
     void sendReads() {
@@ -105,10 +105,11 @@ final class CatchUp {
         delayedCopies.clear();
         long nowNanos = environment.getMonotonicNanos();
         copiesByRequestId.values().removeIf(copy -> {
-            long timeoutNanos = MIN_READ_TIMEOUT_NANOS << Math.min(copy.failureCount, MAX_TIMEOUT_SHIFT);
-            boolean expired = nowNanos - copy.requestNanos > timeoutNanos || !peers.isConnected(copy.peerIndex);
+            long timeoutNanos = MIN_READ_TIMEOUT_NANOS << Math.min(copy.failureCount / 2, MAX_TIMEOUT_SHIFT);
+            boolean expired = nowNanos - copy.requestNanos > timeoutNanos || !routes.isConnected(copy.route, copy.log);
             if (expired) {
-                switchPeer(copy);
+                routes.onTimeout(copy.route);
+                switchRoute(copy);
             }
             return expired;
         });
@@ -121,7 +122,7 @@ final class CatchUp {
         }
         if (result.failed() != BooleanType.FALSE) {
             adoptCommit(copy.log, result);
-            switchPeer(copy);
+            switchRoute(copy);
             return;
         }
         long previousSequence = result.firstSequence() - 1;
@@ -131,7 +132,7 @@ final class CatchUp {
             storage.storeEntries(copy.log, previousSequence, entries, result.committedSequence());
             copy.matchSequence = previousSequence + entries.getEntryCount();
             copy.failureCount = 0;
-            lastAnsweringPeerIndex = copy.peerIndex;
+            routes.setPreferredRoute(copy.route);
             readyCopies.add(copy);
         } else {
             // The target has changed to a log that diverges earlier.
@@ -155,30 +156,34 @@ final class CatchUp {
     private void advanceCopy(Copy copy) {
         PairLog log = copy.log;
         LogPosition target = copy.target;
+        if (copy.failureCount == 0) {
+            copy.route = routes.getPreferredRoute();
+        }
         if (log.holdsEntry(target.sequence(), target.epoch())) {
             copiesByPairId.remove(log.getPairId());
             copy.onComplete.run();
-        } else if (target.sequence() <= log.getCommittedSequence() || !peers.isConnected(copy.peerIndex)) {
+        } else if (target.sequence() <= log.getCommittedSequence() || !routes.isConnected(copy.route, copy.log)) {
             // In the first case the target conflicts with a committed entry; a newer target or promise will follow.
-            switchPeer(copy);
+            switchRoute(copy);
         } else {
             long matchSequence = copy.matchSequence < target.sequence() ? copy.matchSequence : 0;
+            long requestId = routes.createRequestId(copy.route);
             message.beginMessage(readEncoder)
-                    .requestId(nextRequestId)
+                    .requestId(requestId)
                     .pairId(log.getPairId())
-                    .maxEntryCount(readEntryCount)
+                    .maxEntryCount(routes.isRelayed(copy.route) ? MAX_RELAYED_ENTRY_COUNT : readEntryCount)
                     .firstSequence(Math.max(matchSequence, log.getCommittedSequence()) + 1)
                     .targetSequence(target.sequence())
                     .targetEpoch(target.epoch());
-            peers.sendMessage(copy.peerIndex, message);
+            routes.sendMessage(copy.route, log, message);
             copy.requestNanos = environment.getMonotonicNanos();
-            copiesByRequestId.put(nextRequestId++, copy);
+            copiesByRequestId.put(requestId, copy);
         }
     }
 
-    private void switchPeer(Copy copy) {
-        copy.peerIndex = (copy.peerIndex + 1) % peers.getLinkCount();
+    private void switchRoute(Copy copy) {
+        copy.route = (copy.route + 1) % PeerRoutes.ROUTE_COUNT;
         copy.failureCount++;
-        (copy.failureCount % peers.getLinkCount() == 0 ? delayedCopies : readyCopies).add(copy);
+        (copy.failureCount % PeerRoutes.ROUTE_COUNT == 0 ? delayedCopies : readyCopies).add(copy);
     }
 }

@@ -63,6 +63,11 @@ final class PairLog {
         return previous;
     }
 
+    @Nullable
+    Connection getWriterConnection() {
+        return writerConnection;
+    }
+
     EpochHistory getEpochHistory() {
         return epochHistory;
     }

@@ -207,7 +207,7 @@ final class Recovery {
         Peer incompletePeer = null;
 
         for (Peer peer : peers) {
-            if (peer.answer == null) {
+            if (peer.answer == null || peer.lost) {
                 return null;
             }
             incompletePeer = peer.answer.incomplete() ? peer : incompletePeer;

@@ -41,6 +41,7 @@ final class Replica {
     private final DurableReplies replies = new DurableReplies();
     private final JournalStorage storage;
     private final ReplicaLinks peers;
+    private final PeerRoutes routes;
     private final CatchUp catchUp;
     private final Recovery recovery;
     private final Acceptor acceptor;
@@ -65,7 +66,8 @@ final class Replica {
                 group.stream().filter(member -> member.index() != self.index()).toList();
         storage = new JournalStorage(environment, files, settings, loaded, replies::releaseSealedReplies);
         peers = new ReplicaLinks(environment, peerMembers, new PeerListener());
-        catchUp = new CatchUp(environment, storage, peers, settings);
+        routes = new PeerRoutes(self, peerMembers, peers, environment.getRandom());
+        catchUp = new CatchUp(environment, storage, routes, settings);
         recovery = new Recovery(self, peerMembers, storage, replies, peers, catchUp, settings.readEntryCount());
         acceptor = new Acceptor(storage, replies, catchUp, recovery::isRecovered);
         readServer =
@@ -144,6 +146,11 @@ final class Replica {
         }
     }
 
+    private void onReadResult(DirectBuffer buffer, int offset, int length) {
+        catchUp.onReadResult(
+                Messages.wrapMessage(resultDecoder, buffer, offset), received.decodeFrame(buffer, offset, length));
+    }
+
     private void onRecover(Connection connection, JournalRecoverDecoder request) {
         mergeVector(request.incarnationVector());
         recovery.answerPeer(connection, request, !storage.isSkipping() && repair.getDegradedReason() == null);
@@ -189,6 +196,7 @@ final class Replica {
                     onCommitNotice(Messages.wrapMessage(noticeDecoder, buffer, offset));
                 case JournalReadDecoder.TEMPLATE_ID ->
                     readServer.onRead(connection, Messages.wrapMessage(readDecoder, buffer, offset));
+                case JournalReadResultDecoder.TEMPLATE_ID -> onReadResult(buffer, offset, length);
                 case JournalAppendProbeDecoder.TEMPLATE_ID ->
                     acceptor.onAppendProbe(
                             connection, Messages.wrapMessage(new JournalAppendProbeDecoder(), buffer, offset));
@@ -228,11 +236,10 @@ final class Replica {
 
         @Override
         public void onFrame(int peerIndex, DirectBuffer buffer, int offset, int length) {
+            routes.onDirectFrame(peerIndex);
             int templateId = Messages.getTemplateId(buffer, offset);
             if (templateId == JournalReadResultDecoder.TEMPLATE_ID) {
-                catchUp.onReadResult(
-                        Messages.wrapMessage(resultDecoder, buffer, offset),
-                        received.decodeFrame(buffer, offset, length));
+                onReadResult(buffer, offset, length);
             } else if (templateId == JournalRecoveryStateDecoder.TEMPLATE_ID) {
                 JournalRecoveryStateDecoder answer =
                         Messages.wrapMessage(new JournalRecoveryStateDecoder(), buffer, offset);

@@ -15,7 +15,9 @@ import io.beacon.protocol.codec.JournalAppendProbeResultDecoder;
 import io.beacon.protocol.codec.JournalAppendRefusedDecoder;
 import io.beacon.protocol.codec.JournalFenceGrantedDecoder;
 import io.beacon.protocol.codec.JournalPromiseConflictDecoder;
+import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.JournalReadEncoder;
+import io.beacon.protocol.codec.JournalReadResultDecoder;
 import io.beacon.protocol.codec.JournalWriterHelloEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
@@ -55,6 +57,7 @@ final class WriterChannel implements ReplicaLinks.Listener {
     private final Environment environment;
     private final JournalClientSettings settings;
     private final ReplicaLinks links;
+    private final PeerRelay relay;
     private final RecordQueue.ChunkPool pool;
     private final MessageBuffer message = new MessageBuffer();
     private final JournalAcksDecoder acksDecoder = new JournalAcksDecoder();
@@ -86,6 +89,7 @@ final class WriterChannel implements ReplicaLinks.Listener {
         pool = new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, settings.memoryChunkShift());
         replicas.forEach(replica -> acceptedPairIds.add(new IntHashSet()));
         links = new ReplicaLinks(environment, replicas, this);
+        relay = new PeerRelay(links, settings.maxQueuedBytes());
         environment.scheduleRepeating(TIMER_NANOS, () -> copyEndpoints().forEach(Endpoint::onTimer));
         environment.addPoller(() -> {
             if (!blockedWriters.isEmpty()) {
@@ -228,6 +232,7 @@ final class WriterChannel implements ReplicaLinks.Listener {
             links.sendMessage(replicaIndex, hello);
         }
         acceptedPairIds.get(replicaIndex).clear();
+        relay.onLinkChange();
         probeLink(replicaIndex); // The kernel accepts a connection even for a paused replica.
         copyEndpoints().forEach(endpoint -> endpoint.onLinkChange(replicaIndex));
     }
@@ -247,6 +252,7 @@ final class WriterChannel implements ReplicaLinks.Listener {
             }
             case JournalFenceGrantedDecoder.TEMPLATE_ID -> {
                 var grant = Messages.wrapMessage(new JournalFenceGrantedDecoder(), buffer, offset);
+                relay.forwardVector(replicaIndex, grant.incarnationVector());
                 Endpoint endpoint = endpointsByOwnerId.get(grant.ownerId());
                 if (endpoint != null) {
                     LogPosition end = new LogPosition(grant.lastSequence(), grant.lastEpoch());
@@ -268,12 +274,15 @@ final class WriterChannel implements ReplicaLinks.Listener {
                     acceptedPairIds.get(replicaIndex).remove(result.pairId());
                 }
             }
+            case JournalReadDecoder.TEMPLATE_ID -> relay.forwardRead(buffer, offset, length);
+            case JournalReadResultDecoder.TEMPLATE_ID -> relay.forwardReadResult(buffer, offset, length);
             default -> {}
         }
     }
 
     private void onAcks(int replicaIndex, DirectBuffer buffer, int offset, int length) {
         long vector = Messages.wrapMessage(acksDecoder, buffer, offset).incarnationVector();
+        relay.forwardVector(replicaIndex, vector);
         for (int ackOffset = Messages.getPayloadOffset(buffer, offset);
                 ackOffset < offset + length;
                 ackOffset += JournalAckDecoder.BLOCK_LENGTH) {

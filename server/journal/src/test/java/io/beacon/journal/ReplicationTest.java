@@ -284,6 +284,23 @@ class ReplicationTest {
         group.waitUntilReady();
     }
 
+    @Test
+    void shouldFinishLongRecoveryAlthoughPeerThatWasDeclaredLostResponds() {
+        writer.commitEntries(5000);
+        for (int index = 0; index < 2; index++) {
+            group.killReplica(index);
+            group.getDisk(index).wipe();
+        }
+        group.startStoppedReplicas();
+        group.world.runFor(5 * SECOND);
+
+        assertThat(declareLost(1, 0, true).accepted()).isTrue();
+
+        group.waitUntilRedundant();
+        group.killReplica(2);
+        group.verifyLog(PAIR_ID);
+    }
+
     /** Each start deletes the unused segments, and no segment at all would look like a lost disk. */
     @Test
     void shouldNotMistakeInterruptedStartsForLostDisks() {

@@ -17,6 +17,7 @@ import io.beacon.protocol.codec.JournalCommitNoticeEncoder;
 import io.beacon.protocol.codec.JournalFenceEncoder;
 import io.beacon.protocol.codec.JournalFenceGrantedDecoder;
 import io.beacon.protocol.codec.JournalPromiseConflictDecoder;
+import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.JournalReadEncoder;
 import io.beacon.protocol.codec.JournalReadResultDecoder;
 import io.beacon.simulatedruntime.SimulatedProcess;
@@ -116,7 +117,10 @@ final class ScriptedWriter implements ReplicaLinks.Listener {
 
     @Override
     public void onFrame(int linkIndex, DirectBuffer buffer, int offset, int length) {
-        replies.add(describeFrame(buffer, offset, length));
+        // This writer relays no read to a peer.
+        if (Messages.getTemplateId(buffer, offset) != JournalReadDecoder.TEMPLATE_ID) {
+            replies.add(describeFrame(buffer, offset, length));
+        }
     }
 
     private String exchangeMessage(int replicaIndex, byte[] payload) {
