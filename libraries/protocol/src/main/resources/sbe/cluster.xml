@@ -68,6 +68,28 @@
     </enum>
   </types>
 
+  <!-- A shared link carries one stream per gateway shard, each of which is used like a connection. The same four messages
+       run on the pipe between a shard and its gateway's relay, where the relay's LinkStreamOpen confirms the shard's. -->
+  <sbe:message name="LinkStreamOpen" id="106">
+    <field name="streamId" id="1" type="int64"/>
+    <field name="port" id="2" type="int32"/>
+    <data name="host" id="3" type="varString"/>
+  </sbe:message>
+
+  <!-- The following frames belong to this stream. -->
+  <sbe:message name="LinkStreamSelect" id="107">
+    <field name="streamId" id="1" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="LinkStreamClose" id="108">
+    <field name="streamId" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Within a stream: its receiver has processed byteCount more bytes, which leave the sender's window. -->
+  <sbe:message name="LinkStreamAck" id="112">
+    <field name="byteCount" id="1" type="int64"/>
+  </sbe:message>
+
   <!-- Gateway or feed to partition: the first message. The partition answers with a Route for each pair that it
        owns, and sends another whenever it activates or seals a pair. A feed's gatewayId is 0. -->
   <sbe:message name="ConsumerHello" id="100">

@@ -18,6 +18,7 @@ import io.beacon.protocol.codec.UnsubscribeEncoder;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
+import io.beacon.runtime.Connector;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Link;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ public final class PartitionLinks {
     record Route(int partitionId, long epoch) {}
 
     private final Environment environment;
+    private final Connector connector;
     private final int gatewayId;
     private final Int2ObjectHashMap<PartitionLink> linksByPartitionId = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Route> routesByPairId = new Int2ObjectHashMap<>();
@@ -59,7 +61,12 @@ public final class PartitionLinks {
 
     /** Subscriptions select the outcomes that name gatewayId, or all outcomes if it is 0. */
     public PartitionLinks(Environment environment, Catalog catalog, int gatewayId) {
+        this(environment, Connector.createDirect(environment), catalog, gatewayId);
+    }
+
+    public PartitionLinks(Environment environment, Connector connector, Catalog catalog, int gatewayId) {
         this.environment = environment;
+        this.connector = connector;
         this.gatewayId = gatewayId;
         accessLists = AccessLists.copyFromCatalog(catalog);
         updateCatalog(catalog);
@@ -208,7 +215,7 @@ public final class PartitionLinks {
         PartitionLink(int partitionId, Address address) {
             this.partitionId = partitionId;
             this.address = address;
-            link = new Link(environment, address, this);
+            link = new Link(environment, connector, address, this);
         }
 
         @Override

@@ -1,24 +1,11 @@
 package io.beacon.runtime;
 
-import org.agrona.DirectBuffer;
-
 /**
  * An ordered stream of frames; on the wire each has a 4-byte little-endian length prefix. The peer receives a prefix of
  * what was sent. Sending copies the bytes and never blocks, and has no effect on a closed connection. A sender of
  * unbounded data checks {@link #getQueuedBytes}; the environment runs its pollers when queued bytes drain.
  */
-public interface Connection {
-    /** Sends the first length bytes of message as one frame. */
-    void send(DirectBuffer message, int length);
-
-    /** Sends the first length bytes of message, followed by a payload, as one frame. */
-    void send(DirectBuffer message, int length, DirectBuffer payload, int payloadOffset, int payloadLength);
-
-    /** Writes queued frames now instead of after the current round of pollers. */
-    void flush();
-
-    /** Returns the bytes sent and not yet accepted by the operating system. */
-    long getQueuedBytes();
+public interface Connection extends FrameOutput {
 
     /** Stops or resumes reading. Frames that were already read may still be delivered. */
     void setReadPaused(boolean paused);

@@ -1,5 +1,6 @@
 package io.beacon.runtime;
 
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -47,6 +48,13 @@ public interface Environment extends LatencyRecorder {
 
     /** Accepts connections. Several environments of one process may share an address; each gets a share of them. */
     void listen(Address address, ConnectionKind kind, Supplier<ConnectionHandler> handlerFactory);
+
+    /**
+     * Opens a queue of frames in each direction between this environment and another of the same process, and returns this
+     * end. peerHandlerFactory receives the other end on peer's thread. Frames pass after the sender's round, and reach the
+     * receiver like input from a socket. A pipe never closes, and its users must bound it by flow control.
+     */
+    FrameOutput openPipe(Environment peer, PipeHandler handler, Function<FrameOutput, PipeHandler> peerHandlerFactory);
 
     Worker createWorker(String name);
 

@@ -134,10 +134,15 @@ final class EventLoop {
 
     /** Callable from any thread. */
     void execute(Runnable task) {
+        executeInNextRound(task);
+        taskSubmitted = true;
+        LockSupport.unpark(sleepingThread);
+    }
+
+    /** Callable from any thread. Like input on a socket, the task does not end the sleep between two rounds. */
+    void executeInNextRound(Runnable task) {
         try {
             netty.execute(() -> runCallback(task));
-            taskSubmitted = true;
-            LockSupport.unpark(sleepingThread);
         } catch (RejectedExecutionException e) {
             LOG.debug("task discarded after stop: threadName={}", threadName);
         }

@@ -10,6 +10,7 @@ public final class Link {
     private static final long MAX_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Environment environment;
+    private final Connector connector;
     private final Address address;
     private final ConnectionHandler handler;
     private final ConnectionHandler events = new Events();
@@ -19,7 +20,12 @@ public final class Link {
 
     /** The handler receives the events of each successive connection, and none after {@link #close}. */
     public Link(Environment environment, Address address, ConnectionHandler handler) {
+        this(environment, Connector.createDirect(environment), address, handler);
+    }
+
+    public Link(Environment environment, Connector connector, Address address, ConnectionHandler handler) {
         this.environment = environment;
+        this.connector = connector;
         this.address = address;
         this.handler = handler;
         connect();
@@ -46,7 +52,7 @@ public final class Link {
 
     private void connect() {
         if (!closed) {
-            environment.connect(address, ConnectionKind.INTERNAL, events);
+            connector.connect(address, events);
         }
     }
 

@@ -7,12 +7,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     private final EventLoop loop;
     private final NettyNetwork network;
     private final PollerList pollers = new PollerList();
+    private final ArrayDeque<Runnable> pipeFlushes = new ArrayDeque<>();
     private final List<ThreadWorker> workers = new ArrayList<>();
     private final List<MetricSource> metricSources = new ArrayList<>();
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -180,6 +183,23 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
+    public FrameOutput openPipe(
+            Environment peer, PipeHandler handler, Function<FrameOutput, PipeHandler> peerHandlerFactory) {
+        loop.requireOwnThread();
+        return ThreadPipe.openPipe(this, (NettyEnvironment) peer, handler, peerHandlerFactory);
+    }
+
+    /** Runs flush after this round's pollers, before any socket is written. */
+    void requestPipeFlush(Runnable flush) {
+        pipeFlushes.add(flush);
+    }
+
+    /** Callable from any thread. */
+    void executeInNextRound(Runnable task) {
+        loop.executeInNextRound(task);
+    }
+
+    @Override
     public Worker createWorker(String name) {
         return startWorker(name);
     }
@@ -256,13 +276,20 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     private boolean runRound() {
         network.extraReads.finishIteration();
         boolean hasMoreWork = pollers.runPollers();
-        boolean hasDrained = network.flushConnections();
+        boolean hasDrained = flushOutputs();
         if (hasDrained && !hasMoreWork) {
             // Usually no poller was waiting. Another iteration would read the sockets too, and so shorten the batch.
             hasMoreWork = loop.isRunning() && pollers.runPollers();
-            hasDrained = network.flushConnections();
+            hasDrained = flushOutputs();
         }
         return hasMoreWork || hasDrained;
+    }
+
+    private boolean flushOutputs() {
+        while (!pipeFlushes.isEmpty()) {
+            pipeFlushes.remove().run();
+        }
+        return network.flushConnections();
     }
 
     private void releaseResources() {

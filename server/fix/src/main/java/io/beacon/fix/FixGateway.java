@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.Member;
 import io.beacon.cluster.PairIndex;
 import io.beacon.fixprotocol.CustomTags;
 import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.fixprotocol.QuickFixSessions;
+import io.beacon.gateway.Gateway;
 import io.beacon.gateway.GatewaySettings;
 import io.beacon.gateway.GatewayShard;
 import io.beacon.journal.JournalClient;
@@ -34,31 +34,19 @@ public final class FixGateway {
      * @param accessSource likewise returns {@link GatewayShard#findConfirmedAccessLists} of a running shard
      */
     public record Context(
-            Member self,
-            long incarnation,
+            Gateway gateway,
             Supplier<Catalog> catalogSource,
             Supplier<@Nullable AccessLists> accessSource,
             ApiKeys apiKeys,
-            GatewaySettings gatewaySettings,
             FixSettings settings,
             Set<Integer> connectedSessionIds) {
         public Context(
-                Member self,
-                long incarnation,
+                Gateway gateway,
                 Supplier<Catalog> catalogSource,
                 Supplier<@Nullable AccessLists> accessSource,
                 ApiKeys apiKeys,
-                GatewaySettings gatewaySettings,
                 FixSettings settings) {
-            this(
-                    self,
-                    incarnation,
-                    catalogSource,
-                    accessSource,
-                    apiKeys,
-                    gatewaySettings,
-                    settings,
-                    ConcurrentHashMap.newKeySet());
+            this(gateway, catalogSource, accessSource, apiKeys, settings, ConcurrentHashMap.newKeySet());
         }
     }
 
@@ -84,15 +72,15 @@ public final class FixGateway {
                 environment,
                 context.settings(),
                 new Logons(),
-                context.self().index(),
-                context.incarnation(),
+                context.gateway().getMember().index(),
+                context.gateway().getIncarnation(),
                 context.connectedSessionIds());
     }
 
     public void start() {
         // A gateway's first Logon often follows another gateway's failure, and must not wait for the dictionary.
         var unused = QuickFixSessions.getDictionary();
-        acceptor.listenAt(context.self().getFixAddress());
+        acceptor.listenAt(context.gateway().getMember().getFixAddress());
     }
 
     private Backend getOrStartBackend() {
@@ -101,11 +89,9 @@ public final class FixGateway {
             GatewayShard node = new GatewayShard(
                     environment,
                     catalog,
-                    context.self(),
+                    context.gateway(),
                     context.apiKeys(),
-                    context.gatewaySettings(),
-                    GatewaySettings.MAX_SHARD_COUNT + threadIndex,
-                    context.incarnation());
+                    GatewaySettings.MAX_SHARD_COUNT + threadIndex);
             node.startWithoutBinaryPort();
             backend = new Backend(
                     node,

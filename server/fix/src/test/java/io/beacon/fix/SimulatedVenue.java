@@ -14,6 +14,7 @@ import io.beacon.coordinator.CoordinatorNode;
 import io.beacon.coordinator.CoordinatorSettings;
 import io.beacon.feed.FeedNode;
 import io.beacon.feed.FeedSettings;
+import io.beacon.gateway.Gateway;
 import io.beacon.gateway.GatewaySettings;
 import io.beacon.gateway.GatewayShard;
 import io.beacon.journal.JournalNode;
@@ -175,21 +176,13 @@ final class SimulatedVenue implements AutoCloseable {
                 coordinator.start();
             }
             default -> {
-                long incarnation = world.getRandom().nextLong(1, Long.MAX_VALUE);
-                GatewaySettings gatewaySettings = GatewaySettings.createDefault();
-                GatewayShard shard =
-                        new GatewayShard(environment, catalog, member, apiKeys, gatewaySettings, 0, incarnation);
+                Gateway gateway = new Gateway(environment, member, GatewaySettings.createDefault());
+                GatewayShard shard = new GatewayShard(environment, catalog, gateway, apiKeys, 0);
                 shard.start();
                 new FixGateway(
                                 environment,
                                 new FixGateway.Context(
-                                        member,
-                                        incarnation,
-                                        shard::getCatalog,
-                                        shard::findConfirmedAccessLists,
-                                        apiKeys,
-                                        gatewaySettings,
-                                        settings),
+                                        gateway, shard::getCatalog, shard::findConfirmedAccessLists, apiKeys, settings),
                                 0)
                         .start();
             }

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One shard of a gateway: client sessions, and the routing of their commands to the owners of pairs. A gateway process
- * runs {@link GatewaySettings#shardCount} shards, each on its own environment; they share only the client port. Every
+ * runs {@link GatewaySettings#shardCount} shards, each on its own environment; they share the client port and a {@link Gateway}. Every
  * method is called on the environment's thread.
  */
 public final class GatewayShard {
@@ -44,33 +44,19 @@ public final class GatewayShard {
     private volatile Catalog newestCatalog;
     private Consumer<Catalog> catalogListener = catalog -> {};
 
-    /** Creates the only shard of a gateway. */
+    /** Creates the only shard of a gateway, which then serves its links on the same environment. */
     public GatewayShard(
             Environment environment, Catalog catalog, Member self, ApiKeys apiKeys, GatewaySettings settings) {
-        this(
-                environment,
-                catalog,
-                self,
-                apiKeys,
-                settings,
-                0,
-                environment.getRandom().nextLong(1, Long.MAX_VALUE));
+        this(environment, catalog, new Gateway(environment, self, settings), apiKeys, 0);
     }
 
-    /** Creates one of several shards. incarnation identifies the process, and is the same for all its shards. */
-    public GatewayShard(
-            Environment environment,
-            Catalog catalog,
-            Member self,
-            ApiKeys apiKeys,
-            GatewaySettings settings,
-            int shardIndex,
-            long incarnation) {
+    public GatewayShard(Environment environment, Catalog catalog, Gateway gateway, ApiKeys apiKeys, int shardIndex) {
+        GatewaySettings settings = gateway.getSettings();
         initialCatalog = catalog;
         newestCatalog = catalog;
-        this.self = self;
+        self = gateway.getMember();
         this.shardIndex = shardIndex;
-        this.incarnation = incarnation;
+        incarnation = gateway.getIncarnation();
         RoundClock clock = new RoundClock(environment);
         resources = new ShardResources(
                 environment,
@@ -81,7 +67,7 @@ public final class GatewayShard {
                 new SessionTable(),
                 new FeedLinks(environment, catalog, settings),
                 new TrafficReporter(clock));
-        router = new Router(resources, catalog);
+        router = new Router(resources, gateway.createPartitionConnector(environment), catalog);
         sessionManager = new SessionManager(
                 resources, router, apiKeys, catalog.getMembers(Role.GATEWAY).size() > 1);
         binaryAdapter = new BinaryAdapter(sessionManager);

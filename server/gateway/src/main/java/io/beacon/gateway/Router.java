@@ -4,6 +4,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.protocol.Records;
+import io.beacon.runtime.Connector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,9 +29,9 @@ final class Router {
     private boolean expiryTimerRunning;
     private boolean expiryDue;
 
-    Router(ShardResources resources, Catalog catalog) {
+    Router(ShardResources resources, Connector connector, Catalog catalog) {
         this.resources = resources;
-        partitionLinks = new PartitionLinks(resources.environment(), catalog, resources.gatewayId());
+        partitionLinks = new PartitionLinks(resources.environment(), connector, catalog, resources.gatewayId());
         registryChannel = new PairChannel(this, resources, partitionLinks, Records.SESSION_REGISTRY_PAIR_ID);
         updateCatalog(catalog);
     }

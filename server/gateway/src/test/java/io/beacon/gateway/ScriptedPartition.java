@@ -3,6 +3,7 @@ package io.beacon.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
+import io.beacon.cluster.link.StreamAcceptor;
 import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
@@ -54,7 +55,10 @@ final class ScriptedPartition {
         this.pairs = pairs;
         partitionId = member.index();
         process = world.startProcess(member.host(), environment -> {
-            environment.listen(member.getInternalAddress(), ConnectionKind.INTERNAL, Events::new);
+            environment.listen(
+                    member.getInternalAddress(),
+                    ConnectionKind.INTERNAL,
+                    () -> new StreamAcceptor(environment, Events::new));
             environment.addPoller(this::publishOutcomes);
         });
     }

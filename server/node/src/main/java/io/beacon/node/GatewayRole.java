@@ -5,15 +5,16 @@ import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Role;
 import io.beacon.fix.FixGateway;
 import io.beacon.fix.FixSettings;
+import io.beacon.gateway.Gateway;
 import io.beacon.gateway.GatewaySettings;
 import io.beacon.gateway.GatewayShard;
+import io.beacon.runtime.Environment;
 import io.beacon.websocket.WebSocketAdapter;
 import io.beacon.websocket.WebSocketSettings;
-import java.security.SecureRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** Runs each shard of a gateway, and each of its FIX threads, on its own event loop. */
+/** Runs a gateway's shared links, each of its shards and each of its FIX threads on separate event loops. */
 final class GatewayRole implements NodeRole {
     private final ClusterFile file;
     private final GatewaySettings settings;
@@ -30,29 +31,25 @@ final class GatewayRole implements NodeRole {
 
     @Override
     public void start(NodeContext context) {
-        CatalogDownload.runWithCatalog(context, () -> startThreads(context));
+        CatalogDownload.runWithCatalog(
+                context,
+                () -> context.startEnvironment("gateway-links", environment -> startThreads(context, environment)));
     }
 
-    private void startThreads(NodeContext context) {
-        long incarnation = new SecureRandom().nextLong(1, Long.MAX_VALUE);
-        startFixThreads(context, incarnation);
+    private void startThreads(NodeContext context, Environment linkEnvironment) {
+        Gateway gateway = new Gateway(linkEnvironment, context.getMember(), settings);
+        startFixThreads(context, gateway);
         int shardCount = GatewayShards.chooseShardCount(file, context.getMember(), Machine.detectMachine());
         for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
-            startShard(context, shardIndex, incarnation);
+            startShard(context, gateway, shardIndex);
         }
     }
 
-    private void startShard(NodeContext context, int shardIndex, long incarnation) {
+    private void startShard(NodeContext context, Gateway gateway, int shardIndex) {
         context.startEnvironment("gateway-shard-" + shardIndex, environment -> {
             environment.shortenBulkReads();
-            GatewayShard node = new GatewayShard(
-                    environment,
-                    context.getCatalog(),
-                    context.getMember(),
-                    context.createApiKeys(),
-                    settings,
-                    shardIndex,
-                    incarnation);
+            GatewayShard node =
+                    new GatewayShard(environment, context.getCatalog(), gateway, context.createApiKeys(), shardIndex);
             if (shardIndex == 0) {
                 node.setCatalogListener(context.getLiveCatalog().createWriter(environment));
             }
@@ -63,15 +60,9 @@ final class GatewayRole implements NodeRole {
         });
     }
 
-    private void startFixThreads(NodeContext context, long incarnation) {
+    private void startFixThreads(NodeContext context, Gateway gateway) {
         FixGateway.Context fixContext = new FixGateway.Context(
-                context.getMember(),
-                incarnation,
-                context::getCatalog,
-                this::findAccessLists,
-                context.createApiKeys(),
-                settings,
-                fixSettings);
+                gateway, context::getCatalog, this::findAccessLists, context.createApiKeys(), fixSettings);
         for (int index = 0; index < fixSettings.threadCount(); index++) {
             int threadIndex = index;
             context.startEnvironment(

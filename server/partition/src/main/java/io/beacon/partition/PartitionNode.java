@@ -4,6 +4,7 @@ import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.link.StreamAcceptor;
 import io.beacon.journal.JournalClientSettings;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.lifecycle.PageAccounting;
@@ -70,7 +71,7 @@ public final class PartitionNode {
         environment.listen(
                 member.getInternalAddress(),
                 ConnectionKind.INTERNAL,
-                () -> new PeerHandler(context, pairs, pages, routes));
+                () -> new StreamAcceptor(environment, () -> new PeerHandler(context, pairs, pages, routes)));
         environment.addPoller(this::runRound);
         environment.scheduleRepeating(PartitionContext.TICK_NANOS, this::onTick);
         onTick();

@@ -5,11 +5,14 @@ import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Disk;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.FrameOutput;
+import io.beacon.runtime.PipeHandler;
 import io.beacon.runtime.PollerList;
 import io.beacon.runtime.Stage;
 import io.beacon.runtime.Worker;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -25,6 +28,7 @@ final class SimulatedEnvironment implements Environment {
     private final Disk disk;
     private final PollerList pollers = new PollerList();
     private final ArrayDeque<SimulatedConnection> dirtyConnections = new ArrayDeque<>();
+    private final ArrayDeque<SimulatedPipe> dirtyPipes = new ArrayDeque<>();
     private final ArrayDeque<Runnable> deferredCallbacks = new ArrayDeque<>();
     private boolean roundScheduled;
     private long busyNanos;
@@ -86,6 +90,12 @@ final class SimulatedEnvironment implements Environment {
     }
 
     @Override
+    public FrameOutput openPipe(
+            Environment peer, PipeHandler handler, Function<FrameOutput, PipeHandler> peerHandlerFactory) {
+        return SimulatedPipe.openPipe(this, (SimulatedEnvironment) peer, handler, peerHandlerFactory);
+    }
+
+    @Override
     public Worker createWorker(String name) {
         return new SimulatedWorker(this);
     }
@@ -141,6 +151,11 @@ final class SimulatedEnvironment implements Environment {
         requestRound();
     }
 
+    void requestPipeFlush(SimulatedPipe pipe) {
+        dirtyPipes.add(pipe);
+        requestRound();
+    }
+
     private void runCallback(Runnable callback) {
         SimulatedProcess caller = world.runningProcess;
         world.runningProcess = process;
@@ -168,6 +183,9 @@ final class SimulatedEnvironment implements Environment {
 
     private void runRound() {
         boolean hasMoreWork = pollers.runPollers();
+        while (!dirtyPipes.isEmpty()) {
+            dirtyPipes.poll().flush();
+        }
         while (!dirtyConnections.isEmpty()) {
             hasMoreWork |= dirtyConnections.poll().flushAfterRound();
         }

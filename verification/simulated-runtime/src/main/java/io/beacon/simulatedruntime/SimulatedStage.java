@@ -38,13 +38,13 @@ final class SimulatedStage implements Stage {
     }
 
     private void scheduleStep() {
-        long delayNanos = drawDelayNanos() + environment.process.getRoundDelayNanos();
+        long delayNanos = drawDelayNanos(environment.world) + environment.process.getRoundDelayNanos();
         environment.world.schedule(delayNanos, () -> environment.runOrDefer(this::runStep));
     }
 
     private void runStep() {
         if (!step.poll()) {
-            environment.dispatchLater(drawDelayNanos(), () -> running = false);
+            environment.dispatchLater(drawDelayNanos(environment.world), () -> running = false);
             return;
         }
         scheduleStep();
@@ -55,8 +55,8 @@ final class SimulatedStage implements Stage {
         }
     }
 
-    private long drawDelayNanos() {
-        boolean preempted = environment.world.random.nextInt(PREEMPTION_STEP_COUNT) == 0;
-        return environment.world.random.nextLong(MIN_STEP_NANOS, preempted ? MAX_PREEMPTION_NANOS : MAX_STEP_NANOS);
+    static long drawDelayNanos(SimulatedWorld world) {
+        boolean preempted = world.random.nextInt(PREEMPTION_STEP_COUNT) == 0;
+        return world.random.nextLong(MIN_STEP_NANOS, preempted ? MAX_PREEMPTION_NANOS : MAX_STEP_NANOS);
     }
 }

@@ -11,6 +11,7 @@ import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Disk;
 import io.beacon.runtime.DiskFile;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.FrameOutput;
 import io.beacon.runtime.FreePorts;
 import io.beacon.runtime.Stage;
 import io.beacon.runtime.TransportTimeouts;
@@ -18,6 +19,7 @@ import io.beacon.runtime.Worker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -98,6 +100,32 @@ abstract class EnvironmentContract {
         });
         waitUntil(() -> received.size() == valueCount);
         assertThat(received).isEqualTo(IntStream.range(0, valueCount).boxed().toList());
+    }
+
+    @Test
+    void shouldEchoFramesInOrderThroughAPipeWhileBothThreadsRun() {
+        Environment peer = startEnvironment("client");
+        SplittableRandom random = new SplittableRandom(1);
+        List<String> expected = new ArrayList<>(List.of("", "x".repeat(1 << 20)));
+        for (int index = 0; index < 20_000; index++) {
+            expected.add((index + ",").repeat(random.nextInt(1 << random.nextInt(8))));
+        }
+        Iterator<String> unsent = expected.iterator();
+        runTask(client, () -> {
+            FrameOutput pipe = client.openPipe(
+                    peer,
+                    (buffer, offset, length) ->
+                            clientHandler.frames.add(buffer.getStringWithoutLengthUtf8(offset, length)),
+                    output -> (buffer, offset, length) -> output.send(buffer, 0, buffer, offset, length));
+            client.addPoller(() -> {
+                if (unsent.hasNext()) {
+                    sendText(pipe, unsent.next());
+                }
+                return unsent.hasNext();
+            });
+        });
+        waitUntil(() -> clientHandler.frames.size() == expected.size());
+        assertThat(clientHandler.frames.equals(expected)).isTrue();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
+import io.beacon.runtime.FrameOutput;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -16,9 +17,9 @@ class RecordingHandler implements ConnectionHandler {
     final List<String> events = Collections.synchronizedList(new ArrayList<>());
     volatile Connection connection;
 
-    static void sendText(Connection connection, String text) {
+    static void sendText(FrameOutput output, String text) {
         UnsafeBuffer message = new UnsafeBuffer(text.getBytes(UTF_8));
-        connection.send(message, message.capacity());
+        output.send(message, message.capacity());
     }
 
     boolean isClosed() {

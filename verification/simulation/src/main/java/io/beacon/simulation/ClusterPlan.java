@@ -140,7 +140,7 @@ record ClusterPlan(
 
     private static GatewaySettings drawGatewaySettings(Choices choices) {
         return new GatewaySettings(
-                choices.pickInt(1, 1, 2),
+                choices.pickInt(1, 2, 3),
                 choices.pickInt(5, 50, 1000),
                 choices.pickInt(16, 256, 65_536),
                 choices.pickInt(100, 1_000_000, 1_000_000, 1_000_000),

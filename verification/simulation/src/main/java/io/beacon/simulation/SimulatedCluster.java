@@ -10,6 +10,7 @@ import io.beacon.coordinator.CoordinatorNode;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.feed.FeedNode;
+import io.beacon.gateway.Gateway;
 import io.beacon.gateway.GatewayShard;
 import io.beacon.journal.JournalNode;
 import io.beacon.partition.MigrationObserver;
@@ -46,6 +47,7 @@ final class SimulatedCluster {
     private final Map<Member, SimulatedProcess> processes = new LinkedHashMap<>();
     private final Map<Member, JournalNode> journals = new LinkedHashMap<>();
     private final Map<Member, PartitionNode> partitions = new LinkedHashMap<>();
+    private final Map<Member, Gateway> gateways = new LinkedHashMap<>();
     private final Map<Member, List<GatewayShard>> gatewayShards = new LinkedHashMap<>();
     private final Map<Member, CoordinatorNode> coordinators = new LinkedHashMap<>();
     private final List<MigrationObserver> migrationObservers = new ArrayList<>();
@@ -207,19 +209,18 @@ final class SimulatedCluster {
                 node.start();
             }
             case FEED -> new FeedNode(environment, catalog, member, apiKeys, plan.feed()).start();
-            case GATEWAY -> {} // Each shard has its own environment.
+            case GATEWAY -> gateways.put(member, new Gateway(environment, member, plan.gateway()));
             case ZOOKEEPER -> throw new IllegalArgumentException("cannot simulate member=" + member.getName());
         }
     }
 
     private void startGatewayShards(SimulatedProcess process, Member member) {
-        long incarnation = world.getRandom().nextLong(1, Long.MAX_VALUE);
+        Gateway gateway = Objects.requireNonNull(gateways.get(member));
         List<GatewayShard> shards = new ArrayList<>();
         gatewayShards.put(member, shards);
         for (int count = 0; count < plan.gateway().shardCount(); count++) {
             process.startEnvironment(environment -> {
-                GatewayShard shard = new GatewayShard(
-                        environment, catalog, member, apiKeys, plan.gateway(), shards.size(), incarnation);
+                GatewayShard shard = new GatewayShard(environment, catalog, gateway, apiKeys, shards.size());
                 shards.add(shard);
                 shard.start();
             });

@@ -5,11 +5,13 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.cluster.Role;
+import io.beacon.cluster.link.LinkRelay;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
 import io.beacon.partition.PartitionNode;
 import io.beacon.partition.PartitionSettings;
 import io.beacon.runtime.ConnectionKind;
+import io.beacon.runtime.Connector;
 import io.beacon.runtime.FileDisk;
 import io.beacon.runtime.FreePorts;
 import io.beacon.runtime.NettyEnvironment;
@@ -153,14 +155,17 @@ public final class PartitionWarmUp {
         environments.add(environment);
     }
 
-    private static void startDriver(NettyEnvironment driver, Catalog catalog, WarmUpCoordinator coordinator) {
+    private void startDriver(NettyEnvironment driver, Catalog catalog, WarmUpCoordinator coordinator) {
         driver.listen(
                 catalog.getMembers(Role.COORDINATOR).get(0).getInternalAddress(),
                 ConnectionKind.INTERNAL,
                 () -> coordinator);
+        LinkRelay relay = new LinkRelay(driver);
         // gatewayId 0 subscribes as a feed does.
         for (int gatewayId = 0; gatewayId <= GATEWAY_COUNT; gatewayId++) {
-            PartitionLinks links = new PartitionLinks(driver, catalog, gatewayId);
+            Connector connector =
+                    remotePeers && gatewayId > 0 ? relay.createConnector(driver) : Connector.createDirect(driver);
+            PartitionLinks links = new PartitionLinks(driver, connector, catalog, gatewayId);
             for (PairDefinition pair : catalog.pairs()) {
                 WarmUpTraffic.startTraffic(driver.getRandom(), links, gatewayId, pair.pairId());
             }
