@@ -25,11 +25,15 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("try") // IoHandle declares the exception of close.
 final class DirectSocket implements EpollIoHandle {
     private static final int READABLE = EpollIoOps.EPOLLIN.value();
+    private static final int CLOSED = EpollIoOps.EPOLLRDHUP.value() | EpollIoOps.EPOLLERR.value();
 
     private final EpollSocketChannel channel;
     private final Socket socket;
     private final IoHandle channelHandle;
     private final NettyConnection connection;
+
+    /** The latest event, while the {@link SetupQueue} has a task for it. Epoll is level-triggered, and repeats the event until then. */
+    private @Nullable IoEvent deferredEvent;
     /** Null while Netty has to read. */
     private @Nullable ReadAllocator allocator;
 
@@ -71,8 +75,13 @@ final class DirectSocket implements EpollIoHandle {
 
     @Override
     public void handle(IoRegistration registration, IoEvent event) {
-        if (((EpollIoEvent) event).ops().value() != READABLE || !tryReadInput()) {
-            channelHandle.handle(registration, event);
+        if (deferredEvent != null) {
+            deferredEvent = event;
+        } else if (connection.isSetupEvent((getOperations(event) & CLOSED) != 0)) {
+            deferredEvent = event;
+            connection.getSetupQueue().addTask(() -> handleDeferredEvent(registration));
+        } else {
+            handleEvent(registration, event);
         }
     }
 
@@ -94,6 +103,24 @@ final class DirectSocket implements EpollIoHandle {
     @Override
     public void close() throws Exception {
         channelHandle.close();
+    }
+
+    private static int getOperations(IoEvent event) {
+        return ((EpollIoEvent) event).ops().value();
+    }
+
+    private void handleDeferredEvent(IoRegistration registration) {
+        IoEvent event = requireNonNull(deferredEvent);
+        deferredEvent = null;
+        if (socket.isOpen() && registration.isValid()) {
+            handleEvent(registration, event);
+        }
+    }
+
+    private void handleEvent(IoRegistration registration, IoEvent event) {
+        if (getOperations(event) != READABLE || !tryReadInput()) {
+            channelHandle.handle(registration, event);
+        }
     }
 
     /** Returns false if Netty has to read, which it also does to detect the end of the stream or an error. */

@@ -38,6 +38,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     /** Null for an outgoing connection, and for a link between nodes once it is authenticated. */
     private ConnectionBudget.@Nullable Account account;
 
+    /** Whether the connection was accepted and is not admitted yet, or its set-up is incomplete. */
+    private boolean anonymous = true;
+
     private boolean open;
     private boolean dirty;
     private boolean queuedBytesObserved;
@@ -93,7 +96,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     @Override
     public boolean tryAdmit(long outputBudgetBytes) {
-        return account == null || account.tryAdmit(outputBudgetBytes);
+        anonymous = account != null && !account.tryAdmit(outputBudgetBytes);
+        return !anonymous;
     }
 
     @Override
@@ -119,8 +123,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void close() {
         flush();
-        open = false;
-        channel.close();
+        if (kind == ConnectionKind.INTERNAL || account != null) {
+            open = false;
+            channel.close();
+        } else if (open) {
+            open = false;
+            getSetupQueue().addTask(channel::close);
+        }
     }
 
     @Override
@@ -256,6 +265,15 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
     }
 
+    SetupQueue getSetupQueue() {
+        return network.setupQueue;
+    }
+
+    /** Returns whether a socket event opens, authenticates or closes a client connection. */
+    boolean isSetupEvent(boolean closedByPeer) {
+        return (anonymous || closedByPeer) && kind != ConnectionKind.INTERNAL;
+    }
+
     boolean isFlushRequested() {
         return dirty;
     }
@@ -296,6 +314,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
         setup.cancelTimeout();
         setup = null;
+        anonymous = account != null;
         ServerTls.removeHandshakeLimit(channel.pipeline());
         updateDirectAccess();
         if (kind == ConnectionKind.INTERNAL) {

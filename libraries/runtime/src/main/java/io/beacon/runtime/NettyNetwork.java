@@ -10,7 +10,9 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -24,7 +26,10 @@ import org.slf4j.LoggerFactory;
 final class NettyNetwork {
     private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
 
+    private record AcceptedChannel(Channel channel, Address listenAddress, SharedListener.Share share) {}
+
     final EventLoop loop;
+    final SetupQueue setupQueue;
     /** By ascending buffer size. An idle connection holds no buffer. */
     final List<BufferPool> outputPools =
             List.of(new BufferPool(1 << 10, 64), new BufferPool(8 << 10, 16), new BufferPool(64 << 10, 16));
@@ -45,6 +50,9 @@ final class NettyNetwork {
     /** Flushed last: each of a gateway's many writes to clients would delay all the commands of its round. */
     private final ArrayDeque<NettyConnection> dirtyClientConnections = new ArrayDeque<>();
 
+    /** The acceptor thread adds to it. */
+    private final Queue<AcceptedChannel> acceptedChannels = new ConcurrentLinkedQueue<>();
+
     private final ReadAllocator clientReadAllocator;
     private final Supplier<Worker> resolverFactory;
     private volatile NetworkSecurity security = NetworkSecurity.NONE;
@@ -57,6 +65,7 @@ final class NettyNetwork {
 
     NettyNetwork(EventLoop loop, Supplier<Worker> resolverFactory) {
         this.loop = loop;
+        setupQueue = new SetupQueue(loop);
         this.resolverFactory = resolverFactory;
         internalReadAllocator = new ReadAllocator(loop, extraReads, 256 << 10, 16);
         clientReadAllocator = new ReadAllocator(loop, extraReads, 32 << 10, 1);
@@ -92,9 +101,17 @@ final class NettyNetwork {
         return budget;
     }
 
-    void releaseBudget() {
+    /** Returns false if this thread has never listened. */
+    boolean releaseBudget() {
         if (budget != null) {
             budget.closeAccounts();
+        }
+        return budget != null;
+    }
+
+    void closeAcceptedChannels() {
+        while (!acceptedChannels.isEmpty()) {
+            removeAcceptedChannel().channel().unsafe().closeForcibly();
         }
     }
 
@@ -123,7 +140,9 @@ final class NettyNetwork {
         loop.requireOwnThread();
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
         if (literal != null) {
-            loop.execute(() -> connectResolved(address, new InetSocketAddress(literal, address.port()), kind, handler));
+            scheduleSetup(
+                    kind,
+                    () -> connectResolved(address, new InetSocketAddress(literal, address.port()), kind, handler));
             return;
         }
         if (resolver == null) {
@@ -132,37 +151,20 @@ final class NettyNetwork {
         AtomicReference<InetSocketAddress> resolved = new AtomicReference<>();
         resolver.submit(
                 () -> resolved.set(new InetSocketAddress(address.host(), address.port())),
-                failure -> connectResolved(address, resolved.get(), kind, handler));
+                failure -> scheduleSetup(kind, () -> connectResolved(address, resolved.get(), kind, handler)));
     }
 
-    /** Takes over accepted channels in one task, because a round runs tasks only briefly. Callable from any thread. */
-    void adoptChannels(
-            List<Channel> channels,
-            Address listenAddress,
-            ConnectionKind kind,
-            Supplier<ConnectionHandler> handlerFactory) {
-        loop.execute(() -> channels.forEach(channel -> {
-            ConnectionLimit.PROCESS_LIMIT.removePendingConnection();
-            try {
-                ServerTls tls = security.allowsTls(kind) ? security.serverTls() : null;
-                if (tls != null) {
-                    tls.addHandlers(channel.pipeline());
-                }
-                ConnectionSetup setup =
-                        new ConnectionSetup(this, channel, listenAddress, null, tls != null, getLinkKey(kind));
-                registerChannel(channel, kind, setup, handlerFactory);
-            } catch (ChannelException e) {
-                LOG.debug("accepted connection is unusable: cause={}", e.toString());
-                channel.unsafe().closeForcibly();
-            }
-        }));
+    /** Takes over an accepted channel. Callable from any thread. */
+    void adoptChannel(Channel channel, Address listenAddress, SharedListener.Share share) {
+        acceptedChannels.add(new AcceptedChannel(channel, listenAddress, share));
+        loop.execute(() -> setupQueue.addTask(this::registerAcceptedChannel));
     }
 
     void requestFlush(NettyConnection connection, ConnectionKind kind) {
         (kind == ConnectionKind.INTERNAL ? dirtyConnections : dirtyClientConnections).add(connection);
     }
 
-    /** Returns true if a poller may be waiting for queued bytes that have now drained. */
+    /** Also runs part of the set-up queue. Returns true if that, or drained output, may have given a poller work. */
     boolean flushConnections() {
         outgoingPacer.runDueWrites();
         acceptedPacer.runDueWrites();
@@ -173,7 +175,39 @@ final class NettyNetwork {
         if (budget != null) {
             budget.enforceByteLimits();
         }
-        return hasDrained;
+        return setupQueue.runTasks() || hasDrained;
+    }
+
+    /** A link to another node does not wait for the clients. */
+    private void scheduleSetup(ConnectionKind kind, Runnable task) {
+        if (kind == ConnectionKind.INTERNAL) {
+            loop.execute(task);
+        } else {
+            setupQueue.addTask(task);
+        }
+    }
+
+    private AcceptedChannel removeAcceptedChannel() {
+        ConnectionLimit.PROCESS_LIMIT.removePendingConnection();
+        return acceptedChannels.remove();
+    }
+
+    private void registerAcceptedChannel() {
+        AcceptedChannel accepted = removeAcceptedChannel();
+        Channel channel = accepted.channel();
+        SharedListener.Share share = accepted.share();
+        try {
+            ServerTls tls = security.allowsTls(share.kind()) ? security.serverTls() : null;
+            if (tls != null) {
+                tls.addHandlers(channel.pipeline());
+            }
+            ConnectionSetup setup = new ConnectionSetup(
+                    this, channel, accepted.listenAddress(), null, tls != null, getLinkKey(share.kind()));
+            registerChannel(channel, share.kind(), setup, share.handlerFactory());
+        } catch (ChannelException e) {
+            LOG.debug("accepted connection is unusable: cause={}", e.toString());
+            channel.unsafe().closeForcibly();
+        }
     }
 
     private @Nullable NettyConnection pollDirtyConnection() {

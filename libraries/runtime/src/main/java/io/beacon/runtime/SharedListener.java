@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -22,8 +24,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A listening socket whose connections go in turn to the environments of this process that listen on its address.
- * SO_REUSEPORT would distribute them unevenly, and would let a second process take some unnoticed. The first
- * environment accepts, and the socket closes with it.
+ * SO_REUSEPORT would distribute them unevenly, and would let a second process take some unnoticed. The socket closes with
+ * the last of those environments.
+ *
+ * <p>One thread per process accepts, and owns the state of this class. An accept that enlarges the file descriptor table
+ * blocks for milliseconds, which an event loop cannot afford.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of closing a channel.
 final class SharedListener extends ChannelInboundHandlerAdapter {
@@ -31,43 +36,47 @@ final class SharedListener extends ChannelInboundHandlerAdapter {
 
     private static final Logger LOG = LoggerFactory.getLogger(SharedListener.class);
     private static final long ACCEPT_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
-    /**
-     * When a gateway fails, thousands of its clients reach another at once, while that one's rounds take tens of
-     * milliseconds. With few accepts per round they time out in the backlog, and their retries lengthen it.
-     */
-    private static final int MAX_ROUND_ACCEPT_COUNT = 1024;
-
-    /** Also the lock for every listener's shares. */
+    private static final int MAX_ROUND_ACCEPT_COUNT = 16;
     private static final Map<Address, SharedListener> LISTENERS = new HashMap<>();
+    private static final EventLoop ACCEPTOR = new EventLoop("acceptor");
+
+    static {
+        ACCEPTOR.start(() -> false, () -> {});
+    }
 
     private final Address address;
-    private final NettyNetwork owner;
+    private final Channel serverChannel;
     private final List<Share> shares = new ArrayList<>();
-    private final Map<Share, List<Channel>> acceptedChannels = new HashMap<>();
     private int nextShareIndex;
 
-    private SharedListener(Address address, NettyNetwork owner) {
+    private SharedListener(Address address, Channel serverChannel) {
         this.address = address;
-        this.owner = owner;
+        this.serverChannel = serverChannel;
     }
 
-    /** Throws UncheckedIOException if the address cannot be bound. Called on the share's thread. */
+    /** Throws UncheckedIOException if the address cannot be bound. */
     static void addShare(Address address, Share share) {
         share.network().getBudget(); // Its first use loads classes, which would delay the first connection.
-        synchronized (LISTENERS) {
-            LISTENERS
-                    .computeIfAbsent(address, key -> bindListener(key, share.network()))
-                    .shares
-                    .add(share);
+        Optional<Throwable> failure =
+                ACCEPTOR.call(() -> tryAddShare(address, share)).join();
+        if (failure.isPresent()) {
+            String message = "cannot listen: address=" + address + ", cause=" + failure.get();
+            throw new UncheckedIOException(message, new IOException(failure.get()));
         }
     }
 
+    /** network receives no connection after this returns. */
     static void removeShares(NettyNetwork network) {
-        network.releaseBudget();
-        synchronized (LISTENERS) {
-            LISTENERS.values().removeIf(listener -> listener.owner == network);
-            LISTENERS.values().forEach(listener -> listener.shares.removeIf(share -> share.network() == network));
+        if (!network.releaseBudget()) {
+            return;
         }
+        ACCEPTOR.call(() -> LISTENERS.values().removeIf(listener -> listener.removeNetwork(network)))
+                .join();
+        // NIO releases a port in the next selection, which precedes any timer that is scheduled now.
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        ACCEPTOR.execute(() -> ACCEPTOR.schedule(0, () -> released.complete(null)));
+        released.join();
+        network.closeAcceptedChannels();
     }
 
     @Override
@@ -76,19 +85,9 @@ final class SharedListener extends ChannelInboundHandlerAdapter {
             ((Channel) accepted).unsafe().closeForcibly();
             return;
         }
-        Share share;
-        synchronized (LISTENERS) {
-            nextShareIndex %= shares.size();
-            share = shares.get(nextShareIndex++);
-        }
-        acceptedChannels.computeIfAbsent(share, key -> new ArrayList<>()).add((Channel) accepted);
-    }
-
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-        acceptedChannels.forEach((share, channels) ->
-                share.network().adoptChannels(channels, address, share.kind(), share.handlerFactory()));
-        acceptedChannels.clear();
+        nextShareIndex %= shares.size();
+        Share share = shares.get(nextShareIndex++);
+        share.network().adoptChannel((Channel) accepted, address, share);
     }
 
     /** Accepting fails when the process has no file descriptor left; retrying at once would spin. */
@@ -96,26 +95,47 @@ final class SharedListener extends ChannelInboundHandlerAdapter {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         LOG.warn("cannot accept a connection: address={}, cause={}", address, cause.toString());
         context.channel().config().setAutoRead(false);
-        owner.loop.schedule(ACCEPT_RETRY_NANOS, () -> context.channel().config().setAutoRead(true));
+        ACCEPTOR.schedule(ACCEPT_RETRY_NANOS, () -> context.channel().config().setAutoRead(true));
     }
 
-    private static SharedListener bindListener(Address address, NettyNetwork owner) {
-        SharedListener listener = new SharedListener(address, owner);
-        Channel channel = Transport.createServerChannel();
-        channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
-        channel.config().setRecvByteBufAllocator(new AcceptAllocator());
-        channel.pipeline().addLast(listener);
+    /** Returns why the address cannot be bound. */
+    private static Optional<Throwable> tryAddShare(Address address, Share share) {
+        SharedListener listener = LISTENERS.get(address);
+        if (listener == null) {
+            try {
+                listener = new SharedListener(address, Transport.createServerChannel());
+                ChannelFuture result = listener.bindSocket();
+                if (!result.isSuccess()) {
+                    listener.serverChannel.close();
+                    return Optional.of(result.cause());
+                }
+            } catch (RuntimeException e) {
+                return Optional.of(e);
+            }
+            LISTENERS.put(address, listener);
+        }
+        listener.shares.add(share);
+        return Optional.empty();
+    }
+
+    private ChannelFuture bindSocket() {
+        serverChannel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+        serverChannel.config().setRecvByteBufAllocator(new AcceptAllocator());
+        serverChannel.pipeline().addLast(this);
         // On the event loop's own thread both operations complete before they return.
-        ChannelFuture result = owner.loop.register(channel, null);
-        if (result.isSuccess()) {
-            result = channel.bind(new InetSocketAddress(address.host(), address.port()));
+        ChannelFuture registration = ACCEPTOR.register(serverChannel, null);
+        return registration.isSuccess()
+                ? serverChannel.bind(new InetSocketAddress(address.host(), address.port()))
+                : registration;
+    }
+
+    /** Returns true if that closed the socket. */
+    private boolean removeNetwork(NettyNetwork network) {
+        shares.removeIf(share -> share.network() == network);
+        if (shares.isEmpty()) {
+            serverChannel.close();
         }
-        if (!result.isSuccess()) {
-            channel.close();
-            String message = "cannot listen: address=" + address + ", cause=" + result.cause();
-            throw new UncheckedIOException(message, new IOException(result.cause()));
-        }
-        return listener;
+        return shares.isEmpty();
     }
 
     /** Accepts until the backlog is empty. With epoll, Netty's own allocator stops after one connection. */

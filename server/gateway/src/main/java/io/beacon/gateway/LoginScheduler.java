@@ -4,8 +4,13 @@ import java.util.ArrayDeque;
 
 /** Bounds the work and memory of a login storm: the fences in flight, and the logins that replay in one round. */
 final class LoginScheduler {
-    private static final int MAX_ROUND_FENCE_COUNT = 4096;
-    private static final int MAX_ROUND_REPLAY_COUNT = 32;
+    private static final int MAX_ROUND_FENCE_COUNT = 512;
+
+    /** The replays of one round share this many messages. */
+    private static final int MAX_ROUND_MESSAGE_COUNT = 1024;
+
+    /** A replay step needs a socket write, which costs about as much as this many messages. */
+    private static final int MIN_STEP_MESSAGE_COUNT = 32;
 
     private final int maxPendingFenceCount;
     private final ArrayDeque<SessionLogin> loginsToFence = new ArrayDeque<>();
@@ -53,16 +58,18 @@ final class LoginScheduler {
     }
 
     private boolean continueReplays() {
+        int stepMessageCount =
+                Math.max(MIN_STEP_MESSAGE_COUNT, MAX_ROUND_MESSAGE_COUNT / Math.max(1, loginsToReplay.size()));
         int replayCount = 0;
         for (int remainingCount = loginsToReplay.size();
-                remainingCount > 0 && replayCount < MAX_ROUND_REPLAY_COUNT;
+                remainingCount > 0 && replayCount * stepMessageCount < MAX_ROUND_MESSAGE_COUNT;
                 remainingCount--) {
             SessionLogin login = loginsToReplay.removeFirst();
             login.replayScheduled = false;
             if (login.canSendMessages()) {
                 replayCount++;
             }
-            if (login.continueReplay()) {
+            if (login.continueReplay(stepMessageCount)) {
                 scheduleReplay(login);
             }
         }

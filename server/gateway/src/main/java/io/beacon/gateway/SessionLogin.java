@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class SessionLogin {
     private static final long NO_CURSOR = -1;
-    private static final int MAX_ROUND_MESSAGE_COUNT = 1024;
     /** An upper estimate of one message in any client protocol. */
     private static final int MESSAGE_BYTES = 512;
 
@@ -138,7 +137,7 @@ final class SessionLogin {
     }
 
     /** Sends the next messages of the replay. Returns true if more may be ready without further input. */
-    boolean continueReplay() {
+    boolean continueReplay(int maxMessageCount) {
         if (replay == null) {
             return false;
         }
@@ -146,7 +145,7 @@ final class SessionLogin {
             return true;
         }
         session.recordLoginProgress();
-        int messageCount = (int) Math.max(1, Math.min(MAX_ROUND_MESSAGE_COUNT, getReplayOutputBytes() / MESSAGE_BYTES));
+        int messageCount = (int) Math.max(1, Math.min(maxMessageCount, getReplayOutputBytes() / MESSAGE_BYTES));
         ResumeReplay.Result result = replay.sendMessages(messageCount);
         if (result == ResumeReplay.Result.COMPLETE) {
             acceptLogin();

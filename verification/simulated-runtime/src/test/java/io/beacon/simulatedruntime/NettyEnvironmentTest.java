@@ -84,38 +84,6 @@ class NettyEnvironmentTest extends EnvironmentContract {
     }
 
     @Test
-    void shouldOpenABacklogOfConnectionsInOneRound() throws IOException {
-        int connectionCount = 100;
-        NettyEnvironment environment = (NettyEnvironment) startEnvironment("busy");
-        Address address = new Address(FreePorts.LOOPBACK_HOST, FreePorts.findRange(1));
-        AtomicInteger roundCount = new AtomicInteger();
-        List<Integer> openingRounds = new CopyOnWriteArrayList<>();
-        List<Socket> sockets = new ArrayList<>();
-        runTask(environment, () -> {
-            environment.addPoller(() -> roundCount.incrementAndGet() < 0);
-            environment.listen(address, ConnectionKind.CLIENT, () -> {
-                openingRounds.add(roundCount.get());
-                LockSupport.parkNanos(100_000);
-                return (connection, buffer, offset, length) -> {};
-            });
-            try {
-                while (sockets.size() < connectionCount) {
-                    sockets.add(new Socket(address.host(), address.port()));
-                }
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
-
-        waitUntil(() -> openingRounds.size() == connectionCount);
-
-        assertThat(openingRounds).containsOnly(openingRounds.get(0));
-        for (Socket socket : sockets) {
-            socket.close();
-        }
-    }
-
-    @Test
     void shouldReadAServersBacklogInOneRound() throws IOException {
         int frameCount = 40;
         ByteBuffer frames = ByteBuffer.allocate(frameCount * 1024).order(ByteOrder.LITTLE_ENDIAN);
