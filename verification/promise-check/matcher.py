@@ -11,8 +11,9 @@ from scans import ScanScheduler
  INVALID_SELF_TRADE_PREVENTION, INVALID_CLIENT_ORDER_ID, INVALID_PRICE, INVALID_QUANTITY, NOTIONAL_OVERFLOW,
  DUPLICATE_CLIENT_ORDER_ID, UNKNOWN_ORDER, QUANTITY_NOT_ABOVE_FILLED, ACCOUNT_ORDER_LIMIT, BOOK_FULL,
  POST_ONLY_WOULD_TRADE, ACCOUNT_MISMATCH, REQUESTED, UNFILLED, SELF_TRADE, MASS_CANCEL, DISCONNECTED,
- OPERATOR, KEY_REVOKED) = range(1, 26)
-OPEN, CANCEL_ONLY, HALTED = range(3)
+ OPERATOR, KEY_REVOKED, PAIR_DELISTED, PRICE_BAND, PRICE_INCREMENT, QUANTITY_INCREMENT, REPORTS_PENDING) = range(1, 31)
+OPEN, CANCEL_ONLY, HALTED, DELISTED = range(4)
+MAX_CHECKED_ORDER_COUNT = 4096
 RESTING_TYPES = (p.GOOD_TILL_CANCELLED, p.POST_ONLY)
 FIELD_INDEXES = {name: index for index, name in enumerate(Outcome._fields)}
 
@@ -67,6 +68,7 @@ class Matcher:
     def __init__(self):
         self.sequence = self.entry_sequence = 0
         self.configuration, self.status, self.rules_version = None, OPEN, 1
+        self.price_increment, self.quantity_increment, self.band_basis_points, self.last_trade_price = 1, 1, 0, 0
         self.sessions = {}
         self.account_orders = defaultdict(dict)  # accountId: {orderId: Order}, in the order of entering the book
         self.client_orders = {}  # (accountId, clientOrderId): Order
@@ -108,15 +110,19 @@ class Matcher:
                           **order.get_fields(**overrides))
 
     def apply_control_entry(self, entry):
-        is_known = p.NEW_ORDER <= entry.entry_type <= (p.CONTINUE_SCANS if self.rules_version >= 2 else p.CANCEL_ACCOUNT)
+        is_known = p.NEW_ORDER <= entry.entry_type <= (p.TRADING_RULES if self.rules_version >= 2 else p.CANCEL_ACCOUNT)
         self.emit_outcome(entry, False, outcome_type=p.CONTROL, reason=0 if is_known else INVALID_ENTRY_TYPE)
         if entry.entry_type == p.PAIR_CONFIGURATION:
             self.rules_version = entry.side
             self.configuration = dict(
                 max_price=entry.request_sequence, min_quantity=entry.client_order_id, max_quantity=entry.price,
                 max_account_order_count=entry.quantity & 0xFFFFFFFF, max_resting_order_count=entry.quantity >> 32)
-        elif entry.entry_type == p.TRADING_STATUS and entry.side <= HALTED:
-            self.status = entry.side
+        elif entry.entry_type == p.TRADING_STATUS and self.status != DELISTED:
+            if entry.side <= (DELISTED if self.rules_version >= 2 else HALTED):
+                self.status = entry.side
+        elif entry.entry_type == p.TRADING_RULES and is_known:
+            self.price_increment, self.quantity_increment = max(1, entry.request_sequence), max(1, entry.client_order_id)
+            self.band_basis_points = entry.price & 0xFFFFFFFF
         elif entry.entry_type == p.CANCEL_ACCOUNT:
             self.cancel_orders(entry.account_id, OPERATOR, lambda order: True)
         elif entry.entry_type == p.GATEWAY_LOST:
@@ -132,6 +138,12 @@ class Matcher:
             session.is_revoked, session.cancel_on_disconnect = True, False
             self.cancel_session_orders(entry.session_id, KEY_REVOKED)
         elif entry.entry_type == p.CONTINUE_SCANS and is_known:
+            while self.status == DELISTED and self.client_orders and self.scans.remaining_step_count:
+                self.scans.remaining_step_count -= 1
+                _, order = (self.books[p.BUY] or self.books[p.SELL])[-1]
+                if not order.listing_session_id and not order.pending_cancellation:
+                    order.pending_cancellation = PAIR_DELISTED, p.TRADING_STATUS
+                self.emit_pending_reports(order)
             self.scans.continue_scans()
 
     def emit_login_end(self, session_id):
@@ -204,6 +216,7 @@ class Matcher:
 
     def apply_command(self, entry, account_id):
         require_condition(self.configuration, PAIR_NOT_CONFIGURED)
+        require_condition(self.status != DELISTED or entry.entry_type == p.LIST_ORDERS, PAIR_DELISTED)
         require_condition(self.status != HALTED or entry.entry_type == p.LIST_ORDERS, PAIR_HALTED)
         require_condition(self.status == OPEN or entry.entry_type not in (p.NEW_ORDER, p.REPLACE), PAIR_CANCEL_ONLY)
         handlers = self.place_order, self.cancel_order, self.replace_order, self.cancel_all_orders, self.list_orders
@@ -213,6 +226,8 @@ class Matcher:
         limits = self.configuration
         require_condition(price == 0 if is_market else 1 <= price <= limits["max_price"], INVALID_PRICE)
         require_condition(max(1, limits["min_quantity"]) <= quantity <= limits["max_quantity"], INVALID_QUANTITY)
+        require_condition(price % self.price_increment == 0, PRICE_INCREMENT)
+        require_condition(quantity % self.quantity_increment == 0, QUANTITY_INCREMENT)
         require_condition(price * quantity < 1 << 63, NOTIONAL_OVERFLOW)
 
     def find_order(self, account_id, client_order_id):
@@ -228,6 +243,18 @@ class Matcher:
 
     def find_maker(self, side, price):
         return next(self.iterate_makers(side, price), None)
+
+    def compute_band(self, side, price):
+        """Returns the prices at which an incoming order may trade. Rejects one that crosses only at other prices."""
+        band = range(1 << 63)
+        if (maker := self.find_maker(side, price)) and 1 <= self.band_basis_points <= 10_000:
+            bid, ask = self.find_maker(p.SELL, 0), self.find_maker(p.BUY, 0)
+            reference = self.last_trade_price or ((bid or ask).price + (ask or bid).price) // 2
+            reference = max(bid.price if bid else 0, min(reference, ask.price if ask else reference))
+            width = reference * self.band_basis_points // 10_000
+            band = range(reference + width + 1) if side == p.BUY else range(reference - width, 1 << 63)
+            require_condition(maker.price in band, PRICE_BAND)
+        return band
 
     def insert_order(self, order):
         order.priority = (order.price if order.side == p.BUY else -order.price, -self.entry_sequence)
@@ -267,6 +294,7 @@ class Matcher:
             require_condition(not self.is_book_full(), BOOK_FULL)
         crosses = self.find_maker(entry.side, entry.price) is not None
         require_condition(not (crosses and entry.order_type == p.POST_ONLY), POST_ONLY_WOULD_TRADE)
+        band = self.compute_band(entry.side, entry.price)
         order = Order(self.entry_sequence, entry.session_id, account_id, entry.client_order_id, entry.side,
                       entry.order_type, entry.self_trade_prevention, entry.price, entry.quantity)
         rests = can_rest and not crosses
@@ -274,11 +302,15 @@ class Matcher:
         if rests:
             self.insert_order(order)
         else:
-            self.match_order(order)
+            self.match_order(order, band)
 
-    def can_fill_order(self, taker):
+    def can_fill_order(self, taker, band):
         available_quantity = 0
-        for maker in self.iterate_makers(taker.side, taker.price):
+        has_count_limit = self.rules_version >= 2 and (
+            len(self.account_orders[taker.account_id]) > MAX_CHECKED_ORDER_COUNT or self.scans.queued_account_ids)
+        for index, maker in enumerate(self.iterate_makers(taker.side, taker.price)):
+            if maker.price not in band or (has_count_limit and index == MAX_CHECKED_ORDER_COUNT):
+                break
             if maker.pending_cancellation:
                 continue
             if maker.account_id != taker.account_id:
@@ -289,11 +321,14 @@ class Matcher:
                 break
         return False
 
-    def match_order(self, taker):
-        can_trade = taker.order_type != p.FILL_OR_KILL or self.can_fill_order(taker)
+    def match_order(self, taker, band):
+        can_trade = taker.order_type != p.FILL_OR_KILL or self.can_fill_order(taker, band)
         while can_trade and taker.remaining_quantity and (maker := self.find_maker(taker.side, taker.price)):
             if not self.emit_pending_reports(maker):
                 continue
+            if maker.price not in band:
+                self.emit_report(p.CANCELLED, taker, 0, reason=PRICE_BAND, remaining_quantity=0)
+                return
             if maker.account_id == taker.account_id:
                 if taker.self_trade_prevention != p.CANCEL_TAKER:
                     self.cancel_resting_order(maker, SELF_TRADE)
@@ -301,6 +336,7 @@ class Matcher:
                     self.emit_report(p.CANCELLED, taker, 0, reason=SELF_TRADE, remaining_quantity=0)
                     return
                 continue
+            self.last_trade_price = maker.price
             quantity = min(maker.remaining_quantity, taker.remaining_quantity)
             for order, other, placement in ((maker, taker, 1), (taker, maker, 0)):
                 order.filled_quantity += quantity
@@ -329,6 +365,7 @@ class Matcher:
         require_condition(self.client_orders.get((account_id, new_id), order) is order, DUPLICATE_CLIENT_ORDER_ID)
         crosses = self.find_maker(order.side, entry.price) is not None
         require_condition(not (crosses and order.order_type == p.POST_ONLY), POST_ONLY_WOULD_TRADE)
+        band = self.compute_band(order.side, entry.price)
         keeps_priority = entry.price == order.price and entry.quantity <= order.quantity
         if keeps_priority:
             self.client_orders[account_id, new_id] = self.client_orders.pop((account_id, order.client_order_id))
@@ -339,7 +376,7 @@ class Matcher:
         if order.session_id != entry.session_id:
             self.emit_report(p.REPLACED, order, int(not crosses), related_id=entry.client_order_id)
         if crosses:
-            self.match_order(order)
+            self.match_order(order, band)
         elif not keeps_priority:
             self.insert_order(order)
 

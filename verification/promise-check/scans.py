@@ -63,13 +63,13 @@ class ScanScheduler:
             self.run_scan(self.queued_account_ids.pop(0))
 
     def run_scan_while(self, account_id: int, condition: Callable[[], bool]) -> None:
-        """Ignores the entry's step limit."""
-        while self.is_running(account_id) and condition():
+        while self.remaining_step_count and self.is_running(account_id) and condition():
+            self.remaining_step_count -= 1
             self.run_step(account_id)
 
     def run_queued_scans_while(self, condition: Callable[[], bool]) -> None:
-        """Ignores the entry's step limit."""
-        while self.queued_account_ids and condition():
+        while self.remaining_step_count and self.queued_account_ids and condition():
+            self.remaining_step_count -= 1
             if self.is_running(self.queued_account_ids[0]):
                 self.run_step(self.queued_account_ids[0])
             else:

@@ -40,6 +40,7 @@
       <validValue name="CANCEL_ACCOUNT">14</validValue>
       <validValue name="REVOKE_SESSION">15</validValue>
       <validValue name="CONTINUE_SCANS">16</validValue>
+      <validValue name="TRADING_RULES">17</validValue>
     </enum>
     <enum name="Side" encodingType="uint8">
       <validValue name="NONE">0</validValue>
@@ -63,6 +64,7 @@
       <validValue name="OPEN">0</validValue>
       <validValue name="CANCEL_ONLY">1</validValue>
       <validValue name="HALTED">2</validValue>
+      <validValue name="DELISTED">3</validValue>
     </enum>
     <enum name="OutcomeType" encodingType="uint8">
       <validValue name="ACCEPTED">1</validValue>
@@ -75,8 +77,8 @@
       <validValue name="REPLACED">8</validValue>
       <validValue name="OPEN_ORDER">9</validValue>
     </enum>
-    <!-- Why a command was rejected (up to ACCOUNT_MISMATCH) or an order was cancelled (from REQUESTED).
-         KEY_REVOKED is both. -->
+    <!-- REQUESTED to OPERATOR tell why an order was cancelled, KEY_REVOKED to PRICE_BAND also why a command was
+         rejected, and the others only that. -->
     <enum name="OutcomeReason" encodingType="uint8">
       <validValue name="NONE">0</validValue>
       <validValue name="INVALID_ENTRY_TYPE">1</validValue>
@@ -104,6 +106,11 @@
       <validValue name="DISCONNECTED">23</validValue>
       <validValue name="OPERATOR">24</validValue>
       <validValue name="KEY_REVOKED">25</validValue>
+      <validValue name="PAIR_DELISTED">26</validValue>
+      <validValue name="PRICE_BAND">27</validValue>
+      <validValue name="PRICE_INCREMENT">28</validValue>
+      <validValue name="QUANTITY_INCREMENT">29</validValue>
+      <validValue name="REPORTS_PENDING">30</validValue>
     </enum>
     <enum name="RefusalReason" encodingType="uint8">
       <validValue name="OVERLOADED">1</validValue>
@@ -170,6 +177,15 @@
       <type name="tickUnscaledValue" primitiveType="int32"/>
       <type name="lotUnscaledValue" primitiveType="int32"/>
       <type name="timestampNanos" primitiveType="int64"/>
+    </composite>
+    <!-- View of a TRADING_RULES entry, or of its outcome. The increments are in ticks and lots. -->
+    <composite name="RulesEntry">
+      <ref name="entryType" type="EntryType"/>
+      <type name="priceIncrement" primitiveType="int64" offset="20"/>
+      <type name="quantityIncrement" primitiveType="int64"/>
+      <type name="priceBandBasisPoints" primitiveType="int32"/>
+      <type name="revision" primitiveType="int32"/>
+      <type name="timestampNanos" primitiveType="int64" offset="60"/>
     </composite>
     <!-- View of a TRADING_STATUS entry, or of its outcome. -->
     <composite name="StatusEntry">
@@ -348,5 +364,6 @@
     <field name="epochEntry" id="2" type="EpochEntry"/>
     <field name="configurationEntry" id="3" type="ConfigurationEntry"/>
     <field name="statusEntry" id="4" type="StatusEntry"/>
+    <field name="rulesEntry" id="5" type="RulesEntry"/>
   </sbe:message>
 </sbe:messageSchema>

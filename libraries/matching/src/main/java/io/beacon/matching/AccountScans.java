@@ -14,6 +14,7 @@ import static io.beacon.matching.SessionExtensions.SESSION_CANCELLATION;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.TradingStatus;
 import java.nio.ByteBuffer;
 
 /**
@@ -52,6 +53,11 @@ final class AccountScans {
         return runningAccount != NO_RECORD || continuingQueue;
     }
 
+    /** Returns whether CONTINUE_SCANS has a step to take. */
+    boolean hasQueuedWork() {
+        return !queue.isEmpty() || hasDelistedOrders();
+    }
+
     boolean isScanning(int accountIndex) {
         return (extensions.getField(accountIndex, SCAN_FIRST_ORDER)
                         | extensions.getField(accountIndex, SCAN_REPEAT_FLAG))
@@ -84,22 +90,34 @@ final class AccountScans {
     /** Starts CONTINUE_SCANS. */
     void continueQueuedScans() {
         startBudget();
-        continuingQueue = !queue.isEmpty();
+        continuingQueue = hasQueuedWork();
     }
 
     /** Takes at most workBudget steps of the current entry, and returns the unused budget. */
     int resume(int workBudget) {
         int remainingBudget = workBudget;
         for (; isActive() && remainingBudget > 0; remainingBudget--) {
-            if (runningAccount == NO_RECORD) {
-                runningAccount = queue.removeFirstAccount();
-            } else {
+            if (runningAccount != NO_RECORD) {
                 advanceScan(runningAccount);
+            } else if (hasDelistedOrders()) {
+                cancelDelistedOrder();
+            } else {
+                runningAccount = queue.removeFirstAccount();
             }
             remainingStepCount--;
             suspendIfDone();
         }
         return remainingBudget;
+    }
+
+    /** Uses one of the current entry's steps for the caller. Returns false if none is left. */
+    boolean tryConsumeStep() {
+        startBudget();
+        if (remainingStepCount == 0) {
+            return false;
+        }
+        remainingStepCount--;
+        return true;
     }
 
     /** Takes one step for an account that is scanning. */
@@ -154,6 +172,19 @@ final class AccountScans {
         cancellationHash = fields.getLong();
     }
 
+    private boolean hasDelistedOrders() {
+        return controls.getTradingStatus() == TradingStatus.DELISTED && book.getOrderCount() > 0;
+    }
+
+    private void cancelDelistedOrder() {
+        int index = book.getBestOrder(book.hasOrderWithin(EntryRecord.BUY, 0) ? EntryRecord.BUY : EntryRecord.SELL);
+        if (!appendPendingReports(index)) {
+            long report = outcomes.appendCancelled(book.getAddress(index), OutcomeReason.PAIR_DELISTED, true);
+            OutcomeWriter.setEntryType(report, EntryType.TRADING_STATUS.value());
+            book.removeOrder(index);
+        }
+    }
+
     private int getAccountIndex(long order) {
         return SessionTable.getAccountIndex(sessions.getAddress(OrderRecord.getSessionIndex(order)));
     }
@@ -200,12 +231,12 @@ final class AccountScans {
     }
 
     private void suspendIfDone() {
-        if (!isScanning(runningAccount)) {
+        if (runningAccount == NO_RECORD || !isScanning(runningAccount)) {
             runningAccount = NO_RECORD;
         } else if (remainingStepCount == 0) {
             queue.addAccount(runningAccount);
             runningAccount = NO_RECORD;
         }
-        continuingQueue &= remainingStepCount > 0 && !queue.isEmpty();
+        continuingQueue &= remainingStepCount > 0 && hasQueuedWork();
     }
 }

@@ -18,16 +18,13 @@ final class BookSide {
     static final long NO_KEY = -1;
 
     static final int MAX_EMPTY_LEVEL_COUNT = 2_048;
+    static final int MAX_CACHED_LEVEL_COUNT = 16_384;
 
     /** The cleanup skips this many keys from the best one down, because they are the most likely to be used again. */
     private static final int RETAINED_KEY_RANGE = MAX_EMPTY_LEVEL_COUNT / 2;
 
     private static final int MIN_CACHED_LEVEL_COUNT = 16;
-    private static final int MAX_CACHED_LEVEL_COUNT = 16_384;
     private static final long ADDRESS_MASK = (1L << 56) - 1;
-
-    /** Recomputing all sums of this many levels takes about 2 ms. */
-    private static final int MAX_LAZY_LEVEL_COUNT = 65_536;
 
     private final PriceTree tree;
     private long bestKey = NO_KEY;
@@ -77,20 +74,6 @@ final class BookSide {
     long findCachedLevel(long key) {
         long entry = cache[getCacheIndex(key)] ^ getCacheTag(key);
         return (entry & ~ADDRESS_MASK) == 0 ? entry : NO_LEVEL;
-    }
-
-    /** Changes the sum of a writable level. */
-    void addToLevel(long level, long quantity, int orderCount) {
-        if (QuantitySum.addToStored(level + PriceTree.LEVEL_SUM, quantity, orderCount)) {
-            tree.markLevelStale(getLong(level));
-        }
-    }
-
-    /** Shortens the next query of a large tree. */
-    void recomputeSumsAhead(int maxLeafCount) {
-        if (tree.getLevelCount() > MAX_LAZY_LEVEL_COUNT) {
-            tree.recomputeSums(maxLeafCount);
-        }
     }
 
     PriceTree getTree() {

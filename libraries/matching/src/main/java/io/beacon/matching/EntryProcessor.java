@@ -34,7 +34,7 @@ final class EntryProcessor {
         this.sessions = sessions;
         this.book = book;
         this.outcomes = outcomes;
-        incomingOrder = new IncomingOrder(sessions, book, scans, outcomes);
+        incomingOrder = new IncomingOrder(controls, book, scans, outcomes);
         this.scans = scans;
         precedingReports = new PrecedingReports(controls, sessions, book, scans);
         sessionProcessor = new SessionProcessor(controls, sessions, scans, outcomes);
@@ -145,6 +145,7 @@ final class EntryProcessor {
         switch (type) {
             case PAIR_CONFIGURATION -> controls.applyConfiguration(entry);
             case TRADING_STATUS -> controls.applyTradingStatus(entry);
+            case TRADING_RULES -> controls.applyTradingRules(entry);
             case EPOCH_START -> controls.applyEpochStart(entry);
             case CANCEL_ACCOUNT -> startAccountCancel(EntryRecord.getAccountId(entry));
             case REVOKE_SESSION -> sessionProcessor.startRevocation(entry);

@@ -5,7 +5,6 @@ import static io.beacon.matching.OrderRecord.getOrderType;
 import static io.beacon.matching.OrderRecord.getPrice;
 import static io.beacon.matching.OrderRecord.getRemainingQuantity;
 import static io.beacon.matching.OrderRecord.getSelfTradePrevention;
-import static io.beacon.matching.RecordPool.NO_RECORD;
 
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
@@ -14,15 +13,11 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Matches one incoming order against the book, one resting order per step. */
 final class IncomingOrder {
-    /** Visiting this many orders costs less than the sums, and decides most FILL_OR_KILL orders. */
-    private static final int ORDERS_PER_ROUND = 512;
-
-    /** Skipped own orders show no progress, but only the account's index avoids them, and that costs far more. */
-    private static final int OWN_ORDERS_PER_ROUND = 16 * ORDERS_PER_ROUND;
 
     private final OrderBook book;
     private final AccountScans scans;
-    private final LiquidityCheck liquidityCheck;
+    private final PriceBand priceBand;
+    private final FillOrKillCheck fillOrKillCheck;
     private final OutcomeWriter outcomes;
     private final UnsafeBuffer record = new UnsafeBuffer(ByteBuffer.allocateDirect(OrderRecord.LENGTH));
     private final long taker = record.addressOffset();
@@ -30,21 +25,15 @@ final class IncomingOrder {
     private int takerAccountId;
     private int makerSide;
     private long limitKey;
-    /** The quantity that the check of a FILL_OR_KILL order has not found yet; 0 once the order is matching. */
-    private long unconfirmedQuantity;
+    private long bandKey;
 
-    private int nextCheckedIndex;
-    private int checkedOrderCount;
-    private int ownOrderCount;
+    /** Whether fillOrKillCheck has yet to decide. */
+    private boolean checking;
 
-    /** unconfirmedQuantity at the start of the current round. */
-    private long roundStartQuantity;
-
-    private boolean sumsRead;
-
-    IncomingOrder(SessionTable sessions, OrderBook book, AccountScans scans, OutcomeWriter outcomes) {
+    IncomingOrder(PairControls controls, OrderBook book, AccountScans scans, OutcomeWriter outcomes) {
         this.scans = scans;
-        liquidityCheck = new LiquidityCheck(sessions, book, scans);
+        priceBand = controls.priceBand;
+        fillOrKillCheck = new FillOrKillCheck(controls, book, scans, taker);
         this.book = book;
         this.outcomes = outcomes;
     }
@@ -58,19 +47,24 @@ final class IncomingOrder {
         return active;
     }
 
+    /**
+     * Fixes the limits of the next incoming order, before it changes the book. price is 0 for a MARKET order. Returns false
+     * if the order crosses only outside the price band.
+     */
+    boolean trySetLimits(int side, long price) {
+        makerSide = OrderBook.getOppositeSide(side);
+        limitKey = price == 0 ? 0 : OrderBook.getKey(makerSide, price);
+        bandKey = priceBand.computeLimitKey(book, makerSide);
+        return book.hasOrderWithin(makerSide, bandKey) || !book.hasOrderWithin(makerSide, limitKey);
+    }
+
+    /** Follows trySetLimits. */
     void start() {
-        int orderType = getOrderType(taker);
         active = true;
         takerAccountId = book.getAccountId(taker);
-        makerSide = OrderBook.getOppositeSide(OrderRecord.getSide(taker));
-        limitKey = orderType == EntryRecord.MARKET ? 0 : OrderBook.getKey(makerSide, getPrice(taker));
-        if (orderType == EntryRecord.FILL_OR_KILL) {
-            checkedOrderCount = 0;
-            ownOrderCount = 0;
-            unconfirmedQuantity = getRemainingQuantity(taker);
-            roundStartQuantity = unconfirmedQuantity;
-            sumsRead = false;
-            nextCheckedIndex = book.hasOrderWithin(makerSide, limitKey) ? book.getBestOrder(makerSide) : NO_RECORD;
+        checking = getOrderType(taker) == EntryRecord.FILL_OR_KILL;
+        if (checking) {
+            fillOrKillCheck.startCheck(makerSide, Math.max(limitKey, bandKey));
         }
     }
 
@@ -78,7 +72,7 @@ final class IncomingOrder {
     int resume(int workBudget) {
         int remainingBudget = workBudget;
         for (; active && remainingBudget > 0; remainingBudget--) {
-            if (unconfirmedQuantity > 0) {
+            if (checking) {
                 checkNextOrder();
             } else if (book.hasOrderWithin(makerSide, limitKey)) {
                 takeOrder(book.getBestOrder(makerSide));
@@ -94,45 +88,19 @@ final class IncomingOrder {
     }
 
     private void checkNextOrder() {
-        if (nextCheckedIndex == NO_RECORD) {
-            cancelTaker(OutcomeReason.UNFILLED);
-            return;
-        }
-        long maker = book.getAddress(nextCheckedIndex);
-        boolean isOpen = !scans.isCancelled(maker);
-        boolean isOwnOrder = isOpen && book.getAccountId(maker) == takerAccountId;
-        if (OrderBook.getKey(makerSide, getPrice(maker)) < limitKey
-                || (isOwnOrder && getSelfTradePrevention(taker) != EntryRecord.CANCEL_MAKER)) {
-            cancelTaker(OutcomeReason.UNFILLED);
-            return;
-        }
-        if (isOpen && !isOwnOrder) {
-            unconfirmedQuantity -= Math.min(unconfirmedQuantity, getRemainingQuantity(maker));
-        }
-        nextCheckedIndex = book.findNextOrder(maker);
-        boolean endsRound =
-                isOwnOrder ? ++ownOrderCount % OWN_ORDERS_PER_ROUND == 0 : ++checkedOrderCount % ORDERS_PER_ROUND == 0;
-        if (endsRound && finishRound()) {
+        FillOrKillCheck.Result result = fillOrKillCheck.takeStep();
+        checking = result == FillOrKillCheck.Result.PENDING;
+        if (result == FillOrKillCheck.Result.UNFILLABLE) {
             cancelTaker(OutcomeReason.UNFILLED);
         }
-    }
-
-    /**
-     * Returns true if the order is unfillable. A visit that halves unconfirmedQuantity in each round ends after a number of
-     * rounds that does not depend on the book. Any other reads the sums once, which may first have to be computed.
-     */
-    private boolean finishRound() {
-        boolean converging = unconfirmedQuantity <= roundStartQuantity / 2;
-        roundStartQuantity = unconfirmedQuantity;
-        if (converging || sumsRead || !book.isSummed()) {
-            return false;
-        }
-        sumsRead = true;
-        return liquidityCheck.isUnfillable(taker, makerSide, limitKey);
     }
 
     private void takeOrder(int makerIndex) {
         if (!book.scanQueue.isEmpty() && scans.appendPendingReports(makerIndex)) {
+            return;
+        }
+        if (!book.hasOrderWithin(makerSide, bandKey)) {
+            cancelTaker(OutcomeReason.PRICE_BAND);
             return;
         }
         long maker = book.getAddress(makerIndex);
@@ -142,6 +110,7 @@ final class IncomingOrder {
         }
         long quantity = Math.min(getRemainingQuantity(maker), getRemainingQuantity(taker));
         book.fillOrder(makerIndex, quantity);
+        priceBand.recordTrade(getPrice(maker));
         OrderRecord.addFilledQuantity(taker, quantity);
         outcomes.appendFill(maker, true, getPrice(maker), quantity, getOrderId(taker));
         outcomes.appendFill(taker, false, getPrice(maker), quantity, getOrderId(maker));
@@ -164,7 +133,6 @@ final class IncomingOrder {
 
     private void cancelTaker(OutcomeReason reason) {
         outcomes.appendCancelled(taker, reason, false);
-        unconfirmedQuantity = 0;
         active = false;
     }
 }

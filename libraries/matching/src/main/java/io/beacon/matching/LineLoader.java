@@ -34,7 +34,7 @@ final class LineLoader {
     void loadNodes(long[] nodes, int nodeCount) {
         int sum = 0;
         for (int index = 0; index < nodeCount; index++) {
-            for (int offset = 0; offset < PriceTree.NODE_LENGTH; offset += PageAllocator.LINE_LENGTH) {
+            for (int offset = 0; offset < TreeNodes.NODE_LENGTH; offset += PageAllocator.LINE_LENGTH) {
                 sum += NativeMemory.getInt(nodes[index] + offset);
             }
         }

@@ -1,65 +1,62 @@
 package io.beacon.matching;
 
-import static io.beacon.matching.NativeMemory.getInt;
-
 /**
- * Finds from sums, without visiting the orders, that a FILL_OR_KILL order cannot be filled. It finds every such order,
- * unless cancelled orders whose reports are pending hide the shortfall.
+ * Finds from the book's sums and the taker's own orders that a FILL_OR_KILL order cannot be filled. It finds every such
+ * order, unless cancelled orders whose reports are pending hide the shortfall. The book must be summed.
  */
 final class LiquidityCheck {
-    private final SessionTable sessions;
+    private static final long NO_ORDER = 0;
+
     private final OrderBook book;
     private final AccountScans scans;
     private final QuantitySum available = new QuantitySum();
     private final QuantitySum required = new QuantitySum();
+    private int makerSide;
+    private long limitKey;
+    private boolean skipsOwnOrders;
 
-    LiquidityCheck(SessionTable sessions, OrderBook book, AccountScans scans) {
-        this.sessions = sessions;
+    /** The address of the own order with the highest priority within the limit. */
+    private long blockingOrder;
+
+    LiquidityCheck(OrderBook book, AccountScans scans) {
         this.book = book;
         this.scans = scans;
     }
 
-    boolean isUnfillable(long taker, int makerSide, long limitKey) {
+    void startCheck(long taker, int side, long minKey) {
+        makerSide = side;
+        limitKey = minKey;
+        skipsOwnOrders = OrderRecord.getSelfTradePrevention(taker) == EntryRecord.CANCEL_MAKER;
+        blockingOrder = NO_ORDER;
         required.clear();
         required.addQuantity(OrderRecord.getQuantity(taker));
-        if (isInsufficientFrom(makerSide, limitKey)) {
-            return true;
-        }
-        long account = sessions.getAccount(sessions.getAddress(OrderRecord.getSessionIndex(taker)));
-        if (getInt(account + SessionTable.ACCOUNT_ORDER_COUNT) == 0) {
-            return false;
-        }
-        if (!SessionTable.isIndexed(account, makerSide)) {
-            book.accountLevels.indexSide(sessions.prepareWrite(account), makerSide);
-        }
-        if (OrderRecord.getSelfTradePrevention(taker) == EntryRecord.CANCEL_MAKER) {
-            book.accountLevels.sumLevelsFrom(account, makerSide, limitKey, required);
-            return available.isBelow(required);
-        }
-        long ownKey = book.accountLevels.findBestKey(account, makerSide);
-        return ownKey >= limitKey
-                && isInsufficientFrom(makerSide, ownKey + 1)
-                && isBlockedInLevel(account, makerSide, ownKey);
     }
 
-    /** Sets available to the quantity of the levels from minKey. */
-    private boolean isInsufficientFrom(int side, long minKey) {
+    /** Takes the orders of the taker's account in the order of its list, which is their priority at one price. */
+    void addOwnOrder(long order) {
+        long key = OrderBook.getOrderKey(order);
+        if (OrderRecord.getSide(order) != makerSide || key < limitKey) {
+            return;
+        }
+        if (skipsOwnOrders) {
+            required.addQuantity(OrderRecord.getRemainingQuantity(order));
+        } else if ((blockingOrder == NO_ORDER || key > OrderBook.getOrderKey(blockingOrder))
+                && !scans.isCancelled(order)) {
+            blockingOrder = order;
+        }
+    }
+
+    /** Considers the own orders that have been added. With any of them, it ends the check. */
+    boolean isUnfillable() {
+        BookSide bookSide = book.getBookSide(makerSide);
         available.clear();
-        book.getBookSide(side).getTree().sumLevelsFrom(minKey, available);
-        return available.isBelow(required);
-    }
-
-    private boolean isBlockedInLevel(long account, int side, long ownKey) {
-        long level = book.getBookSide(side).findOrAddLevel(ownKey);
-        boolean isLongLevel = QuantitySum.getOrderCount(level + PriceTree.LEVEL_SUM) > LevelSegments.MAX_ORDER_COUNT;
-        long order = book.getAddress(
-                isLongLevel
-                        ? book.accountLevels.findBestOrder(account, side)
-                        : getInt(level + PriceTree.LEVEL_FIRST_ORDER));
-        while (book.getAccountId(order) != SessionTable.getAccountId(account)) {
-            order = book.getAddress(getInt(order + OrderRecord.NEXT_IN_LEVEL));
+        if (blockingOrder == NO_ORDER) {
+            bookSide.getTree().sumLevelsFrom(limitKey, available);
+        } else {
+            long key = OrderBook.getOrderKey(blockingOrder);
+            bookSide.getTree().sumLevelsFrom(key + 1, available);
+            book.segments.sumQuantityAhead(bookSide.findOrAddLevel(key), blockingOrder, available, required);
         }
-        book.segments.sumQuantityAhead(level, order, available, required);
-        return available.isBelow(required) && !scans.isCancelled(order);
+        return available.isBelow(required);
     }
 }

@@ -24,6 +24,8 @@ final class ListOrdersHandler extends CommandHandler {
         OutcomeReason reason = controls.checkConfigured();
         if (reason == NONE && !listsAll && index == NO_RECORD) {
             reason = OutcomeReason.UNKNOWN_ORDER;
+        } else if (reason == NONE && listsAll && scans.isScanning(SessionTable.getAccountIndex(session))) {
+            reason = OutcomeReason.REPORTS_PENDING;
         }
         long ack = outcomes.appendAck(entry, session, reason);
         if (reason != NONE) {

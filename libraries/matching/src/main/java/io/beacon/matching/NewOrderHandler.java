@@ -48,6 +48,9 @@ final class NewOrderHandler extends CommandHandler {
                 return rejectEntry(entry, session, OutcomeReason.POST_ONLY_WOULD_TRADE);
             }
         }
+        if (!resting && !incomingOrder.trySetLimits(EntryRecord.getSide(entry), EntryRecord.getPrice(entry))) {
+            return rejectEntry(entry, session, OutcomeReason.PRICE_BAND);
+        }
         int index = resting ? book.allocateOrder() : NO_RECORD;
         long order = resting ? book.getAddress(index) : incomingOrder.getAddress();
         OrderRecord.initializeOrder(order, entry, outcomes.getEntrySequence(), sessionIndex);

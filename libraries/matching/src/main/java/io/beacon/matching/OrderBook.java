@@ -30,10 +30,9 @@ final class OrderBook extends RecordPool {
 
     final SessionTable sessions;
     final LevelSegments segments;
-    final AccountLevels accountLevels;
     final ScanQueue scanQueue;
     private final PageStore store;
-    private final RecordPool treeNodes;
+    private final TreeNodes treeNodes;
     private final HashIndex ordersByClientId;
     /** Bids, then asks. An array lookup avoids an unpredictable branch on the side. */
     private final BookSide[] bookSides;
@@ -48,11 +47,10 @@ final class OrderBook extends RecordPool {
         super(store, OrderRecord.LENGTH);
         this.store = store;
         this.sessions = sessions;
-        treeNodes = new RecordPool(store, PriceTree.NODE_LENGTH);
+        treeNodes = new TreeNodes(store);
         ordersByClientId =
                 new HashIndex(store, this, OrderRecord.SESSION_INDEX, OrderRecord.CLIENT_ORDER_ID, hashSeed, sessions);
         segments = new LevelSegments(store, this);
-        accountLevels = new AccountLevels(store, this, sessions.extensions);
         scanQueue = new ScanQueue(sessions.extensions);
         bookSides = new BookSide[] {new BookSide(new PriceTree(treeNodes)), new BookSide(new PriceTree(treeNodes))};
     }
@@ -61,7 +59,7 @@ final class OrderBook extends RecordPool {
         return orderCount;
     }
 
-    /** Returns whether the levels, segments and accounts have sums. */
+    /** Returns whether the levels and segments have sums. */
     boolean isSummed() {
         return summed;
     }
@@ -102,6 +100,10 @@ final class OrderBook extends RecordPool {
         return getKey(getSide(order), getPrice(order));
     }
 
+    long getAccount(long order) {
+        return sessions.getAccount(sessions.getAddress(OrderRecord.getSessionIndex(order)));
+    }
+
     int getAccountId(long order) {
         return SessionTable.getAccountId(sessions.getAddress(OrderRecord.getSessionIndex(order)));
     }
@@ -109,6 +111,12 @@ final class OrderBook extends RecordPool {
     /** Returns whether side has an order whose key is at least minimumKey. */
     boolean hasOrderWithin(int side, long minimumKey) {
         return getBookSide(side).getBestKey() >= minimumKey;
+    }
+
+    /** Returns the best price of side, or 0 if it is empty. */
+    long getBestPrice(int side) {
+        long key = getBookSide(side).getBestKey();
+        return side == EntryRecord.BUY || key == BookSide.NO_KEY ? key + 1 : Long.MAX_VALUE - key;
     }
 
     /** Returns whether an order on side with the limit price would cross. */
@@ -184,7 +192,7 @@ final class OrderBook extends RecordPool {
         long order = getWritableAddress(index);
         orderHashSum -= hashOrder(order);
         OrderRecord.addFilledQuantity(order, quantity);
-        reduceQuantity(index, getAccount(order), quantity);
+        reduceQuantity(order, quantity);
         orderHashSum += hashOrder(order);
     }
 
@@ -196,7 +204,7 @@ final class OrderBook extends RecordPool {
             hashPriorityLoss(order);
             unlinkOrder(index, order, account);
         } else {
-            reduceQuantity(index, account, OrderRecord.getQuantity(order) - quantity);
+            reduceQuantity(order, OrderRecord.getQuantity(order) - quantity);
         }
         orderHashSum -= hashOrder(order);
         if (clientOrderId != getClientOrderId(order)) {
@@ -216,7 +224,6 @@ final class OrderBook extends RecordPool {
         super.writeFields(fields);
         treeNodes.writeFields(fields);
         segments.writeFields(fields);
-        accountLevels.writeFields(fields);
         scanQueue.writeFields(fields);
         ordersByClientId.writeFields(fields);
         for (BookSide bookSide : bookSides) {
@@ -233,7 +240,6 @@ final class OrderBook extends RecordPool {
         super.readFields(fields);
         treeNodes.readFields(fields);
         segments.readFields(fields);
-        accountLevels.readFields(fields);
         scanQueue.readFields(fields);
         ordersByClientId.readFields(fields);
         for (BookSide bookSide : bookSides) {
@@ -243,10 +249,6 @@ final class OrderBook extends RecordPool {
 
     private long locateOrder(long order) {
         return locateKey(getAccountId(order), getClientOrderId(order));
-    }
-
-    private long getAccount(long order) {
-        return sessions.getAccount(sessions.getAddress(OrderRecord.getSessionIndex(order)));
     }
 
     private void hashPriorityLoss(long order) {
@@ -283,7 +285,7 @@ final class OrderBook extends RecordPool {
         putInt(account + ACCOUNT_LAST_ORDER, index);
         putInt(account + ACCOUNT_ORDER_COUNT, getInt(account + ACCOUNT_ORDER_COUNT) + 1);
         if (summed) {
-            addToSums(index, order, account, level);
+            addToSums(order, level);
         } else if (orderCount >= MIN_SUMMED_ORDER_COUNT) {
             computeSums();
         }
@@ -296,13 +298,13 @@ final class OrderBook extends RecordPool {
             for (; index != NO_RECORD; index = findNextOrder(getAddress(index))) {
                 long order = getWritableAddress(index);
                 long level = getBookSide(side).findOrAddLevel(getOrderKey(order));
-                addToSums(index, order, getAccount(order), treeNodes.prepareWrite(level));
+                addToSums(order, treeNodes.prepareWrite(level));
             }
         }
     }
 
     /** order and level are writable, and no later order of the level is in the sums. */
-    private void addToSums(int index, long order, long account, long level) {
+    private void addToSums(long order, long level) {
         int side = getSide(order);
         long quantity = OrderRecord.getRemainingQuantity(order);
         // The address of NO_RECORD is a page header, which has zeros here.
@@ -312,27 +314,20 @@ final class OrderBook extends RecordPool {
             long field = order + OrderRecord.SEGMENT_AND_PARITY;
             putInt(field, getInt(field) | segments.addOrder(segmentIndex, quantity));
         }
-        getBookSide(side).addToLevel(level, quantity, 1);
-        if (SessionTable.isIndexed(account, side)) {
-            accountLevels.addToLevel(account, index, quantity, 1);
-        }
+        getBookSide(side).getTree().addToLevel(level, quantity, 1);
     }
 
-    private void reduceQuantity(int index, long account, long quantity) {
+    private void reduceQuantity(long order, long quantity) {
         if (summed) {
-            long order = getAddress(index);
             long level = getBookSide(getSide(order)).findOrAddLevel(getOrderKey(order));
-            subtractFromSums(index, order, account, treeNodes.prepareWrite(level), quantity, 0);
+            subtractFromSums(order, treeNodes.prepareWrite(level), quantity, 0);
         }
     }
 
-    private void subtractFromSums(int index, long order, long account, long level, long quantity, int orderCount) {
-        getBookSide(getSide(order)).addToLevel(level, -quantity, -orderCount);
+    private void subtractFromSums(long order, long level, long quantity, int orderCount) {
+        getBookSide(getSide(order)).getTree().addToLevel(level, -quantity, -orderCount);
         if (OrderRecord.getSegmentIndex(order) != NO_RECORD) {
             segments.addToSegment(OrderRecord.getSegmentIndex(order), -quantity, -orderCount);
-        }
-        if (SessionTable.isIndexed(account, getSide(order))) {
-            accountLevels.addToLevel(account, index, -quantity, -orderCount);
         }
     }
 
@@ -357,7 +352,7 @@ final class OrderBook extends RecordPool {
                     SessionTable.getAccountIndex(account), index, previousInAccount, nextInAccount);
         }
         if (summed) {
-            subtractFromSums(index, order, account, level, OrderRecord.getRemainingQuantity(order), 1);
+            subtractFromSums(order, level, OrderRecord.getRemainingQuantity(order), 1);
         }
         replaceLink(previous, NEXT_IN_LEVEL, level + LEVEL_FIRST_ORDER, index, next);
         replaceLink(next, PREVIOUS_IN_LEVEL, level + LEVEL_LAST_ORDER, index, previous);

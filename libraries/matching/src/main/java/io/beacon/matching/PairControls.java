@@ -7,12 +7,15 @@ import static io.beacon.matching.NativeMemory.getUnsignedByte;
 import io.beacon.protocol.codec.ConfigurationEntryDecoder;
 import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.RulesEntryDecoder;
 import io.beacon.protocol.codec.StatusEntryDecoder;
 import io.beacon.protocol.codec.TradingStatus;
 import java.nio.ByteBuffer;
 
 /** The configuration, trading status and epoch of a pair, and the command checks that depend only on them. */
 final class PairControls {
+    final PriceBand priceBand = new PriceBand();
+
     /** From the lowest byte: rulesVersion, tickScale, lotScale. It is 0 until the pair is configured. */
     private int versionAndScales;
 
@@ -23,6 +26,9 @@ final class PairControls {
     private long maxQuantity;
     private int maxAccountOrderCount;
     private int maxRestingOrderCount;
+    private long priceIncrement = 1;
+    private long quantityIncrement = 1;
+    private int rulesRevision;
     private TradingStatus tradingStatus = TradingStatus.OPEN;
     /** Derived from the configuration and the status. */
     private OutcomeReason cancelRejection = OutcomeReason.PAIR_NOT_CONFIGURED;
@@ -38,6 +44,10 @@ final class PairControls {
     /** Returns 0 until the pair is configured. */
     int getRulesVersion() {
         return versionAndScales & 0xFF;
+    }
+
+    int getRulesRevision() {
+        return rulesRevision;
     }
 
     TradingStatus getTradingStatus() {
@@ -73,10 +83,19 @@ final class PairControls {
     void applyTradingStatus(long entry) {
         TradingStatus status =
                 TradingStatus.get((short) getUnsignedByte(entry + StatusEntryDecoder.tradingStatusEncodingOffset()));
-        if (status == TradingStatus.OPEN || status == TradingStatus.CANCEL_ONLY || status == TradingStatus.HALTED) {
+        boolean known =
+                status.value() <= (getRulesVersion() >= 2 ? TradingStatus.DELISTED : TradingStatus.HALTED).value();
+        if (known && tradingStatus != TradingStatus.DELISTED) {
             tradingStatus = status;
             updateRejections();
         }
+    }
+
+    void applyTradingRules(long entry) {
+        priceIncrement = Math.max(1, getLong(entry + RulesEntryDecoder.priceIncrementEncodingOffset()));
+        quantityIncrement = Math.max(1, getLong(entry + RulesEntryDecoder.quantityIncrementEncodingOffset()));
+        priceBand.setWidth(getInt(entry + RulesEntryDecoder.priceBandBasisPointsEncodingOffset()));
+        rulesRevision = getInt(entry + RulesEntryDecoder.revisionEncodingOffset());
     }
 
     void applyEpochStart(long entry) {
@@ -103,6 +122,13 @@ final class PairControls {
         if (quantity < minQuantity || quantity > maxQuantity) {
             return OutcomeReason.INVALID_QUANTITY;
         }
+        // The comparisons spare most pairs two divisions.
+        if (priceIncrement != 1 && price % priceIncrement != 0) {
+            return OutcomeReason.PRICE_INCREMENT;
+        }
+        if (quantityIncrement != 1 && quantity % quantityIncrement != 0) {
+            return OutcomeReason.QUANTITY_INCREMENT;
+        }
         boolean overflows = Math.multiplyHigh(price, quantity) != 0 || price * quantity < 0;
         return overflows ? OutcomeReason.NOTIONAL_OVERFLOW : OutcomeReason.NONE;
     }
@@ -120,6 +146,8 @@ final class PairControls {
         hash = Hashes.appendValue(Hashes.appendValue(hash, minQuantity), maxQuantity);
         hash = Hashes.appendValue(Hashes.appendValue(hash, maxAccountOrderCount), maxRestingOrderCount);
         hash = Hashes.appendValue(Hashes.appendValue(hash, tradingStatus.value()), epoch);
+        hash = Hashes.appendValue(Hashes.appendValue(hash, priceIncrement), quantityIncrement);
+        hash = Hashes.appendValue(Hashes.appendValue(hash, rulesRevision), priceBand.getStateHash());
         return Hashes.appendValue(hash, ownerPartitionId);
     }
 
@@ -128,6 +156,8 @@ final class PairControls {
         fields.putLong(maxPrice).putLong(minQuantity).putLong(maxQuantity);
         fields.putInt(maxAccountOrderCount).putInt(maxRestingOrderCount);
         fields.putInt(tradingStatus.value()).putLong(epoch).putInt(ownerPartitionId);
+        fields.putLong(priceIncrement).putLong(quantityIncrement).putInt(rulesRevision);
+        priceBand.writeFields(fields);
     }
 
     void readFields(ByteBuffer fields) {
@@ -142,12 +172,20 @@ final class PairControls {
         tradingStatus = TradingStatus.get((short) fields.getInt());
         epoch = fields.getLong();
         ownerPartitionId = fields.getInt();
+        priceIncrement = fields.getLong();
+        quantityIncrement = fields.getLong();
+        rulesRevision = fields.getInt();
+        priceBand.readFields(fields);
         updateRejections();
     }
 
     private void updateRejections() {
         if (isConfigured()) {
-            cancelRejection = tradingStatus == TradingStatus.HALTED ? OutcomeReason.PAIR_HALTED : OutcomeReason.NONE;
+            cancelRejection = switch (tradingStatus) {
+                case HALTED -> OutcomeReason.PAIR_HALTED;
+                case DELISTED -> OutcomeReason.PAIR_DELISTED;
+                default -> OutcomeReason.NONE;
+            };
             tradingRejection =
                     tradingStatus == TradingStatus.CANCEL_ONLY ? OutcomeReason.PAIR_CANCEL_ONLY : cancelRejection;
         }

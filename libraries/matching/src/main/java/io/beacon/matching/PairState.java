@@ -79,11 +79,6 @@ public final class PairState implements AutoCloseable {
             remainingBudget = processor.applyEntries(firstEntry, groupSize, remainingBudget);
             completedCount += (int) (getAppliedSequence() - previousSequence);
         }
-        // A matcher that gets such small batches has idle time.
-        if (entryCount < EntryPrefetcher.GROUP_SIZE / 2 && !hasOpenSnapshot()) {
-            book.getBookSide(EntryRecord.BUY).recomputeSumsAhead(EntryPrefetcher.GROUP_SIZE);
-            book.getBookSide(EntryRecord.SELL).recomputeSumsAhead(EntryPrefetcher.GROUP_SIZE);
-        }
         return completedCount;
     }
 
@@ -121,7 +116,7 @@ public final class PairState implements AutoCloseable {
 
     /** Returns whether the owner must append CONTINUE_SCANS. */
     public boolean hasQueuedScans() {
-        return !book.scanQueue.isEmpty();
+        return scans.hasQueuedWork();
     }
 
     /** Includes the cancelled orders whose reports are pending. */
@@ -137,6 +132,11 @@ public final class PairState implements AutoCloseable {
     /** Returns the rulesVersion of the last applied PAIR_CONFIGURATION, or 0. */
     public int getRulesVersion() {
         return controls.getRulesVersion();
+    }
+
+    /** Returns the revision of the last applied TRADING_RULES, or 0. */
+    public int getRulesRevision() {
+        return controls.getRulesRevision();
     }
 
     public TradingStatus getTradingStatus() {

@@ -76,8 +76,10 @@ final class PrecedingReports {
     private boolean tryLowerOrderCounts(int accountIndex) {
         int accountOrderCount = getInt(sessions.getAddress(accountIndex) + SessionTable.ACCOUNT_ORDER_COUNT);
         OutcomeReason reason = controls.checkOrderCounts(accountOrderCount, book.getOrderCount());
-        if (reason == OutcomeReason.BOOK_FULL && !book.scanQueue.isEmpty()) {
-            if (!tryAdvanceScan(book.scanQueue.getFirstAccount())) {
+        if (reason == OutcomeReason.BOOK_FULL && !book.scanQueue.isEmpty() && scans.tryConsumeStep()) {
+            if (scans.isScanning(book.scanQueue.getFirstAccount())) {
+                scans.advanceScan(book.scanQueue.getFirstAccount());
+            } else {
                 book.scanQueue.removeFirstAccount();
             }
             return true;
@@ -86,10 +88,10 @@ final class PrecedingReports {
     }
 
     private boolean tryAdvanceScan(int accountIndex) {
-        boolean scanning = scans.isScanning(accountIndex);
-        if (scanning) {
+        boolean advancing = scans.isScanning(accountIndex) && scans.tryConsumeStep();
+        if (advancing) {
             scans.advanceScan(accountIndex);
         }
-        return scanning;
+        return advancing;
     }
 }

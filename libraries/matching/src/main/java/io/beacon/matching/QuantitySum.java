@@ -33,15 +33,20 @@ final class QuantitySum {
         for (long added = firstSum; added < firstSum + (long) sumCount * stride; added += stride) {
             highWord += getLong(added + HIGH_BITS) + computeCarry(lowWord, getLong(added));
             lowWord += getLong(added);
-            putLong(added + HIGH_BITS, getLong(added + HIGH_BITS) | Long.MIN_VALUE);
+            markIncluded(added);
         }
         putLong(sum, lowWord);
         putLong(sum + HIGH_BITS, highWord & Long.MAX_VALUE);
     }
 
+    /** An empty sum counts as included in every total. */
     static void clearStored(long sum) {
         putLong(sum, 0);
-        putLong(sum + HIGH_BITS, 0);
+        putLong(sum + HIGH_BITS, Long.MIN_VALUE);
+    }
+
+    static void markIncluded(long sum) {
+        putLong(sum + HIGH_BITS, getLong(sum + HIGH_BITS) | Long.MIN_VALUE);
     }
 
     static int getOrderCount(long sum) {

@@ -40,6 +40,8 @@ final class ReplaceHandler extends CommandHandler {
             book.changeOrder(index, sessions.getAccount(session), getNewClientOrderId(entry), price, quantity);
         } else if (OrderRecord.getOrderType(order) == POST_ONLY) {
             return rejectEntry(entry, session, OutcomeReason.POST_ONLY_WOULD_TRADE);
+        } else if (!incomingOrder.trySetLimits(OrderRecord.getSide(order), price)) {
+            return rejectEntry(entry, session, OutcomeReason.PRICE_BAND);
         } else {
             order = incomingOrder.getAddress();
             book.extractOrder(index, order);

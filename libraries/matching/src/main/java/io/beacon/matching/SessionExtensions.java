@@ -20,7 +20,6 @@ final class SessionExtensions extends PageTable {
     static final int LISTING_SESSION = 44;
 
     private static final int SIDE_CANCELLATIONS = 8;
-    private static final int LEVEL_TREES = 48;
 
     SessionExtensions(PageStore store) {
         super(store);
@@ -28,10 +27,6 @@ final class SessionExtensions extends PageTable {
 
     static int getCancellationOffset(int side) {
         return SIDE_CANCELLATIONS + (side - EntryRecord.BUY) * Long.BYTES;
-    }
-
-    static int getLevelTreeOffset(int side) {
-        return LEVEL_TREES + (side - EntryRecord.BUY) * Long.BYTES;
     }
 
     int getField(int index, int offset) {

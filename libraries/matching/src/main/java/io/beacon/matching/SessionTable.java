@@ -38,10 +38,7 @@ final class SessionTable extends RecordPool {
     private static final int FLAG_CANCEL_ON_DISCONNECT = 1;
     private static final int FLAG_HAS_NONCE = 2;
     private static final int FLAG_REVOKED = 4;
-    // These two are the account's, and are not in the state hash.
-    /** Multiplied by a side, which is 1 or 2. */
-    private static final int FLAG_INDEXED = 8;
-
+    /** The account's. It is not in the state hash. */
     private static final int FLAG_LISTING_PARITY = Integer.MIN_VALUE;
 
     private static final long REQUEST_SEQUENCE_FACTOR = 0xC2B2AE3D27D4EB4FL;
@@ -108,15 +105,6 @@ final class SessionTable extends RecordPool {
 
     static int getAccountIndex(long session) {
         return getInt(session + ACCOUNT_INDEX);
-    }
-
-    /** Returns whether the side of the account is in {@link AccountLevels}. */
-    static boolean isIndexed(long account, int side) {
-        return (getInt(account + FLAGS) & FLAG_INDEXED * side) != 0;
-    }
-
-    static void toggleIndexed(long account, int side) {
-        putInt(account + FLAGS, getInt(account + FLAGS) ^ FLAG_INDEXED * side);
     }
 
     /** Returns 0 or Integer.MIN_VALUE. */

@@ -20,7 +20,7 @@ class BookSideTest {
 
     @BeforeTry
     void createSide() {
-        tree = new PriceTree(new RecordPool(new PageStore(new PageAllocator()), PriceTree.NODE_LENGTH));
+        tree = new PriceTree(new TreeNodes(new PageStore(new PageAllocator())));
         side = new BookSide(tree);
         expectedOrders = new TreeMap<>();
     }

@@ -12,6 +12,7 @@ import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
+import io.beacon.protocol.codec.TradingStatus;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,7 @@ class CommandCostTest {
 
     private final PairState state = new PairState(1, new PageAllocator());
     private long requestCount;
+    private int workBudget = WORK_BUDGET;
 
     @ParameterizedTest
     @CsvSource({"1, 1", "2, 1", "1, 500", "2, 500", "1, 80000", "2, 80000"})
@@ -40,7 +42,82 @@ class CommandCostTest {
         verifyKilled(4, CANCEL_TAKER, priceCount, ORDER_COUNT + 3);
         verifyKilled(3, CANCEL_TAKER, priceCount, ORDER_COUNT + 1);
         verifyKilled(3, CANCEL_MAKER, priceCount, ORDER_COUNT + 2);
-        verifyKilled(2, CANCEL_MAKER, priceCount, ORDER_COUNT / 2 + 3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, CANCEL_MAKER", "500, CANCEL_TAKER", "80000, CANCEL_MAKER", "80000, CANCEL_BOTH"})
+    void shouldKillLargeAccountsOrderWithoutVisitingOrIndexingItsOrders(
+            int priceCount, SelfTradePrevention prevention) {
+        applyEntry(Entries.createUnlimitedConfiguration());
+        for (int index = 0; index < ORDER_COUNT; index++) {
+            applyEntry(createSell(index < ORDER_COUNT / 2 ? 1 : 2, 1 + (long) index * priceCount / ORDER_COUNT, 1));
+        }
+        long sizeBytes = state.getSizeBytes();
+        workBudget = 1 + FillOrKillCheck.MAX_ORDER_COUNT;
+
+        verifyKilled(2, prevention, priceCount, ORDER_COUNT / 2 + 1);
+
+        assertThat(state.getSizeBytes()).isEqualTo(sizeBytes);
+    }
+
+    @Test
+    void shouldKillOrderThatOnlyCancelledOrdersCouldFill() {
+        createLargeAccount();
+        applyEntry(createSell(2, 1, 1));
+        applyEntry(createCommand(EntryType.MASS_CANCEL, 1));
+        workBudget = 2 + FillOrKillCheck.MAX_ORDER_COUNT;
+
+        verifyKilled(3, CANCEL_TAKER, ORDER_COUNT, 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 4096, 50000, true", "2, 4097, 4096, true", "2, 4097, 4097, false", "1, 4097, 50000, true"})
+    void shouldLimitFillOrKillOnlyIfBothTheAccountAndTheOrderAreLarge(
+            int rulesVersion, int ownOrderCount, int quantity, boolean filled) {
+        createLargeAccount();
+        applyEntry(Entries.createUnlimitedConfiguration(rulesVersion));
+        for (int index = 0; index < ownOrderCount; index++) {
+            applyEntry(createSell(2, ORDER_COUNT, 1));
+        }
+        workBudget = Integer.MAX_VALUE;
+
+        assertThat(applyEntry(createFillOrKill(2, ORDER_COUNT, quantity)))
+                .endsWith(filled ? "FILL NONE" : "CANCELLED UNFILLED");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MASS_CANCEL", "LIST_ORDERS"})
+    void shouldRejectListWhileManyReportsArePending(EntryType type) {
+        createLargeAccount();
+        applyEntry(createCommand(type, 1));
+
+        assertThat(applyEntry(createCommand(EntryType.LIST_ORDERS, 1))).endsWith("REJECTED REPORTS_PENDING");
+        completeScans();
+        assertThat(applyEntry(createCommand(EntryType.LIST_ORDERS, 1))).startsWith("ACCEPTED NONE");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, ACCOUNT_ORDER_LIMIT", "2, BOOK_FULL"})
+    void shouldNotCompleteListForOrderAtLimit(int sessionId, String reason) {
+        createLargeAccount();
+        applyEntry(Entries.createConfiguration(Long.MAX_VALUE, 1, ORDER_COUNT, ORDER_COUNT));
+        applyEntry(createCommand(EntryType.LIST_ORDERS, 1));
+
+        assertThat(applyEntry(createSell(sessionId, 1, 1))).endsWith("REJECTED " + reason);
+    }
+
+    @Test
+    void shouldCancelOrdersOfDelistedPairInLaterEntries() {
+        createLargeAccount();
+
+        applyEntry(Entries.createStatus(TradingStatus.DELISTED));
+        applyEntry(Entries.createStatus(TradingStatus.OPEN));
+
+        assertThat(applyEntry(createSell(2, 1, 1).side(Side.BUY))).containsExactly("REJECTED PAIR_DELISTED");
+        assertThat(completeScans())
+                .filteredOn("CANCELLED PAIR_DELISTED"::equals)
+                .hasSize(ORDER_COUNT);
+        assertThat(state.getRestingOrderCount()).isZero();
     }
 
     @ParameterizedTest
@@ -60,18 +137,6 @@ class CommandCostTest {
 
         assertThat(state.getRestingOrderCount()).isEqualTo(ORDER_COUNT - 900);
         assertThat(state.getSizeBytes()).isEqualTo(sizeBytes);
-    }
-
-    @Test
-    void shouldKeepSumsExactWhenTheyAreRecomputedInParts() {
-        createLargeAccount();
-        QuantitySum actual = new QuantitySum();
-        QuantitySum expected = new QuantitySum();
-
-        state.getBook().getBookSide(EntryRecord.SELL).getTree().sumLevelsFrom(0, actual);
-
-        expected.addQuantity(ORDER_COUNT);
-        assertThat(actual).usingRecursiveComparison().isEqualTo(expected);
     }
 
     @Test
@@ -186,7 +251,7 @@ class CommandCostTest {
 
     private List<String> applyEntry(EntryEncoder entry) {
         RecordQueue outcomes = Journals.createOutcomeQueue(state);
-        assertThat(state.applyEntries(entry.buffer(), 0, 1, WORK_BUDGET, outcomes))
+        assertThat(state.applyEntries(entry.buffer(), 0, 1, workBudget, outcomes))
                 .as("completed entries")
                 .isOne();
         List<String> descriptions = new ArrayList<>();

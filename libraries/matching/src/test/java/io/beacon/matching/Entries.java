@@ -4,6 +4,9 @@ import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.ConfigurationEntryEncoder;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.RulesEntryEncoder;
+import io.beacon.protocol.codec.StatusEntryEncoder;
+import io.beacon.protocol.codec.TradingStatus;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Creates journal entries, each in its own buffer. */
@@ -38,5 +41,21 @@ final class Entries {
 
     static EntryEncoder createUnlimitedConfiguration() {
         return createConfiguration(Long.MAX_VALUE, 1, Integer.MAX_VALUE, Integer.MAX_VALUE);
+    }
+
+    static EntryEncoder createRules(long priceIncrement, long quantityIncrement, int priceBandBasisPoints) {
+        EntryEncoder entry = createEntry(EntryType.TRADING_RULES);
+        new RulesEntryEncoder()
+                .wrap(entry.buffer(), 0)
+                .priceIncrement(priceIncrement)
+                .quantityIncrement(quantityIncrement)
+                .priceBandBasisPoints(priceBandBasisPoints);
+        return entry;
+    }
+
+    static EntryEncoder createStatus(TradingStatus status) {
+        EntryEncoder entry = createEntry(EntryType.TRADING_STATUS);
+        new StatusEntryEncoder().wrap(entry.buffer(), 0).tradingStatus(status);
+        return entry;
     }
 }

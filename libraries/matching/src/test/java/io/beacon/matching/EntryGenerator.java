@@ -8,6 +8,7 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
+import io.beacon.protocol.codec.TradingStatus;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -77,9 +78,14 @@ final class EntryGenerator {
     /** Alternates between refillCount entries that only add orders, and mixedCount entries of every type. */
     DirectBuffer createEntriesWithRefills(int count, int refillCount, int mixedCount) {
         UnsafeBuffer entries = new UnsafeBuffer(new byte[count * Records.ENTRY_LENGTH]);
+        // A delisting is final, so it is near the end.
+        int delistingIndex = count - random.nextInt(1 + count / 30);
         for (int index = 0; index < count; index++) {
             int phaseIndex = index % (refillCount + mixedCount);
             EntryEncoder entry = phaseIndex < refillCount ? createRefillEntry(phaseIndex) : createEntry();
+            if (index == delistingIndex) {
+                entry = Entries.createStatus(TradingStatus.DELISTED);
+            }
             entries.putBytes(index * Records.ENTRY_LENGTH, entry.buffer(), 0, Records.ENTRY_LENGTH);
         }
         return entries;
@@ -167,7 +173,7 @@ final class EntryGenerator {
     }
 
     private EntryEncoder convertToDisruption(EntryEncoder entry, int session) {
-        return switch (random.nextInt(13)) {
+        return switch (random.nextInt(14)) {
             case 0 -> entry.entryType(EntryType.MASS_CANCEL).side(Side.get((short) random.nextInt(4)));
             case 1 -> entry.entryType(EntryType.LIST_ORDERS).clientOrderId(0);
             case 2 -> entry.entryType(EntryType.SESSION_FENCE).requestSequence(startLogin(session));
@@ -181,7 +187,7 @@ final class EntryGenerator {
             }
             case 7 -> entry.entryType(random.nextBoolean() ? EntryType.EPOCH_START : EntryType.SEAL);
             case 8, 9 -> {
-                entry.buffer().putByte(1, (byte) Math.max(0, random.nextInt(-10, 4)));
+                entry.buffer().putByte(1, (byte) ((1 << Math.max(0, random.nextInt(-10, 4))) >> 1));
                 yield entry.entryType(EntryType.TRADING_STATUS);
             }
             case 10 ->
@@ -196,6 +202,9 @@ final class EntryGenerator {
                 sessionIds[session] += profile.sessionCount();
                 yield entry.entryType(EntryType.REVOKE_SESSION);
             }
+            case 12 ->
+                Entries.createRules(
+                        random.nextInt(-6, 4), random.nextInt(-6, 4), random.nextInt(-1, 2 << random.nextInt(14)));
             default -> randomizeBytes(entry);
         };
     }
@@ -210,7 +219,10 @@ final class EntryGenerator {
     private EntryEncoder randomizeBytes(EntryEncoder entry) {
         MutableDirectBuffer buffer = entry.buffer();
         random.nextBytes(buffer.byteArray());
-        int type = random.nextInt(-1, 17);
+        int type = random.nextInt(-1, 19);
+        if (type == EntryType.TRADING_STATUS.value() && buffer.getByte(1) == TradingStatus.DELISTED.value()) {
+            buffer.putByte(1, (byte) 0);
+        }
         buffer.putByte(0, (byte) (type == EntryType.PAIR_CONFIGURATION.value() ? 0 : type));
         return entry;
     }

@@ -33,7 +33,6 @@ class LiquidityCheckTest {
         try (PairState state = new PairState(1, new PageAllocator())) {
             for (int sequence = 100; sequence <= ENTRY_COUNT; sequence += random.nextInt(1 << random.nextInt(1, 14))) {
                 Journals.applyUntil(state, journal, sequence);
-                state.getBook().getBookSide(EntryRecord.BUY).getTree().recomputeSums(random.nextInt(100));
                 if (state.getBook().isSummed() && !state.hasQueuedScans()) {
                     verifyRandomTaker(state.getBook(), profile, random);
                 }
@@ -64,13 +63,19 @@ class LiquidityCheckTest {
         }
         AccountScans scans =
                 new AccountScans(new PairControls(), book, book.sessions, new OutcomeWriter(book.sessions));
-        LiquidityCheck check = new LiquidityCheck(book.sessions, book, scans);
+        LiquidityCheck check = new LiquidityCheck(book, scans);
         for (long quantity = fillableQuantity; quantity >= 0 && quantity <= fillableQuantity + 1; quantity++) {
             new EntryEncoder().wrap(entry, 0).selfTradePrevention(prevention).quantity(quantity);
             OrderRecord.initializeOrder(taker.addressOffset(), entry.addressOffset(), 0, sessionIndex);
 
-            assertThat(check.isUnfillable(taker.addressOffset(), side, limitKey))
-                    .isEqualTo(quantity > fillableQuantity);
+            check.startCheck(taker.addressOffset(), side, limitKey);
+            int ownIndex =
+                    NativeMemory.getInt(book.getAccount(taker.addressOffset()) + SessionTable.ACCOUNT_FIRST_ORDER);
+            while (ownIndex != RecordPool.NO_RECORD) {
+                check.addOwnOrder(book.getAddress(ownIndex));
+                ownIndex = NativeMemory.getInt(book.getAddress(ownIndex) + OrderRecord.NEXT_IN_ACCOUNT);
+            }
+            assertThat(check.isUnfillable()).isEqualTo(quantity > fillableQuantity);
         }
     }
 }

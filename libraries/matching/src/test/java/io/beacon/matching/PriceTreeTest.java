@@ -21,7 +21,7 @@ class PriceTreeTest {
     @BeforeTry
     void createTree() {
         store = new PageStore(new PageAllocator());
-        tree = new PriceTree(new RecordPool(store, PriceTree.NODE_LENGTH));
+        tree = new PriceTree(new TreeNodes(store));
         expectedLevels = new TreeMap<>();
     }
 

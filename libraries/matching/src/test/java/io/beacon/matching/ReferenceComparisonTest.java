@@ -62,9 +62,12 @@ class ReferenceComparisonTest {
     @Example
     void shouldGenerateEveryOutcomeTypeAndReason() throws SnapshotException {
         compareWithReference(new SplittableRandom(1), new Profile(12, 4, 32, 5, 50_000), 50_000);
+        for (int seed = 1; seed <= 4; seed++) {
+            shouldMatchReferenceOnLargeAccounts(seed);
+        }
 
         assertThat(observedTypes).isEqualTo(EnumSet.range(OutcomeType.ACCEPTED, OutcomeType.OPEN_ORDER));
-        assertThat(observedReasons).isEqualTo(EnumSet.range(OutcomeReason.NONE, OutcomeReason.KEY_REVOKED));
+        assertThat(observedReasons).isEqualTo(EnumSet.range(OutcomeReason.NONE, OutcomeReason.REPORTS_PENDING));
     }
 
     private void compareWithReference(SplittableRandom random, Profile profile, int journalLength)

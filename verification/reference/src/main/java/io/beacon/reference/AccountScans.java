@@ -4,10 +4,12 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Placement;
+import io.beacon.protocol.codec.Side;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -32,6 +34,7 @@ final class AccountScans {
     private final Map<Integer, Scan> scansByAccountId = new HashMap<>();
     private final Set<Integer> queuedAccountIds = new LinkedHashSet<>();
     private EntryType entryType = EntryType.NULL_VAL;
+    private boolean stepLimited;
     private long remainingStepCount;
 
     AccountScans(OrderBook book, OutcomePublisher publisher) {
@@ -41,7 +44,21 @@ final class AccountScans {
 
     void beginEntry(EntryType entryType, int rulesVersion) {
         this.entryType = entryType;
-        remainingStepCount = rulesVersion >= 2 ? MAX_STEPS_PER_ENTRY : Long.MAX_VALUE;
+        stepLimited = rulesVersion >= 2;
+        remainingStepCount = stepLimited ? MAX_STEPS_PER_ENTRY : Long.MAX_VALUE;
+    }
+
+    boolean hasStepLimit() {
+        return stepLimited;
+    }
+
+    /** Returns false if the entry has no step left. */
+    boolean tryConsumeStep() {
+        if (remainingStepCount == 0) {
+            return false;
+        }
+        remainingStepCount--;
+        return true;
     }
 
     boolean hasQueuedScans() {
@@ -59,6 +76,18 @@ final class AccountScans {
     void listOrders(Session requester) {
         book.listOrders(requester.accountId).forEach(order -> order.listingRequester = requester);
         requestScan(requester.accountId);
+    }
+
+    void cancelDelistedOrders() {
+        while (book.getOrderCount() > 0 && tryConsumeStep()) {
+            Order order = Objects.requireNonNull(
+                    book.findBestOrder(book.findBestOrder(Side.BUY) == null ? Side.SELL : Side.BUY));
+            if (!publishPendingReports(order)) {
+                order.cancelReason = OutcomeReason.PAIR_DELISTED;
+                order.cancelEntryType = EntryType.TRADING_STATUS;
+                publishPendingReports(order);
+            }
+        }
     }
 
     void continueScans() {

@@ -23,6 +23,7 @@ final class CommandProcessor {
     private final OrderExecutor executor;
     private final OutcomePublisher publisher;
     private @Nullable PairLimits limits;
+    private TradingRules rules = TradingRules.NONE;
     private TradingStatus tradingStatus = TradingStatus.OPEN;
 
     CommandProcessor(EntryDecoder entry, OrderBook book, AccountScans scans, OutcomePublisher publisher) {
@@ -35,6 +36,14 @@ final class CommandProcessor {
 
     void setLimits(PairLimits limits) {
         this.limits = limits;
+    }
+
+    void setRules(TradingRules rules) {
+        this.rules = rules;
+    }
+
+    boolean isDelisted() {
+        return tradingStatus == TradingStatus.DELISTED;
     }
 
     void setTradingStatus(TradingStatus tradingStatus) {
@@ -58,19 +67,21 @@ final class CommandProcessor {
         if (entry.entryType() == EntryType.NEW_ORDER) {
             publishReportsOfCrossedOrders(entry.side());
             while (book.getAccountOrderCount(accountId) >= pairLimits.maxAccountOrderCount()) {
-                if (!scans.isScanning(accountId)) {
+                if (!scans.isScanning(accountId) || !scans.tryConsumeStep()) {
                     return;
                 }
                 scans.advanceScan(accountId);
             }
-            while (book.getOrderCount() >= pairLimits.maxRestingOrderCount() && scans.hasQueuedScans()) {
+            while (book.getOrderCount() >= pairLimits.maxRestingOrderCount()
+                    && scans.hasQueuedScans()
+                    && scans.tryConsumeStep()) {
                 scans.advanceFirstQueuedScan();
             }
         } else if (entry.entryType() == EntryType.REPLACE && order != null) {
             publishReportsOfNamedOrder(accountId, entry.relatedId());
             publishReportsOfCrossedOrders(order.side);
         } else if (entry.entryType() == EntryType.LIST_ORDERS && entry.clientOrderId() == 0) {
-            while (scans.isScanning(accountId)) {
+            while (scans.isScanning(accountId) && scans.tryConsumeStep()) {
                 scans.advanceScan(accountId);
             }
         }
@@ -102,6 +113,9 @@ final class CommandProcessor {
         }
         if (limits == null) {
             return OutcomeReason.PAIR_NOT_CONFIGURED;
+        }
+        if (isDelisted() && entryType != EntryType.LIST_ORDERS) {
+            return OutcomeReason.PAIR_DELISTED;
         }
         if (tradingStatus == TradingStatus.HALTED && entryType != EntryType.LIST_ORDERS) {
             return OutcomeReason.PAIR_HALTED;
@@ -151,7 +165,7 @@ final class CommandProcessor {
         if (order.clientOrderId <= 0) {
             return OutcomeReason.INVALID_CLIENT_ORDER_ID;
         }
-        OutcomeReason reason = pairLimits.checkPriceAndQuantity(order.orderType, order.price, order.quantity);
+        OutcomeReason reason = pairLimits.checkPriceAndQuantity(order.orderType, order.price, order.quantity, rules);
         if (reason != OutcomeReason.NONE) {
             return reason;
         }
@@ -165,12 +179,19 @@ final class CommandProcessor {
         if (order.canRest() && book.getOrderCount() >= pairLimits.maxRestingOrderCount()) {
             return OutcomeReason.BOOK_FULL;
         }
-        return checkPostOnly(order, order.price);
+        return checkCrossing(order, order.price);
     }
 
-    private OutcomeReason checkPostOnly(Order order, long price) {
-        boolean wouldTrade = order.orderType == OrderType.POST_ONLY && book.crossesBook(order, price);
-        return wouldTrade ? OutcomeReason.POST_ONLY_WOULD_TRADE : OutcomeReason.NONE;
+    /** Also fixes the order's band limit. */
+    private OutcomeReason checkCrossing(Order order, long price) {
+        if (!book.crossesBook(order, price)) {
+            return OutcomeReason.NONE;
+        }
+        if (order.orderType == OrderType.POST_ONLY) {
+            return OutcomeReason.POST_ONLY_WOULD_TRADE;
+        }
+        order.bandLimit = rules.computeBandLimit(order.side, book);
+        return order.isWithinBand(book.getBestMaker(order).price) ? OutcomeReason.NONE : OutcomeReason.PRICE_BAND;
     }
 
     private OutcomeReason tryCancel(Session session) {
@@ -223,7 +244,8 @@ final class CommandProcessor {
         if (newClientOrderId < 0) {
             return OutcomeReason.INVALID_CLIENT_ORDER_ID;
         }
-        OutcomeReason reason = pairLimits.checkPriceAndQuantity(order.orderType, entry.price(), entry.quantity());
+        OutcomeReason reason =
+                pairLimits.checkPriceAndQuantity(order.orderType, entry.price(), entry.quantity(), rules);
         if (reason != OutcomeReason.NONE) {
             return reason;
         }
@@ -234,7 +256,7 @@ final class CommandProcessor {
                 && book.findOrder(order.session.accountId, newClientOrderId) != null) {
             return OutcomeReason.DUPLICATE_CLIENT_ORDER_ID;
         }
-        return checkPostOnly(order, entry.price());
+        return checkCrossing(order, entry.price());
     }
 
     private OutcomeReason tryMassCancel(Session session) {
@@ -251,6 +273,9 @@ final class CommandProcessor {
 
     private OutcomeReason tryListOrders(Session session) {
         if (entry.clientOrderId() == 0) {
+            if (scans.isScanning(session.accountId)) {
+                return OutcomeReason.REPORTS_PENDING;
+            }
             publisher.beginHead(OutcomeType.ACCEPTED).remainingQuantity(book.getAccountOrderCount(session.accountId));
             publisher.publishInChain(session);
             scans.listOrders(session);

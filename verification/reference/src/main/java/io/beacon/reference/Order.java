@@ -18,6 +18,9 @@ final class Order {
     long price;
     long quantity;
     long filledQuantity;
+
+    /** The worst price at which it may trade as an incoming order. */
+    long bandLimit;
     /** Increases each time that an order enters the book. */
     long insertionNumber;
 
@@ -53,6 +56,10 @@ final class Order {
 
     boolean isCancelled() {
         return cancelReason != OutcomeReason.NONE;
+    }
+
+    boolean isWithinBand(long makerPrice) {
+        return side == Side.BUY ? makerPrice <= bandLimit : makerPrice >= bandLimit;
     }
 
     boolean canRest() {

@@ -24,6 +24,7 @@ final class OrderBook {
 
     private long insertionCount;
     private long orderCount;
+    private long lastTradePrice;
     /** The quantity of all orders ever added, up to Long.MAX_VALUE. It spares the visit for a larger fill-or-kill order. */
     private long addedQuantity;
 
@@ -94,16 +95,38 @@ final class OrderBook {
                 : getLevels(side).firstEntry().getValue().getOldestOrder();
     }
 
-    boolean canFillCompletely(Order taker) {
+    void recordTrade(long price) {
+        lastTradePrice = price;
+    }
+
+    /** Returns the reference of the price band; 0 for an empty book that has never traded. */
+    long computeReferencePrice() {
+        if (lastTradePrice == 0 && !bids.isEmpty() && !asks.isEmpty()) {
+            return bids.firstKey() + (asks.firstKey() - bids.firstKey()) / 2;
+        }
+        if (!bids.isEmpty() && bids.firstKey() > lastTradePrice) {
+            return bids.firstKey();
+        }
+        return !asks.isEmpty() && (lastTradePrice == 0 || asks.firstKey() < lastTradePrice)
+                ? asks.firstKey()
+                : lastTradePrice;
+    }
+
+    /** Considers only the first maxOrderCount opposite orders. */
+    boolean canFillCompletely(Order taker, long maxOrderCount) {
         if (taker.quantity > addedQuantity) {
             return false;
         }
         long missingQuantity = taker.quantity;
+        long visitedCount = 0;
         for (Map.Entry<Long, PriceLevel> level : getOppositeLevels(taker).entrySet()) {
-            if (!isWithinLimit(taker, taker.price, level.getKey())) {
+            if (!isWithinLimit(taker, taker.price, level.getKey()) || !taker.isWithinBand(level.getKey())) {
                 return false;
             }
             for (Order maker = level.getValue().getOldestOrder(); maker != null; maker = maker.newerOrder) {
+                if (++visitedCount > maxOrderCount) {
+                    return false;
+                }
                 if (maker.isCancelled()) {
                     continue;
                 }

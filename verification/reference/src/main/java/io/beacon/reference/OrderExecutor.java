@@ -8,6 +8,8 @@ import io.beacon.protocol.codec.SelfTradePrevention;
 
 /** Trades and cancels orders, and publishes the order reports. */
 final class OrderExecutor {
+    private static final int MAX_CHECKED_ORDER_COUNT = 4_096;
+
     private final OrderBook book;
     private final AccountScans scans;
     private final OutcomePublisher publisher;
@@ -29,7 +31,8 @@ final class OrderExecutor {
             book.addOrder(taker);
             return;
         }
-        if (taker.orderType == OrderType.FILL_OR_KILL && !book.canFillCompletely(taker)) {
+        if (taker.orderType == OrderType.FILL_OR_KILL
+                && !book.canFillCompletely(taker, getMaxCheckedOrderCount(taker))) {
             publisher.publishCancelled(taker, Placement.NONE, OutcomeReason.UNFILLED);
             return;
         }
@@ -37,6 +40,10 @@ final class OrderExecutor {
             Order maker = book.getBestMaker(taker);
             if (scans.publishPendingReports(maker)) {
                 continue;
+            }
+            if (!taker.isWithinBand(maker.price)) {
+                publisher.publishCancelled(taker, Placement.NONE, OutcomeReason.PRICE_BAND);
+                return;
             }
             if (maker.session.accountId != taker.session.accountId) {
                 executeTrade(maker, taker);
@@ -62,6 +69,13 @@ final class OrderExecutor {
         }
     }
 
+    private long getMaxCheckedOrderCount(Order taker) {
+        boolean hasManyOrders = book.getAccountOrderCount(taker.session.accountId) > MAX_CHECKED_ORDER_COUNT;
+        return scans.hasStepLimit() && (hasManyOrders || scans.hasQueuedScans())
+                ? MAX_CHECKED_ORDER_COUNT
+                : Long.MAX_VALUE;
+    }
+
     private void cancelRestingOrder(Order order, OutcomeReason reason) {
         book.removeOrder(order);
         publisher.publishCancelled(order, Placement.RESTING, reason);
@@ -69,6 +83,7 @@ final class OrderExecutor {
 
     private void executeTrade(Order maker, Order taker) {
         long quantity = Math.min(maker.getRemainingQuantity(), taker.getRemainingQuantity());
+        book.recordTrade(maker.price);
         maker.filledQuantity += quantity;
         taker.filledQuantity += quantity;
         if (maker.getRemainingQuantity() == 0) {

@@ -7,6 +7,7 @@ import io.beacon.protocol.codec.ConfigurationEntryDecoder;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.RulesEntryDecoder;
 import io.beacon.protocol.codec.StatusEntryDecoder;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ public final class ReferenceMatcher {
             case PAIR_CONFIGURATION -> applyConfiguration(new ConfigurationEntryDecoder().wrap(buffer, offset));
             case TRADING_STATUS ->
                 applyTradingStatus(new StatusEntryDecoder().wrap(buffer, offset).tradingStatus());
+            case TRADING_RULES -> applyTradingRules(new RulesEntryDecoder().wrap(buffer, offset));
             case CANCEL_ACCOUNT -> applyCancelAccount();
             case REVOKE_SESSION -> applyRevokeSession();
             case CONTINUE_SCANS -> applyContinueScans();
@@ -166,6 +168,9 @@ public final class ReferenceMatcher {
     private void applyContinueScans() {
         publishControl(rulesVersion < 2 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
         if (rulesVersion >= 2) {
+            if (commands.isDelisted()) {
+                scans.cancelDelistedOrders();
+            }
             scans.continueScans();
         }
     }
@@ -206,8 +211,20 @@ public final class ReferenceMatcher {
 
     private void applyTradingStatus(TradingStatus status) {
         publishControl(OutcomeReason.NONE);
-        if (status == TradingStatus.OPEN || status == TradingStatus.CANCEL_ONLY || status == TradingStatus.HALTED) {
+        boolean isKnown = status == TradingStatus.OPEN
+                || status == TradingStatus.CANCEL_ONLY
+                || status == TradingStatus.HALTED
+                || (status == TradingStatus.DELISTED && rulesVersion >= 2);
+        if (isKnown && !commands.isDelisted()) {
             commands.setTradingStatus(status);
+        }
+    }
+
+    private void applyTradingRules(RulesEntryDecoder rules) {
+        publishControl(rulesVersion < 2 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
+        if (rulesVersion >= 2) {
+            commands.setRules(
+                    new TradingRules(rules.priceIncrement(), rules.quantityIncrement(), rules.priceBandBasisPoints()));
         }
     }
 

@@ -16,10 +16,18 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test starts with three asks: 5@101 of session 10, then 5@100 of session 20, then 5@100 of session 30. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class OrderRulesTest {
-    private final PairFixture pair = new PairFixture();
+    private final PairFixture pair;
+
+    OrderRulesTest(int rulesVersion) {
+        pair = new PairFixture(rulesVersion);
+    }
 
     @BeforeEach
     void createBook() {

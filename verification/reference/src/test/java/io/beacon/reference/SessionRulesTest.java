@@ -16,10 +16,20 @@ import io.beacon.protocol.codec.TradingStatus;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test starts with order 1 of session 10, which has cancel-on-disconnect, and order 2 of session 11. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class SessionRulesTest {
-    private final PairFixture pair = new PairFixture();
+    private final int rulesVersion;
+    private final PairFixture pair;
+
+    SessionRulesTest(int rulesVersion) {
+        this.rulesVersion = rulesVersion;
+        pair = new PairFixture(rulesVersion);
+    }
 
     @BeforeEach
     void createBook() {
@@ -70,7 +80,7 @@ class SessionRulesTest {
         assertThat(pair.applyEntry(EntryType.GATEWAY_LOST, 0, entry -> entry.gatewayId(111)))
                 .hasSize(1);
         assertThat(pair.describeOutcomes(EntryType.GATEWAY_LOST, 0, entry -> entry.gatewayId(110)))
-                .hasSize(2)
+                .hasSize(rulesVersion == 1 ? 2 : 3)
                 .endsWith("CANCELLED DISCONNECTED 10 #1 5@100 remaining=0 RESTING");
     }
 
