@@ -1,14 +1,15 @@
 package io.beacon.protocol;
 
+import static io.beacon.protocol.PackedValues.getLength;
+import static io.beacon.protocol.PackedValues.readValue;
+import static io.beacon.protocol.PackedValues.writeValue;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static io.beacon.protocol.RequestSequences.MAX_COUNTER;
 import static org.agrona.BufferUtil.ARRAY_BASE_OFFSET;
 import static org.agrona.UnsafeAccess.UNSAFE;
 
 import io.beacon.protocol.codec.EntryDecoder;
-import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -23,13 +24,6 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 @SuppressWarnings({"deprecation", "removal"}) // Bounds are checked once per payload. See journal/entry-encoding.md.
 public final class EntryCodec {
-    static {
-        if (ByteOrder.nativeOrder() != ByteOrder.LITTLE_ENDIAN) {
-            throw new IllegalStateException(
-                    "expected a little-endian processor: nativeOrder=" + ByteOrder.nativeOrder());
-        }
-    }
-
     private static final int GATEWAY_OFFSET = EntryDecoder.gatewayIdEncodingOffset();
     private static final int SESSION_OFFSET = EntryDecoder.sessionIdEncodingOffset();
     private static final int ACCOUNT_OFFSET = EntryDecoder.accountIdEncodingOffset();
@@ -43,25 +37,9 @@ public final class EntryCodec {
     private static final int COUNTER_BITS = Long.bitCount(MAX_COUNTER);
     private static final int GENERATION_BITS = Long.SIZE - COUNTER_BITS;
     private static final int VALUE_COUNT = 10;
-    private static final int CODE_BITS = 3;
-    private static final int MAX_CODE = (1 << CODE_BITS) - 1;
 
     /** The most bytes that one entry takes. */
     public static final int MAX_ENCODED_LENGTH = Integer.BYTES + VALUE_COUNT * Long.BYTES;
-
-    private static final long[] MASKS_BY_CODE = IntStream.rangeClosed(0, MAX_CODE)
-            .mapToLong(code -> code == MAX_CODE ? -1 : (1L << (code * Byte.SIZE)) - 1)
-            .toArray();
-
-    private static final long[] LENGTHS_BY_CODE = {0, 1, 2, 3, 4, 5, 6, 8};
-
-    /** What each value adds to the cursor, by the value's index and its number of leading zero bits. */
-    private static final long[] CURSOR_STEPS = IntStream.range(0, VALUE_COUNT * (Long.SIZE + 1))
-            .mapToLong(index -> {
-                int code = Math.min(MAX_CODE, Long.BYTES - index % (Long.SIZE + 1) / Byte.SIZE);
-                return LENGTHS_BY_CODE[code] | ((long) code << (Integer.SIZE + CODE_BITS * (index / (Long.SIZE + 1))));
-            })
-            .toArray();
 
     private final UnsafeBuffer payload = new UnsafeBuffer(new byte[0]);
     private final UnsafeBuffer entries = new UnsafeBuffer(new byte[ENTRY_LENGTH]);
@@ -197,20 +175,5 @@ public final class EntryCodec {
     private static long swapBits(long word, long mask, int distance) {
         long difference = (word ^ (word >>> distance)) & mask;
         return word ^ difference ^ (difference << distance);
-    }
-
-    /** The cursor has the position in its low half and the entry's length codes in its high half. Returns the next one. */
-    private static long writeValue(byte[] bytes, long cursor, int valueIndex, long value) {
-        UNSAFE.putLong(bytes, ARRAY_BASE_OFFSET + (int) cursor, value);
-        return cursor + CURSOR_STEPS[valueIndex * (Long.SIZE + 1) + Long.numberOfLeadingZeros(value)];
-    }
-
-    private static long readValue(byte[] bytes, long position, int codes, int valueIndex) {
-        return UNSAFE.getLong(bytes, ARRAY_BASE_OFFSET + position)
-                & MASKS_BY_CODE[(codes >>> (CODE_BITS * valueIndex)) & MAX_CODE];
-    }
-
-    private static long getLength(int codes, int valueIndex) {
-        return LENGTHS_BY_CODE[(codes >>> (CODE_BITS * valueIndex)) & MAX_CODE];
     }
 }

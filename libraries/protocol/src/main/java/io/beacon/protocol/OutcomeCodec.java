@@ -1,33 +1,40 @@
 package io.beacon.protocol;
 
+import static io.beacon.protocol.PackedValues.getLength;
+import static io.beacon.protocol.PackedValues.readValue;
+import static io.beacon.protocol.PackedValues.writeValue;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static io.beacon.protocol.RequestSequences.MAX_COUNTER;
+import static org.agrona.BufferUtil.ARRAY_BASE_OFFSET;
+import static org.agrona.UnsafeAccess.UNSAFE;
 
 import io.beacon.protocol.codec.OutcomeDecoder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The payload of an OutcomeBatch. It is lossless for any records, and each payload is independent of the others.
+ * The payload of an OutcomeBatch. Apart from {@link ShortAcks} it is lossless for any records, and each payload is
+ * independent of the others. See journal/feed-link.md.
  *
- * <p>A record is a 16-bit mask, two varints, and one varint for each set bit. The values are the differences between the
- * fields and their predictions, which come from the previous record and from other fields; the mask omits the zeros. The
- * trailing zero bits of a varint's first byte give its length, so neither side loops over bytes.
+ * <p>A record is 3 bytes of length codes, 3 bytes of enumerations and flags, and eight {@link PackedValues}. If any of eight
+ * further values is not 0, they follow with their own codes. Each value is the difference between a field and its
+ * prediction, which comes from the previous record or from other fields.
  */
+@SuppressWarnings({"deprecation", "removal"}) // Bounds are checked once per call or record.
 public final class OutcomeCodec {
-    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
-    private static final VarHandle SHORT = MethodHandles.byteArrayViewVarHandle(short[].class, LITTLE_ENDIAN);
+    private static final int CODES_LENGTH = 3;
+    private static final int HEADER_LENGTH = 2 * CODES_LENGTH;
+    private static final int MAX_RECORD_LENGTH = HEADER_LENGTH + CODES_LENGTH + 16 * Long.BYTES;
 
-    /** The mask, 18 varints of 9 bytes, and the rest of the last 8-byte access. */
-    private static final int MAX_RECORD_LENGTH = Short.BYTES + 18 * 9 + Long.BYTES;
+    /** The bits of the first 8 bytes, which are enumerations, that the header holds. */
+    private static final long COMMON_ENUM_BITS = 0x01_1F_0F_01_03_07_03_07L;
 
-    private static final int MAX_SHORT_VARINT_BITS = 56;
+    private static final int SHORT_ACK_SHIFT = Long.bitCount(COMMON_ENUM_BITS);
+    private static final int RARE_VALUES_FLAG = 2 << SHORT_ACK_SHIFT;
 
-    /** The bits of the first 8 bytes, which are enumerations, that nearly every outcome may set. */
-    private static final long COMMON_ENUM_BITS = 0x01_00_0F_01_00_07_03_07L;
+    private static final int COUNTER_BITS = Long.bitCount(MAX_COUNTER);
+    private static final int GENERATION_BITS = Long.SIZE - COUNTER_BITS;
 
     private static final int GATEWAY_ID = OutcomeDecoder.gatewayIdEncodingOffset();
     private static final int SESSION_ID = OutcomeDecoder.sessionIdEncodingOffset();
@@ -51,12 +58,13 @@ public final class OutcomeCodec {
     private static class Context {
         byte[] payload = new byte[4 * MAX_RECORD_LENGTH];
         int position;
-        int mask;
-        int gatewayId;
         int sessionId;
-        int accountId;
-        long generation;
-        long clientOrderIdExcess;
+        int accountDistance;
+        /** The gatewayId, followed by the generation of the requestSequence. */
+        long login;
+
+        long counter;
+        long clientOrderId;
         long price;
         long timestampNanos;
         long sequence;
@@ -64,11 +72,11 @@ public final class OutcomeCodec {
 
         final void resetContext() {
             position = 0;
-            gatewayId = 0;
             sessionId = 0;
-            accountId = 0;
-            generation = 0;
-            clientOrderIdExcess = 0;
+            accountDistance = 0;
+            login = 0;
+            counter = 0;
+            clientOrderId = 0;
             price = 0;
             timestampNanos = 0;
             sequence = 0;
@@ -79,6 +87,22 @@ public final class OutcomeCodec {
     /** Builds one payload at a time. Not thread safe. */
     public static final class Encoder extends Context {
         private final UnsafeBuffer buffer = new UnsafeBuffer(payload);
+
+        /** -1 if acks are shortened, and otherwise 0. */
+        private final long shorteningMask;
+
+        public Encoder() {
+            this(0);
+        }
+
+        private Encoder(long shorteningMask) {
+            this.shorteningMask = shorteningMask;
+        }
+
+        /** For the gateway that holds the acknowledged commands; see {@link ShortAcks}. */
+        public static Encoder createWithShortAcks() {
+            return new Encoder(-1);
+        }
 
         /** Starts an empty payload. */
         public void reset() {
@@ -94,92 +118,106 @@ public final class OutcomeCodec {
             return position;
         }
 
-        public void appendOutcomes(DirectBuffer outcomes, int offset, int outcomeCount) {
-            for (int index = 0; index < outcomeCount; index++) {
-                appendOutcome(outcomes, offset + index * OUTCOME_LENGTH);
-            }
-        }
-
         public void appendOutcome(DirectBuffer source, int offset) {
-            if (position + MAX_RECORD_LENGTH > payload.length) {
-                payload = Arrays.copyOf(payload, 2 * payload.length);
-                buffer.wrap(payload);
+            appendOutcomes(source, offset, 1);
+        }
+
+        public void appendOutcomes(DirectBuffer outcomes, int offset, int outcomeCount) {
+            outcomes.boundsCheck(offset, Math.multiplyExact(outcomeCount, OUTCOME_LENGTH));
+            byte[] source = outcomes.byteArray();
+            long address = outcomes.addressOffset() + offset;
+            for (int index = 0; index < outcomeCount; index++, address += OUTCOME_LENGTH) {
+                if (position + MAX_RECORD_LENGTH > payload.length) {
+                    payload = Arrays.copyOf(payload, 2 * payload.length);
+                    buffer.wrap(payload);
+                }
+                writeOutcome(source, address);
             }
-            int maskPosition = position;
-            position += Short.BYTES;
-            long enums = source.getLong(offset, LITTLE_ENDIAN);
-            position += writeVarint(packEnums(enums));
-            writeOptional(enums & ~COMMON_ENUM_BITS);
-            writeIdentity(source, offset);
-            writeSequences(source, offset);
-            writeOrder(source, offset, enums);
-            SHORT.set(payload, maskPosition, (short) mask);
         }
 
-        private void writeIdentity(DirectBuffer source, int offset) {
-            int gatewayChange = source.getInt(offset + GATEWAY_ID, LITTLE_ENDIAN) ^ gatewayId;
-            int sessionChange = source.getInt(offset + SESSION_ID, LITTLE_ENDIAN) - sessionId;
-            int accountChange = source.getInt(offset + ACCOUNT_ID, LITTLE_ENDIAN) - accountId;
-            writeOptional(Integer.toUnsignedLong(gatewayChange));
-            writeSigned(sessionChange);
-            writeSigned(accountChange - sessionChange);
-            gatewayId ^= gatewayChange;
-            sessionId += sessionChange;
-            accountId += accountChange;
-            long requestSequence = source.getLong(offset + REQUEST_SEQUENCE, LITTLE_ENDIAN);
-            long counter = RequestSequences.getCounter(requestSequence);
-            position += writeVarint(counter);
-            generation = writeDifference(RequestSequences.getGeneration(requestSequence), generation);
-            clientOrderIdExcess = writeDifference(
-                    source.getLong(offset + CLIENT_ORDER_ID, LITTLE_ENDIAN) - counter, clientOrderIdExcess);
+        private void writeOutcome(byte[] source, long address) {
+            long enums = UNSAFE.getLong(source, address);
+            long shortMask = ShortAcks.getAckMask(enums) & shorteningMask;
+            long keptOrderMask = ~shortMask | ShortAcks.getCancelMask(enums);
+            int sessionChange = UNSAFE.getInt(source, address + SESSION_ID) ^ sessionId;
+            long counterChange = (UNSAFE.getLong(source, address + REQUEST_SEQUENCE) & MAX_COUNTER) ^ counter;
+            long clientOrderChange = (UNSAFE.getLong(source, address + CLIENT_ORDER_ID) ^ clientOrderId) & ~shortMask;
+            long priceChange = (UNSAFE.getLong(source, address + PRICE) ^ price) & keptOrderMask;
+            long newSequence = UNSAFE.getLong(source, address + SEQUENCE);
+            long orderAge =
+                    UNSAFE.getLong(source, address + ENTRY_SEQUENCE) - UNSAFE.getLong(source, address + ORDER_ID);
+            byte[] bytes = payload;
+            int start = position;
+            long cursor = (long) start + HEADER_LENGTH;
+            cursor = writeValue(bytes, cursor, 0, Integer.toUnsignedLong(sessionChange));
+            cursor = writeValue(bytes, cursor, 1, counterChange);
+            cursor = writeValue(bytes, cursor, 2, clientOrderChange);
+            cursor = writeValue(bytes, cursor, 3, priceChange);
+            cursor = writeValue(bytes, cursor, 4, UNSAFE.getLong(source, address + QUANTITY) & keptOrderMask);
+            cursor = writeValue(bytes, cursor, 5, newSequence - sequence - 1);
+            cursor = writeValue(bytes, cursor, 6, newSequence - UNSAFE.getLong(source, address + PREVIOUS_SEQUENCE));
+            cursor = writeValue(bytes, cursor, 7, orderAge);
+            position = (int) cursor;
+            sessionId ^= sessionChange;
+            counter ^= counterChange;
+            clientOrderId ^= clientOrderChange;
+            price ^= priceChange;
+            sequence = newSequence;
+            int flags = packEnums(enums)
+                    | (((int) shortMask & 1) << SHORT_ACK_SHIFT)
+                    | writeRareValues(source, address, enums, shortMask);
+            UNSAFE.putInt(
+                    bytes,
+                    ARRAY_BASE_OFFSET + start,
+                    (int) (cursor >>> Integer.SIZE) | (flags << (CODES_LENGTH * Byte.SIZE)));
+            UNSAFE.putShort(bytes, ARRAY_BASE_OFFSET + start + Integer.BYTES, (short) (flags >>> Byte.SIZE));
         }
 
-        private void writeSequences(DirectBuffer source, int offset) {
-            timestampNanos = writeDifference(source.getLong(offset + TIMESTAMP, LITTLE_ENDIAN), timestampNanos);
-            sequence = writeDifference(source.getLong(offset + SEQUENCE, LITTLE_ENDIAN), sequence + 1);
-            entrySequence = writeDifference(source.getLong(offset + ENTRY_SEQUENCE, LITTLE_ENDIAN), entrySequence + 1);
-            writeOptional(sequence - source.getLong(offset + PREVIOUS_SEQUENCE, LITTLE_ENDIAN));
-        }
-
-        private void writeOrder(DirectBuffer source, int offset, long enums) {
-            long quantity = source.getLong(offset + QUANTITY, LITTLE_ENDIAN);
-            long filledQuantity = source.getLong(offset + FILLED_QUANTITY, LITTLE_ENDIAN);
-            writeOptional(entrySequence - source.getLong(offset + ORDER_ID, LITTLE_ENDIAN));
-            writeOptional(source.getLong(offset + RELATED_ID, LITTLE_ENDIAN));
-            price = writeDifference(source.getLong(offset + PRICE, LITTLE_ENDIAN), price);
-            writeOptional(quantity);
-            writeOptional(filledQuantity);
-            writeSigned(source.getLong(offset + REMAINING_QUANTITY, LITTLE_ENDIAN)
-                    - predictRemainingQuantity(enums, quantity, filledQuantity));
-        }
-
-        /** Returns value. */
-        private long writeDifference(long value, long prediction) {
-            writeSigned(value - prediction);
-            return value;
-        }
-
-        private void writeSigned(long value) {
-            writeOptional((value << 1) ^ (value >> 63));
-        }
-
-        /** Has no branch, because whether value is 0 is not predictable. */
-        private void writeOptional(long value) {
-            int present = (int) ((value | -value) >>> 63);
-            mask = (mask << 1) | present;
-            position += writeVarint(value) & -present;
-        }
-
-        /** Writes at position, and returns the length. */
-        private int writeVarint(long value) {
-            if (value >>> MAX_SHORT_VARINT_BITS != 0) {
-                payload[position] = 0;
-                LONG.set(payload, position + 1, value);
-                return 1 + Long.BYTES;
+        /** Returns RARE_VALUES_FLAG, or 0 if all are 0 and nothing was written. */
+        private int writeRareValues(byte[] source, long address, long enums, long shortMask) {
+            long rareEnums = enums & ~COMMON_ENUM_BITS;
+            long gatewayId = Integer.toUnsignedLong(UNSAFE.getInt(source, address + GATEWAY_ID));
+            long generation = UNSAFE.getLong(source, address + REQUEST_SEQUENCE) >>> COUNTER_BITS;
+            long loginChange = ((gatewayId << GENERATION_BITS) | generation) ^ login;
+            int accountChange =
+                    ((UNSAFE.getInt(source, address + ACCOUNT_ID) - sessionId) ^ accountDistance) & (int) ~shortMask;
+            long timestampChange = UNSAFE.getLong(source, address + TIMESTAMP) ^ timestampNanos;
+            long entryStep = UNSAFE.getLong(source, address + ENTRY_SEQUENCE) - entrySequence;
+            long relatedId = UNSAFE.getLong(source, address + RELATED_ID) & ~shortMask;
+            long filledQuantity = UNSAFE.getLong(source, address + FILLED_QUANTITY);
+            long remainingChange = UNSAFE.getLong(source, address + REMAINING_QUANTITY)
+                    - ((UNSAFE.getLong(source, address + QUANTITY) - filledQuantity)
+                            & ShortAcks.getOpenOrderMask(enums));
+            entrySequence += entryStep;
+            if ((rareEnums
+                            | loginChange
+                            | accountChange
+                            | timestampChange
+                            | (entryStep ^ 1)
+                            | relatedId
+                            | filledQuantity
+                            | remainingChange)
+                    == 0) {
+                return 0;
             }
-            int extraLength = ((63 - Long.numberOfLeadingZeros(value | 1)) * 37) >>> 8; // Divides by 7.
-            LONG.set(payload, position, ((value << 1) | 1) << extraLength);
-            return extraLength + 1;
+            byte[] bytes = payload;
+            long cursor = (long) position + CODES_LENGTH;
+            cursor = writeValue(bytes, cursor, 0, rareEnums);
+            cursor = writeValue(bytes, cursor, 1, loginChange);
+            cursor = writeValue(bytes, cursor, 2, Integer.toUnsignedLong(accountChange));
+            cursor = writeValue(bytes, cursor, 3, timestampChange);
+            cursor = writeValue(bytes, cursor, 4, entryStep ^ 1);
+            cursor = writeValue(bytes, cursor, 5, relatedId);
+            cursor = writeValue(bytes, cursor, 6, filledQuantity);
+            cursor = writeValue(bytes, cursor, 7, remainingChange);
+            int codes = (int) (cursor >>> Integer.SIZE);
+            UNSAFE.putShort(bytes, ARRAY_BASE_OFFSET + position, (short) codes);
+            bytes[position + Short.BYTES] = (byte) (codes >>> Short.SIZE);
+            position = (int) cursor;
+            login ^= loginChange;
+            accountDistance ^= accountChange;
+            timestampNanos ^= timestampChange;
+            return RARE_VALUES_FLAG;
         }
     }
 
@@ -210,7 +248,7 @@ public final class OutcomeCodec {
                 if (count * OUTCOME_LENGTH == outcomes.capacity()) {
                     outcomes.wrap(Arrays.copyOf(outcomes.byteArray(), 2 * outcomes.capacity()));
                 }
-                readOutcome(outcomes.byteArray(), count * OUTCOME_LENGTH);
+                readOutcome(outcomes.byteArray(), ARRAY_BASE_OFFSET + (long) count * OUTCOME_LENGTH);
             }
             if (position != length) {
                 throw new IllegalArgumentException("payload ends inside an outcome: length=" + length);
@@ -218,104 +256,86 @@ public final class OutcomeCodec {
             return count;
         }
 
-        private void readOutcome(byte[] target, int offset) {
-            mask = (short) SHORT.get(payload, position) << Short.SIZE;
-            position += Short.BYTES;
-            long enums = unpackEnums(readVarint(-1)) | readOptional();
-            LONG.set(target, offset, enums);
-            readIdentity(target, offset);
-            readSequences(target, offset);
-            readOrder(target, offset, enums);
-        }
-
-        private void readIdentity(byte[] target, int offset) {
-            gatewayId ^= (int) readOptional();
-            int sessionChange = (int) readSigned();
-            sessionId += sessionChange;
-            accountId += sessionChange + (int) readSigned();
-            outcomes.putInt(offset + GATEWAY_ID, gatewayId, LITTLE_ENDIAN);
-            outcomes.putInt(offset + SESSION_ID, sessionId, LITTLE_ENDIAN);
-            outcomes.putInt(offset + ACCOUNT_ID, accountId, LITTLE_ENDIAN);
-            long counter = readVarint(-1);
-            generation += readSigned();
-            clientOrderIdExcess += readSigned();
-            LONG.set(
-                    target,
-                    offset + REQUEST_SEQUENCE,
-                    RequestSequences.createRequestSequence((int) generation, counter));
-            LONG.set(target, offset + CLIENT_ORDER_ID, counter + clientOrderIdExcess);
-        }
-
-        private void readSequences(byte[] target, int offset) {
-            timestampNanos += readSigned();
-            sequence += 1 + readSigned();
-            entrySequence += 1 + readSigned();
-            LONG.set(target, offset + TIMESTAMP, timestampNanos);
-            LONG.set(target, offset + SEQUENCE, sequence);
-            LONG.set(target, offset + ENTRY_SEQUENCE, entrySequence);
-            LONG.set(target, offset + PREVIOUS_SEQUENCE, sequence - readOptional());
-        }
-
-        private void readOrder(byte[] target, int offset, long enums) {
-            LONG.set(target, offset + ORDER_ID, entrySequence - readOptional());
-            LONG.set(target, offset + RELATED_ID, readOptional());
-            price += readSigned();
-            long quantity = readOptional();
-            long filledQuantity = readOptional();
-            LONG.set(target, offset + PRICE, price);
-            LONG.set(target, offset + QUANTITY, quantity);
-            LONG.set(target, offset + FILLED_QUANTITY, filledQuantity);
-            LONG.set(
-                    target,
-                    offset + REMAINING_QUANTITY,
-                    predictRemainingQuantity(enums, quantity, filledQuantity) + readSigned());
-        }
-
-        private long readSigned() {
-            long value = readOptional();
-            return (value >>> 1) ^ -(value & 1);
-        }
-
-        private long readOptional() {
-            int presentBits = mask >> 31;
-            mask <<= 1;
-            return readVarint(presentBits);
-        }
-
-        /** presentBits is -1, or 0 to read nothing and return 0. */
-        private long readVarint(int presentBits) {
-            long word = ((long) LONG.get(payload, position) & presentBits) | (presentBits + 1);
-            if ((byte) word == 0) {
-                position += 1 + Long.BYTES;
-                return (long) LONG.get(payload, position - Long.BYTES);
+        private void readOutcome(byte[] target, long address) {
+            long header = UNSAFE.getLong(payload, ARRAY_BASE_OFFSET + position);
+            position += HEADER_LENGTH;
+            int codes = (int) header;
+            int flags = (int) (header >>> (CODES_LENGTH * Byte.SIZE));
+            sessionId ^= (int) readNextValue(codes, 0);
+            counter ^= readNextValue(codes, 1);
+            clientOrderId ^= readNextValue(codes, 2);
+            price ^= readNextValue(codes, 3);
+            long quantity = readNextValue(codes, 4);
+            sequence += readNextValue(codes, 5) + 1;
+            long previousSequence = sequence - readNextValue(codes, 6);
+            long orderAge = readNextValue(codes, 7);
+            long enums = unpackEnums(flags);
+            long entryStep = 1;
+            long relatedId = 0;
+            long filledQuantity = 0;
+            long remainingChange = 0;
+            if ((flags & RARE_VALUES_FLAG) != 0) {
+                codes = UNSAFE.getInt(payload, ARRAY_BASE_OFFSET + position);
+                position += CODES_LENGTH;
+                enums |= readNextValue(codes, 0);
+                login ^= readNextValue(codes, 1);
+                accountDistance ^= (int) readNextValue(codes, 2);
+                timestampNanos ^= readNextValue(codes, 3);
+                entryStep ^= readNextValue(codes, 4);
+                relatedId = readNextValue(codes, 5);
+                filledQuantity = readNextValue(codes, 6);
+                remainingChange = readNextValue(codes, 7);
             }
-            int length = Long.numberOfTrailingZeros(word) + 1;
-            position += length & presentBits;
-            return (word << (Long.SIZE - Byte.SIZE * length)) >>> (Long.SIZE - 7 * length);
+            entrySequence += entryStep;
+            long keptMask = ((flags >>> SHORT_ACK_SHIFT) & 1) - 1L;
+            UNSAFE.putLong(target, address, enums);
+            UNSAFE.putInt(target, address + GATEWAY_ID, (int) (login >>> GENERATION_BITS));
+            UNSAFE.putInt(target, address + SESSION_ID, sessionId);
+            UNSAFE.putInt(target, address + ACCOUNT_ID, (sessionId + accountDistance) & (int) keptMask);
+            UNSAFE.putLong(target, address + REQUEST_SEQUENCE, (login << COUNTER_BITS) | counter);
+            UNSAFE.putLong(target, address + CLIENT_ORDER_ID, clientOrderId & keptMask);
+            UNSAFE.putLong(target, address + PRICE, price & (keptMask | ShortAcks.getCancelMask(enums)));
+            UNSAFE.putLong(target, address + QUANTITY, quantity);
+            UNSAFE.putLong(target, address + RELATED_ID, relatedId);
+            UNSAFE.putLong(target, address + TIMESTAMP, timestampNanos);
+            UNSAFE.putLong(target, address + SEQUENCE, sequence);
+            UNSAFE.putLong(target, address + ENTRY_SEQUENCE, entrySequence);
+            UNSAFE.putLong(target, address + PREVIOUS_SEQUENCE, previousSequence);
+            UNSAFE.putLong(target, address + ORDER_ID, entrySequence - orderAge);
+            UNSAFE.putLong(
+                    target,
+                    address + REMAINING_QUANTITY,
+                    ((quantity - filledQuantity) & ShortAcks.getOpenOrderMask(enums)) + remainingChange);
+            UNSAFE.putLong(target, address + FILLED_QUANTITY, filledQuantity);
+        }
+
+        private long readNextValue(int codes, int valueIndex) {
+            long value = readValue(payload, position, codes, valueIndex);
+            position += (int) getLength(codes, valueIndex);
+            return value;
         }
     }
 
-    /** Moves COMMON_ENUM_BITS to the low 14 bits. */
-    private static long packEnums(long enums) {
-        return (enums & 0x7)
+    /** Moves COMMON_ENUM_BITS to the low 21 bits. */
+    private static int packEnums(long enums) {
+        return (int) ((enums & 0x7)
                 | ((enums >>> 5) & 0x18)
                 | ((enums >>> 11) & 0xE0)
-                | ((enums >>> 24) & 0x100)
-                | ((enums >>> 31) & 0x1E00)
-                | ((enums >>> 43) & 0x2000);
+                | ((enums >>> 16) & 0x300)
+                | ((enums >>> 22) & 0x400)
+                | ((enums >>> 29) & 0x7800)
+                | ((enums >>> 33) & 0xF8000)
+                | ((enums >>> 36) & 0x100000));
     }
 
     private static long unpackEnums(long bits) {
         return (bits & 0x7)
                 | ((bits & 0x18) << 5)
                 | ((bits & 0xE0) << 11)
-                | ((bits & 0x100) << 24)
-                | ((bits & 0x1E00) << 31)
-                | ((bits & 0x2000) << 43);
-    }
-
-    /** A resting order has its unfilled quantity left, and most others have nothing. */
-    private static long predictRemainingQuantity(long enums, long quantity, long filledQuantity) {
-        return (quantity - filledQuantity) & -((enums >>> (OutcomeDecoder.placementEncodingOffset() * Byte.SIZE)) & 1);
+                | ((bits & 0x300) << 16)
+                | ((bits & 0x400) << 22)
+                | ((bits & 0x7800) << 29)
+                | ((bits & 0xF8000) << 33)
+                | ((bits & 0x100000) << 36);
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.protocol.OutcomeCodec;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.ShortAcks;
 import java.util.SplittableRandom;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,28 @@ class OutcomeCodecTest {
         assertRoundTrip(outcomes);
 
         assertThat(encoder.getLength()).isLessThan(30 * 50_000);
+    }
+
+    @Test
+    void shouldRestoreShortAcksFromTheirCommands() {
+        UnsafeBuffer outcomes = new OrderFlow(1, 6000).createOutcomes(50_000);
+        int outcomeCount = outcomes.capacity() / OUTCOME_LENGTH;
+        OutcomeCodec.Encoder shortEncoder = OutcomeCodec.Encoder.createWithShortAcks();
+        encoder.appendOutcomes(outcomes, 0, outcomeCount);
+        shortEncoder.appendOutcomes(outcomes, 0, outcomeCount);
+        decoder.decodePayload(shortEncoder.getBuffer(), 0, shortEncoder.getLength());
+        UnsafeBuffer decoded = new UnsafeBuffer(decoder.getOutcomes(), 0, outcomes.capacity());
+        assertThat(decoded).isNotEqualTo(outcomes);
+
+        for (int offset = 0; offset < outcomes.capacity(); offset += OUTCOME_LENGTH) {
+            // An ack begins with its entry's fields. The second call finds a whole ack.
+            UnsafeBuffer entry = new UnsafeBuffer(outcomes, offset, Records.ENTRY_LENGTH);
+            ShortAcks.completeAck(decoded, offset, entry);
+            ShortAcks.completeAck(decoded, offset, entry);
+        }
+
+        assertThat(decoded).isEqualTo(outcomes);
+        assertThat(shortEncoder.getLength()).isLessThan(encoder.getLength() - 2 * outcomeCount);
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.beacon.cluster.PairSubscription;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.ShortAcks;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
@@ -17,6 +18,7 @@ import io.beacon.runtime.LatencyStage;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,10 @@ final class PairChannel implements PairSubscription.Listener {
     private final int pairId;
     private final PairSubscription subscription;
     private final OutcomeDecoder outcome = new OutcomeDecoder();
+
+    /** A writable view of the decoded batch, in which short acks are completed. */
+    private final UnsafeBuffer receivedOutcomes = new UnsafeBuffer();
+
     private final SlotQueue window = new SlotQueue();
     private final AdmissionQueue queue;
 
@@ -158,6 +164,7 @@ final class PairChannel implements PairSubscription.Listener {
 
     @Override
     public void onOutcomes(int partitionId, long epoch, DirectBuffer buffer, int offset, int outcomeCount) {
+        receivedOutcomes.wrap(buffer);
         for (int index = 0; index < outcomeCount; index++) {
             outcome.wrap(buffer, offset + index * OUTCOME_LENGTH);
             switch (outcome.outcomeType()) {
@@ -193,6 +200,7 @@ final class PairChannel implements PairSubscription.Listener {
         if (command != null) {
             long roundTripNanos = resources.clock().getNanos() - command.forwardNanos;
             resources.environment().recordLatency(LatencyStage.LINK_ROUND_TRIP, roundTripNanos, 1);
+            ShortAcks.completeAck(receivedOutcomes, outcome.offset(), command.record);
             command.getSessionPair().session.onAck(command, partitionId, epoch, outcome.buffer(), outcome.offset());
         }
     }

@@ -15,6 +15,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows which entries each journal disk has synced. It learns the entries from the writers' appends, and finds them in
@@ -25,8 +26,10 @@ final class DurabilityOracle {
 
     private record EntryKey(int pairId, long sequence) {}
 
+    private record AppendedEntry(DirectBuffer content, long hash) {}
+
     /** By timestamp. Competing writers give different entries the same sequence, but their timestamps differ. */
-    private final Map<EntryKey, Map<Long, Long>> hashesByKey = new HashMap<>();
+    private final Map<EntryKey, Map<Long, AppendedEntry>> entriesByKey = new HashMap<>();
 
     private final EntryCodec codec = new EntryCodec();
     private final LongHashSet timestamps = new LongHashSet();
@@ -41,9 +44,22 @@ final class DurabilityOracle {
         long timestampNanos = entry.getLong(offset + TIMESTAMP_OFFSET);
         timestampPrefix = (byte) (timestampNanos >>> 56);
         timestamps.add(timestampNanos);
-        hashesByKey
+        entriesByKey
                 .computeIfAbsent(new EntryKey(pairId, sequence), key -> new HashMap<>())
-                .computeIfAbsent(timestampNanos, key -> Fingerprints.hashBytes(0, entry, offset, Records.ENTRY_LENGTH));
+                .computeIfAbsent(timestampNanos, key -> copyEntry(entry, offset));
+    }
+
+    private static AppendedEntry copyEntry(DirectBuffer buffer, int offset) {
+        UnsafeBuffer content = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
+        content.putBytes(0, buffer, offset, Records.ENTRY_LENGTH);
+        return new AppendedEntry(content, Fingerprints.hashBytes(0, content, 0, Records.ENTRY_LENGTH));
+    }
+
+    /** Returns null if no writer has appended the entry. */
+    @Nullable
+    DirectBuffer findEntry(int pairId, long sequence, long timestampNanos) {
+        AppendedEntry entry = getEntries(pairId, sequence).get(timestampNanos);
+        return entry == null ? null : entry.content();
     }
 
     void recordSync(Member journal, byte[] bytes) {
@@ -104,23 +120,23 @@ final class DurabilityOracle {
 
     /** Returns how many disks have synced the entry, including those that have lost it since. */
     int countDurableCopies(int pairId, long sequence, long timestampNanos) {
-        Long hash = getHashes(pairId, sequence).get(timestampNanos);
-        return hash == null ? 0 : countDisks(hash);
+        AppendedEntry entry = getEntries(pairId, sequence).get(timestampNanos);
+        return entry == null ? 0 : countDisks(entry);
     }
 
     /** Returns the highest such count among the entries that have had this sequence. */
     int countMaxDurableCopies(int pairId, long sequence) {
-        return getHashes(pairId, sequence).values().stream()
+        return getEntries(pairId, sequence).values().stream()
                 .mapToInt(this::countDisks)
                 .max()
                 .orElse(0);
     }
 
-    private Map<Long, Long> getHashes(int pairId, long sequence) {
-        return hashesByKey.getOrDefault(new EntryKey(pairId, sequence), Map.of());
+    private Map<Long, AppendedEntry> getEntries(int pairId, long sequence) {
+        return entriesByKey.getOrDefault(new EntryKey(pairId, sequence), Map.of());
     }
 
-    private int countDisks(long hash) {
-        return Long.bitCount(diskMasksByHash.get(hash));
+    private int countDisks(AppendedEntry entry) {
+        return Long.bitCount(diskMasksByHash.get(entry.hash()));
     }
 }

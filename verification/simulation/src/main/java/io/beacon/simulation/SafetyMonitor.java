@@ -6,6 +6,7 @@ import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.ShortAcks;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.protocol.codec.ExecutionReportDecoder;
@@ -136,12 +137,27 @@ final class SafetyMonitor implements FrameObserver {
 
     private void checkOutcomeBatch(SimulatedProcess sender, DirectBuffer buffer, int offset, int length) {
         int pairId = Messages.wrapMessage(batch, buffer, offset).pairId();
-        if (sender.getHost().getName().startsWith(Role.PARTITION.getLabel())) {
+        boolean sentByOwner = sender.getHost().getName().startsWith(Role.PARTITION.getLabel());
+        if (sentByOwner) {
             checkOwner(sender, pairId, batch.epoch());
         }
         int outcomeCount = batchPayload.decodeFrame(buffer, offset, length);
         for (int index = 0; index < outcomeCount; index++) {
-            checkOutcome(sender, pairId, batchOutcome.wrap(batchPayload.getOutcomes(), index * Records.OUTCOME_LENGTH));
+            batchOutcome.wrap(batchPayload.getOutcomes(), index * Records.OUTCOME_LENGTH);
+            if (sentByOwner) {
+                completeShortAck(pairId, batchOutcome);
+            }
+            checkOutcome(sender, pairId, batchOutcome);
+        }
+    }
+
+    /** Restores the ack as its gateway does, so that it is compared with the whole copy that the feeds receive. */
+    private void completeShortAck(int pairId, OutcomeDecoder outcome) {
+        if (ShortAcks.isShortAck(outcome.buffer(), outcome.offset())) {
+            DirectBuffer entry = durability.findEntry(pairId, outcome.entrySequence(), outcome.timestampNanos());
+            if (entry != null) {
+                ShortAcks.completeAck(new UnsafeBuffer(outcome.buffer()), outcome.offset(), entry);
+            }
         }
     }
 

@@ -6,27 +6,25 @@ import io.beacon.replay.JournalReplayer;
 import io.beacon.replay.ReplayResources;
 import io.beacon.runtime.Environment;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 
 /** What the publishers of one partition share. */
 public final class PublisherResources {
     private static final int REPLAY_BATCH_COUNT = 2;
     private static final int REPLAY_ENTRY_COUNT = 8192;
+    private static final int MAX_POOLED_ENCODER_COUNT = 256;
 
     private final Environment environment;
     private final RouteAnnouncer routes;
     private final ReplayResources replays;
-    private final FeedEncoder feedEncoder;
 
-    private final List<OutcomeCodec.Encoder> frameEncoders = new ArrayList<>();
+    private final ArrayDeque<OutcomeCodec.Encoder> gatewayEncoders = new ArrayDeque<>();
+    private final ArrayDeque<OutcomeCodec.Encoder> feedEncoders = new ArrayDeque<>();
     private final ArrayDeque<Runnable> feedFlushes = new ArrayDeque<>();
     private final Runnable flushTask = this::runFeedFlushes;
 
     public PublisherResources(PartitionContext context, RouteAnnouncer routes) {
         environment = context.getEnvironment();
         this.routes = routes;
-        feedEncoder = new FeedEncoder(environment);
         // The books come from the partition's allocator, whose budget ends a regeneration that does not fit.
         replays = new ReplayResources(
                 environment,
@@ -41,20 +39,24 @@ public final class PublisherResources {
         return routes;
     }
 
-    FeedEncoder getFeedEncoder() {
-        return feedEncoder;
-    }
-
     ReplayResources getReplays() {
         return replays;
     }
 
-    /** Returns the encoder for the gateway at index among those of one pass. It is empty between passes. */
-    OutcomeCodec.Encoder getFrameEncoder(int index) {
-        if (index == frameEncoders.size()) {
-            frameEncoders.add(new OutcomeCodec.Encoder());
+    /** A frame is sent within milliseconds of its first outcome, so all pairs share the encoders. */
+    OutcomeCodec.Encoder acquireEncoder(Subscription subscription) {
+        if (subscription.isFeed()) {
+            return feedEncoders.isEmpty() ? new OutcomeCodec.Encoder() : feedEncoders.pop();
         }
-        return frameEncoders.get(index);
+        return gatewayEncoders.isEmpty() ? OutcomeCodec.Encoder.createWithShortAcks() : gatewayEncoders.pop();
+    }
+
+    void releaseEncoder(Subscription subscription, OutcomeCodec.Encoder encoder) {
+        ArrayDeque<OutcomeCodec.Encoder> pool = subscription.isFeed() ? feedEncoders : gatewayEncoders;
+        if (pool.size() < MAX_POOLED_ENCODER_COUNT) {
+            encoder.reset();
+            pool.push(encoder);
+        }
     }
 
     /** Runs flush within delayNanos, together with those of the other pairs, so that a feed gets one write. */

@@ -2,7 +2,9 @@ package io.beacon.partition.publisher;
 
 import io.beacon.partition.admission.ShardDemand;
 import io.beacon.protocol.OutcomeCodec;
+import io.beacon.protocol.Records;
 import io.beacon.runtime.Connection;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway's or feed's subscription, and for a gateway the position in its command stream. */
 public final class Subscription {
@@ -12,24 +14,35 @@ public final class Subscription {
     private final ShardDemand demand = new ShardDemand();
     private long nextCommandNumber;
     long sentCursor;
+
+    /** Null while the subscription waits for its connection to drain. */
+    @Nullable
+    SubscriberGroup group;
+
+    /** The selected outcomes up to here have been sent or are in the frame. The group's cursor may be further. */
     long scannedCursor;
+
+    /** Whether the subscriber has been sent the current credits. */
     boolean answered;
 
-    /** Whether the {@link FeedEncoder} holds a batch for this feed. */
-    boolean encoding;
+    /** Whether the current pass of its group ends with a batch for it. */
+    boolean selected;
 
-    /** During a pass over the outcomes: the ones that have been selected for this gateway and not sent. */
-    OutcomeCodec.Encoder frame;
+    /** The outcomes that have been selected and not sent. */
+    OutcomeCodec.@Nullable Encoder frame;
 
     int frameOutcomeCount;
 
-    Subscription(Connection connection, int subscriptionId, int gatewayId, long cursor, OutcomeCodec.Encoder frame) {
-        this.frame = frame;
+    Subscription(Connection connection, int subscriptionId, int gatewayId, long cursor) {
         this.connection = connection;
         this.subscriptionId = subscriptionId;
         this.gatewayId = gatewayId;
         sentCursor = cursor;
         scannedCursor = cursor;
+    }
+
+    boolean isFeed() {
+        return gatewayId == Records.NO_GATEWAY_ID;
     }
 
     public ShardDemand getDemand() {

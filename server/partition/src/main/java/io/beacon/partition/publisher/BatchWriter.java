@@ -1,0 +1,93 @@
+package io.beacon.partition.publisher;
+
+import io.beacon.partition.admission.PairAdmission;
+import io.beacon.partition.context.PartitionContext;
+import io.beacon.protocol.EntryMark;
+import io.beacon.protocol.OutcomeCodec;
+import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.codec.OutcomeBatchEncoder;
+
+/** Builds and sends the OutcomeBatch frames of one pair in one epoch. */
+final class BatchWriter {
+    private static final long MAX_QUEUED_BYTES = 2 << 20;
+
+    private final PartitionContext context;
+    private final PublisherResources resources;
+    private final int pairId;
+    private final RecordQueue outcomes;
+    private final long epoch;
+    private final PairAdmission admission;
+    private final int maxFrameOutcomeCount;
+    private final OutcomeBatchEncoder batchEncoder = new OutcomeBatchEncoder();
+
+    BatchWriter(
+            PartitionContext context,
+            PublisherResources resources,
+            int pairId,
+            RecordQueue outcomes,
+            long epoch,
+            PairAdmission admission) {
+        this.context = context;
+        this.resources = resources;
+        this.pairId = pairId;
+        this.outcomes = outcomes;
+        this.epoch = epoch;
+        this.admission = admission;
+        maxFrameOutcomeCount = 1 << context.getSettings().queueChunkShift();
+    }
+
+    boolean canSend(Subscription subscription) {
+        long shareBytes = context.getBudget().sendQueueBytes()
+                / Math.max(1, resources.getRoutes().getConsumerCount());
+        return subscription.connection.getQueuedBytes() <= Math.min(MAX_QUEUED_BYTES, shareBytes);
+    }
+
+    /** Adds outcomes that are adjacent in one chunk to the subscription's frame, and sends the frame whenever it is full. */
+    void appendOutcomes(Subscription subscription, long firstSequence, long lastSequence) {
+        for (long sequence = firstSequence; sequence <= lastSequence; sequence = subscription.scannedCursor + 1) {
+            if (subscription.frame == null) {
+                subscription.frame = resources.acquireEncoder(subscription);
+            }
+            int count =
+                    (int) Math.min(lastSequence - sequence + 1, maxFrameOutcomeCount - subscription.frameOutcomeCount);
+            subscription.frame.appendOutcomes(outcomes.getBuffer(sequence), outcomes.getOffset(sequence), count);
+            subscription.frameOutcomeCount += count;
+            subscription.scannedCursor = sequence + count - 1;
+            if (subscription.frameOutcomeCount == maxFrameOutcomeCount) {
+                sendBatch(subscription);
+            }
+        }
+    }
+
+    /** Sends the subscription's frame, and empties it. */
+    void sendBatch(Subscription subscription) {
+        // The entry of any outcome from the cursor on identifies the cursor's history.
+        long sequence = Math.max(subscription.scannedCursor, outcomes.getFirstSequence());
+        EntryMark entry = sequence < outcomes.getNextSequence()
+                ? EntryMark.readOutcomeMark(outcomes.getBuffer(sequence), outcomes.getOffset(sequence))
+                : EntryMark.NONE;
+        context.beginMessage(batchEncoder)
+                .pairId(pairId)
+                .subscriptionId(subscription.subscriptionId)
+                .partitionId(context.getPartitionId())
+                .epoch(epoch)
+                .previousCursor(subscription.sentCursor)
+                .cursor(subscription.scannedCursor)
+                .entrySequence(entry.sequence())
+                .entryTimestampNanos(entry.timestampNanos())
+                .creditLimit(admission.getOrderCreditLimit())
+                .cancelCreditLimit(admission.getCancelCreditLimit())
+                .expectedDelayMicros(admission.getExpectedDelayMicros());
+        OutcomeCodec.Encoder frame = subscription.frame;
+        if (frame == null) {
+            context.sendMessage(subscription.connection);
+        } else {
+            context.sendMessage(subscription.connection, frame.getBuffer(), 0, frame.getLength());
+            resources.releaseEncoder(subscription, frame);
+            subscription.frame = null;
+        }
+        subscription.frameOutcomeCount = 0;
+        subscription.sentCursor = subscription.scannedCursor;
+        subscription.answered = true;
+    }
+}

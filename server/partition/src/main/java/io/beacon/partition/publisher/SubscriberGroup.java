@@ -1,0 +1,158 @@
+package io.beacon.partition.publisher;
+
+import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The subscribers of a pair that have the same cursor, which normally are all. One pass over the outcomes serves them, and
+ * does no work for a gateway that has no outcome.
+ */
+final class SubscriberGroup {
+    private static final int GATEWAY_ID_OFFSET = OutcomeDecoder.gatewayIdEncodingOffset();
+
+    private final RecordQueue outcomes;
+    private final BatchWriter writer;
+    private final Consumer<Subscription> onBlocked;
+    private final List<Subscription> members = new ArrayList<>();
+    private final List<Subscription> feeds = new ArrayList<>();
+    private final Int2ObjectHashMap<Subscription> gatewaysById = new Int2ObjectHashMap<>();
+    private final List<Subscription> selectedMembers = new ArrayList<>();
+    private long cursor;
+    private boolean hasUnansweredMembers;
+
+    /** onBlocked receives a subscription that has left the group because its connection's queue is full. */
+    SubscriberGroup(RecordQueue outcomes, BatchWriter writer, long cursor, Consumer<Subscription> onBlocked) {
+        this.outcomes = outcomes;
+        this.writer = writer;
+        this.cursor = cursor;
+        this.onBlocked = onBlocked;
+    }
+
+    long getCursor() {
+        return cursor;
+    }
+
+    boolean isEmpty() {
+        return members.isEmpty();
+    }
+
+    /** The subscription must have scanned up to the cursor. */
+    void addMember(Subscription subscription) {
+        subscription.group = this;
+        members.add(subscription);
+        hasUnansweredMembers |= !subscription.answered;
+        if (subscription.isFeed()) {
+            feeds.add(subscription);
+        } else {
+            gatewaysById.put(subscription.gatewayId, subscription);
+        }
+    }
+
+    void removeMember(Subscription subscription) {
+        subscription.group = null;
+        subscription.scannedCursor = cursor;
+        members.remove(subscription);
+        feeds.remove(subscription);
+        gatewaysById.remove(subscription.gatewayId);
+    }
+
+    void removeAllMembers(Consumer<Subscription> receiver) {
+        while (!members.isEmpty()) {
+            Subscription subscription = members.get(0);
+            removeMember(subscription);
+            receiver.accept(subscription);
+        }
+    }
+
+    void requestBatches() {
+        hasUnansweredMembers = true;
+    }
+
+    /** Publishes the outcomes up to lastSequence, which may equal the cursor. A feed's incomplete frame waits for a flush. */
+    void publishOutcomes(long lastSequence, boolean flush) {
+        if (flush || hasUnansweredMembers) {
+            hasUnansweredMembers = false;
+            for (int index = members.size() - 1; index >= 0; index--) {
+                Subscription member = members.get(index);
+                if (!member.answered || (flush && member.sentCursor < lastSequence)) {
+                    trySelect(member);
+                }
+            }
+        }
+        while (cursor < lastSequence) {
+            long chunkEnd = cursor + outcomes.getContiguousCount(cursor + 1, lastSequence);
+            appendToGateways(chunkEnd);
+            for (int index = feeds.size() - 1; index >= 0; index--) {
+                Subscription feed = feeds.get(index);
+                if (trySelect(feed)) {
+                    writer.appendOutcomes(feed, cursor + 1, chunkEnd);
+                }
+            }
+            cursor = chunkEnd;
+        }
+        for (int index = 0; index < selectedMembers.size(); index++) {
+            Subscription member = selectedMembers.get(index);
+            member.selected = false;
+            member.scannedCursor = cursor;
+            if (!member.answered || (member.sentCursor < cursor && (flush || !member.isFeed()))) {
+                writer.sendBatch(member);
+            }
+        }
+        selectedMembers.clear();
+    }
+
+    boolean hasFeeds() {
+        return !feeds.isEmpty();
+    }
+
+    /** Sends the incomplete frames of feeds, and with includeEmpty also frames without an outcome. */
+    void flushFeeds(boolean includeEmpty) {
+        for (int index = 0; index < feeds.size(); index++) {
+            Subscription feed = feeds.get(index);
+            if (feed.frameOutcomeCount > 0 || (includeEmpty && writer.canSend(feed))) {
+                writer.sendBatch(feed);
+            }
+        }
+    }
+
+    /** Outcomes come in runs for one gateway, because commands arrive in batches. */
+    private void appendToGateways(long chunkEnd) {
+        UnsafeBuffer chunk = outcomes.getBuffer(chunkEnd);
+        for (long sequence = cursor + 1; sequence <= chunkEnd; sequence++) {
+            long runStart = sequence;
+            int gatewayId = getGatewayId(chunk, sequence);
+            while (sequence < chunkEnd && getGatewayId(chunk, sequence + 1) == gatewayId) {
+                sequence++;
+            }
+            Subscription gateway = gatewaysById.get(gatewayId);
+            if (gateway != null && trySelect(gateway)) {
+                writer.appendOutcomes(gateway, runStart, sequence);
+            }
+        }
+    }
+
+    private int getGatewayId(UnsafeBuffer chunk, long sequence) {
+        return chunk.getInt(outcomes.getOffset(sequence) + GATEWAY_ID_OFFSET, ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** Checks the member's connection once in each pass. If it is full, the member leaves at the current cursor. */
+    private boolean trySelect(Subscription member) {
+        if (!member.selected && writer.canSend(member)) {
+            member.selected = true;
+            selectedMembers.add(member);
+        } else if (!member.selected) {
+            if (member.frameOutcomeCount > 0) {
+                writer.sendBatch(member); // Returns its encoder to the pool.
+            }
+            removeMember(member);
+            onBlocked.accept(member);
+        }
+        return member.selected;
+    }
+}
