@@ -1,5 +1,6 @@
 package io.beacon.coordinator;
 
+import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.ClusterStatus.NodeStatus;
 import io.beacon.coordinator.admin.ClusterStatus.PairStatus;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a coordinator's view to a {@link ClusterStatus}. */
@@ -72,11 +74,31 @@ final class StatusBuilder {
                         .map(migration -> context.traffic.findImpact(migration.migrationId()))
                         .filter(Objects::nonNull)
                         .toList(),
-                context.view.pairs.stream()
-                        .map(pair -> pair.lastTakeover)
-                        .filter(Objects::nonNull)
-                        .toList(),
+                context.traffic.incidents.listTakeovers(),
+                context.traffic.incidents.listOutages(),
+                (int) listGateways().filter(failures::isRunning).count(),
                 Arrays.stream(commitStallMicros).boxed().toList());
+    }
+
+    /** Returns the reason for each pair that cannot trade, by symbol. Pairs and gateways that are starting do not count. */
+    Map<String, String> findStoppedPairs() {
+        boolean gatewaysLost = listGateways().noneMatch(failures::isRunning)
+                && listGateways().anyMatch(gateway -> gateway.connectionNumber > 0);
+        Map<String, String> reasonsBySymbol = new LinkedHashMap<>();
+        for (PairView pair : context.view.pairs) {
+            if (pair.lastOwner != null && pair.definition.isTradingPair()) {
+                String reason =
+                        gatewaysLost ? "no gateway is running" : getUnavailableReason(pair, failures.findOwner(pair));
+                if (reason != null) {
+                    reasonsBySymbol.put(pair.definition.symbol(), reason);
+                }
+            }
+        }
+        return reasonsBySymbol;
+    }
+
+    private Stream<NodeView> listGateways() {
+        return context.view.nodes.stream().filter(node -> node.member.role() == Role.GATEWAY);
     }
 
     private List<String> listProblems(List<NodeStatus> nodes, List<PairStatus> pairs) {

@@ -17,6 +17,7 @@ final class TrafficLog {
     private static final long IMPACT_EXTENSION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     final TrafficSeries venue = new TrafficSeries(-1);
+    final IncidentLog incidents = new IncidentLog();
 
     private final CoordinatorContext context;
     private final Map<Long, MigrationImpact> impactsByMigrationId = new TreeMap<>();
@@ -57,8 +58,10 @@ final class TrafficLog {
             double rate = context.failures.findOwner(pair) == null ? 0 : pair.surge.getRate();
             venueRate += pair.definition.isTradingPair() ? rate : 0;
             pair.traffic.closeSecond(nowEpochNanos / 1_000_000, rate);
+            incidents.addTakeover(pair.lastTakeover);
         }
         venue.closeSecond(nowEpochNanos / 1_000_000, venueRate);
+        incidents.addSample(nowEpochNanos / 1_000_000, new StatusBuilder(context, null).findStoppedPairs());
     }
 
     @Nullable

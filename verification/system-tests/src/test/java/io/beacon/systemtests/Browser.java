@@ -85,6 +85,12 @@ final class Browser implements AutoCloseable {
                 .toList();
     }
 
+    boolean isOnFirstScreen(String selector) {
+        return (Boolean) driver.executeScript(
+                "return document.querySelector(arguments[0]).getBoundingClientRect().bottom + scrollY < innerHeight",
+                selector);
+    }
+
     boolean hasHorizontalOverflow() {
         return (Boolean)
                 driver.executeScript("return document.body.scrollWidth > document.documentElement.clientWidth");

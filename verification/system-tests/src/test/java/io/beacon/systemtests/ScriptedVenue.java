@@ -21,6 +21,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -28,12 +32,16 @@ import java.util.stream.LongStream;
 final class ScriptedVenue implements AutoCloseable {
     private static final int HOT_PAIR_ID = 7;
     private static final int SHARED_PARTITION_COUNT = 40;
-    private static final long NOW_MILLIS = 1_800_000_000_000L;
+    static final long NOW_MILLIS = 1_800_000_000_000L;
     private static final long EPOCH = Epochs.createEpoch(3, 1);
 
     private final HttpServer server;
     private final String hotSymbol;
     private final String operatorText;
+    private final Map<Integer, Long> ratesByPairId = new ConcurrentHashMap<>();
+    private final Semaphore overviewRequests = new Semaphore(0);
+    final List<Overview.Takeover> takeovers =
+            new CopyOnWriteArrayList<>(List.of(new Overview.Takeover(12, "P12-USD", 11, 12, NOW_MILLIS - 300_000)));
     volatile boolean tokenRequired;
 
     /** operatorText appears as a problem, as a replica's reason and in each explanation. */
@@ -47,6 +55,13 @@ final class ScriptedVenue implements AutoCloseable {
 
     String getUrl() {
         return "http://" + FreePorts.LOOPBACK_HOST + ":" + server.getAddress().getPort() + "/";
+    }
+
+    /** Returns once the page has rendered the rate, which its request after next implies. */
+    void setPairRate(int pairId, long commandsPerSecond) throws InterruptedException {
+        ratesByPairId.put(pairId, commandsPerSecond);
+        overviewRequests.drainPermits();
+        overviewRequests.acquire(2);
     }
 
     void stopServer() {
@@ -77,6 +92,7 @@ final class ScriptedVenue implements AutoCloseable {
     }
 
     private Overview createOverview() {
+        overviewRequests.release();
         List<PairStatus> pairs =
                 IntStream.rangeClosed(0, 400).mapToObj(this::createPair).toList();
         List<NodeStatus> nodes = new ArrayList<>();
@@ -111,7 +127,9 @@ final class ScriptedVenue implements AutoCloseable {
                         .toList(),
                 migrations,
                 List.of(new Overview.MigrationImpact(100, 84_000, 4800, 14_000)),
-                List.of(new Overview.Takeover(12, "P12-USD", 11, 12, NOW_MILLIS - 300_000)),
+                takeovers,
+                List.of(),
+                20,
                 LongStream.range(0, 8).map(group -> 300 * group).boxed().toList());
     }
 
@@ -138,7 +156,7 @@ final class ScriptedVenue implements AutoCloseable {
                 null,
                 "OPEN",
                 hot,
-                hot ? 200_000 : 2000 + pairId * 37L % 1900,
+                hot ? 200_000 : ratesByPairId.getOrDefault(pairId, 2000 + pairId * 37L % 1900),
                 0,
                 1,
                 hot ? 2_100_000 : 4000,

@@ -29,10 +29,7 @@ class WebPagesIT {
             assertThat(browser.getText("#nodes .node-row")).contains("Group 6", "2 of 3", "journal-19");
             assertThat(browser.getText("#pairs tbody tr")).contains("BTC-USD", "hot", "moving", "refusing");
             assertThat(browser.countElements(".tile")).isEqualTo(42);
-            assertThat(
-                            browser.driver.executeScript(
-                                    "return document.querySelector('#pairs tbody tr').getBoundingClientRect().bottom < innerHeight"))
-                    .isEqualTo(true);
+            assertThat(browser.isOnFirstScreen("#pairs tbody tr")).isTrue();
             assertThat(browser.hasHorizontalOverflow()).isFalse();
             browser.driver.manage().window().setSize(new Dimension(1440, 1800));
             browser.saveScreenshot("console-venue");
@@ -73,11 +70,12 @@ class WebPagesIT {
     @Test
     void shouldDrawPhasesFaultsAndInfiniteLatenciesInTheReport(@TempDir Path directory) throws Exception {
         String latencies = """
-                {"command_count": 30, "baseline_p99_ms": 2, "worst_window_p99_ms": 1e999, "refused_fraction": 0.1}""";
+                {"command_count": 30, "baseline_p99_ms": 2, "worst_window_p99_ms": 1e999,
+                 "worst_window_start_seconds": 2, "refused_fraction": 0.1}""";
         Path json = Files.writeString(
                 directory.resolve("report.json"), """
                 {"scenario": "MARKUP", "seed": 1, "scale": 1, "duration_seconds": 3, "violation_count": 2,
-                 "unresolved_command_count": 0, "topology": {}, "machine": {"steal_fraction": 0.25},
+                 "surge_start_seconds": 1, "unresolved_command_count": 0, "topology": {}, "machine": {"steal_fraction": 0.25},
                  "generator": {"bottleneck": true},
                  "cutover_bound": {"bound_ms": 50, "met": false, "measured_count": 1, "missed_count": 1},
                  "populations": {"hot": LATENCIES}, "overall": LATENCIES, "events": [],
@@ -85,7 +83,7 @@ class WebPagesIT {
                    "phase_start_ms": {"prepare": 0, "snapshot": 5, "catch_up": 300, "cutover": 600, "end": 604}}],
                  "faults": [{"role": "target", "action": "kill", "phase": "none", "node": "partition-1", "at_seconds": 2}],
                  "time_series": [
-                   {"second": 0, "accepted_count": 10, "populations": {"hot": {"command_count": 10, "p99_ms": 2}}},
+                   {"second": 0, "accepted_count": 10, "populations": {"hot": {"command_count": 10, "p99_ms": 2300}}},
                    {"second": 1, "accepted_count": 0, "populations": {"hot": {"command_count": 0, "p99_ms": null}}},
                    {"second": 2, "accepted_count": 9, "populations": {"hot": {"command_count": 20, "p99_ms": 1e999}}}]}
                 """.replace("MARKUP", MARKUP).replace("LATENCIES", latencies));
@@ -101,7 +99,12 @@ class WebPagesIT {
                     .contains("Missed in 1 of 1", "The generator was the limit", "Steal time 25.0%");
             assertThat(browser.countElements("svg[role=img]")).isEqualTo(3);
             assertThat(browser.countElements(".phase-bar rect")).isEqualTo(4);
-            assertThat(browser.countElements("svg .band")).isEqualTo(3 * 4);
+            assertThat(browser.countElements("svg .band:not(.phase-worst)")).isEqualTo(3 * 4);
+            assertThat(browser.countElements("svg .band.phase-worst")).isEqualTo(3);
+            assertThat(browser.getText(".cards"))
+                    .contains(
+                            "At 2 s, of all commands from the surge at 1 s to the end.",
+                            "Before the surge: 2.3 s, at 0 s.");
             assertThat(browser.countElements("svg .infinite")).isEqualTo(2);
             assertThat(browser.takeErrors()).isEmpty();
         }

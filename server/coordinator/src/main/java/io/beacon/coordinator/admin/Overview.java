@@ -10,7 +10,8 @@ import java.util.List;
  * @param venue the traffic of all trading pairs together; its pairId is -1
  * @param migrations the newest migrations, newest first
  * @param impacts for each of migrations that this coordinator has observed
- * @param takeovers the last takeover of each pair, as far as this coordinator has observed it
+ * @param takeovers the newest takeovers that this coordinator has observed, one item for each pair
+ * @param outages the newest outages that this coordinator has observed, oldest first
  * @param commitStallMicros for each journal group, the longest current wait of an owner for a commit
  */
 public record Overview(
@@ -21,7 +22,19 @@ public record Overview(
         List<MigrationRecord> migrations,
         List<MigrationImpact> impacts,
         List<Takeover> takeovers,
+        List<Outage> outages,
+        int runningGatewayCount,
         List<Long> commitStallMicros) {
+
+    /**
+     * A period of at least a second in which some pair could not trade, to within a second. A halt is not an outage.
+     *
+     * @param endEpochMillis 0 while it lasts
+     * @param symbols the first few of its pairCount pairs
+     * @param reason why the first of symbols could not trade at the start
+     */
+    public record Outage(
+            long startEpochMillis, long endEpochMillis, int pairCount, List<String> symbols, String reason) {}
 
     /** A pair's owner in a new term, and when this coordinator first heard from it. */
     public record Takeover(int pairId, String symbol, int formerPartitionId, int partitionId, long epochMillis) {}

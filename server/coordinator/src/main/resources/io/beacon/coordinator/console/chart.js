@@ -37,7 +37,7 @@ export function createChart(chart) {
         y: area.top,
         height: area.bottom - area.top,
       }, createElement("title", {}, band.description)))),
-      createElement("g", {}, createMarkers(markers, area, getX)),
+      createElement("g", {}, createMarkers(markers.filter(({ time }) => time >= startTime), area, getX)),
       createElement("g", {}, series.map((line) => createLine(line, area, getX, getY)).reverse())),
   ];
 }

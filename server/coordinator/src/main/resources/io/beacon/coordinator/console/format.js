@@ -45,3 +45,12 @@ export function formatEpoch(epoch) {
 export function formatConstant(name) {
   return name.toLowerCase().replaceAll("_", " ");
 }
+
+/** Converts a node's message to a sentence: "no memory: requiredBytes=2048" becomes "No memory: required bytes 2,048." */
+export function formatSentence(message) {
+  const text = message
+    .replace(/\b([a-z]+(?:[A-Z][a-z]*)*)=(\d+)/g, (match, name, value) =>
+      `${name.replace(/[A-Z]/g, (letter) => ` ${letter.toLowerCase()}`)} ${formatCount(BigInt(value))}`)
+    .replace(/^[a-z](?=[a-z]*[ :,])/, (letter) => letter.toUpperCase());
+  return text.endsWith(".") ? text : `${text}.`;
+}

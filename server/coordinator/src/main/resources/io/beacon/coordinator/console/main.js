@@ -2,10 +2,12 @@
 import * as api from "./api.js";
 import { createElement, updateChildren } from "./dom.js";
 import { formatQuantity, formatTime } from "./format.js";
-import { renderCharts, renderHistory, renderMigrations } from "./migrations.js";
-import { createModel, formatPartition, formatRoute } from "./model.js";
-import { renderClusterState, renderProblems, renderSummary } from "./summary.js";
-import { renderNodes, renderPairs, renderPartitions } from "./topology.js";
+import { renderHistory } from "./history.js";
+import { renderCharts, renderMigrations } from "./migrations.js";
+import { countTradingPairs, createModel, formatPartition, formatRoute } from "./model.js";
+import { listProblems, renderProblems } from "./problems.js";
+import { formatProblemSummary, renderClusterState, renderSummary } from "./summary.js";
+import { renderNodes, renderPairs, renderPartitions, selectPairs } from "./topology.js";
 
 const IDLE_POLL_MILLIS = 500;
 const MIGRATION_POLL_MILLIS = 200;
@@ -22,6 +24,7 @@ const state = {
   /** The operator's choice, or null to follow the migrating or busiest pair. */
   selectedPairId: null,
   rangeSeconds: 600,
+  pairSelection: null,
   /** The pair of the open migrate dialog. */
   dialogPairId: null,
   noticeTimer: 0,
@@ -49,7 +52,8 @@ const ACTIONS = {
 async function pollOverview() {
   const hadToken = api.hasToken();
   try {
-    const model = createModel(await api.fetchOverview());
+    const model = createModel(await api.fetchOverview(), state.model);
+    model.problems = listProblems(model);
     const chartPairId = chooseChartPair(model);
     const [pair, venue] = await Promise.all([api.fetchTraffic(chartPairId), api.fetchTraffic(null)]);
     Object.assign(state, { model, chartPairId, histories: { pair, venue } });
@@ -70,7 +74,7 @@ async function pollOverview() {
 
 /** Among pairs that are not hot the choice stays, because their order by rate changes all the time. */
 function chooseChartPair(model) {
-  const [busiest] = model.pairs;
+  const busiest = model.tradingPairs[0] ?? model.pairs[0];
   const candidates = [
     state.selectedPairId,
     model.activeMigrations[0]?.pair_id,
@@ -86,10 +90,15 @@ function renderPage() {
   const { model, histories } = state;
   if (!model) return;
   mainElement.hidden = false;
-  getElement("problems").hidden = model.status.ready;
+  getElement("problems").hidden = model.problems.length === 0;
+  mainElement.classList.toggle("stopped", model.problems.some((problem) => problem.headline));
+  // Rows keep their positions under the pointer and the keyboard focus, so that a click reaches the intended pair.
+  const filter = getElement("pair-filter").value;
+  if (filter !== state.pairSelection?.filter || !getElement("pairs").matches(":hover, :has(:focus-visible)")) {
+    state.pairSelection = selectPairs(model, filter);
+  }
   const stale = mainElement.classList.contains("stale");
-  document.title = stale ? "Beacon: no data"
-    : model.status.ready ? "Beacon" : `Beacon: ${formatQuantity(model.status.problems.length, "problem")}`;
+  document.title = ["Beacon", stale ? "no data" : formatProblemSummary(model)].filter(Boolean).join(": ");
   const chartWidth = getElement("charts").clientWidth - CHART_PADDING;
   const contentById = {
     "cluster-state": stale ? [] : renderClusterState(model),
@@ -97,7 +106,7 @@ function renderPage() {
     problems: renderProblems(model),
     migration: renderMigrations(model),
     charts: renderCharts(model, model.pairsById.get(state.chartPairId), histories, state.rangeSeconds, chartWidth),
-    pairs: renderPairs(model, getElement("pair-filter").value),
+    pairs: renderPairs(model, state.pairSelection),
     nodes: renderNodes(model),
     partitions: renderPartitions(model),
     history: renderHistory(model),
@@ -146,7 +155,7 @@ function openMigrateDialog(pairId) {
     createElement("option", { value: "" }, "A free spare, else the least loaded partition"),
     ...targets.map((partition) => createElement("option", { value: partition.partition_id },
       `${formatPartition(partition.partition_id)}${partition.spare ? ", spare" : ""}: `
-        + `${formatQuantity(partition.owned_pair_ids.length, "pair")}, ${Math.round(100 * partition.utilization)}%`)));
+        + `${formatQuantity(countTradingPairs(partition.owned_pair_ids), "pair")}, ${Math.round(100 * partition.utilization)}%`)));
   getElement("migrate-dialog").showModal();
 }
 

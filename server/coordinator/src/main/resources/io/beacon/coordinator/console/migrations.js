@@ -2,9 +2,9 @@
 import { createChart } from "./chart.js";
 import { createBadge, createElement, createTable } from "./dom.js";
 import {
-  LATENCY_LIMIT_MILLIS, formatAge, formatCompactCount, formatConstant, formatCount, formatEpoch, formatMillis, formatTime,
+  LATENCY_LIMIT_MILLIS, formatAge, formatCompactCount, formatConstant, formatCount, formatEpoch, formatMillis, formatSentence, formatTime,
 } from "./format.js";
-import { createLatency, createPairLink, formatRoute, getEndMillis, getStartMillis, isFinished } from "./model.js";
+import { createLatency, formatRoute, getEndMillis, getStartMillis, isFinished } from "./model.js";
 
 const PHASES = ["prepare", "snapshot", "catch_up", "cutover"];
 const CHART_RANGES_SECONDS = [60, 600];
@@ -17,24 +17,6 @@ export function renderMigrations(model) {
     createElement("h2", {}, active ? `Migrations in progress: ${migrations.length}` : "Last migration"),
     migrations.length === 0 && createElement("p", { class: "muted" }, "None yet."),
     migrations.map((migration) => createMigrationView(migration, model)),
-  ];
-}
-
-export function renderHistory(model) {
-  const formatStart = (migration) => new Date(getStartMillis(migration)).toISOString().slice(5, 19).replace("T", " ");
-  return [
-    createElement("h2", {}, "Migration history"),
-    model.migrations.length === 0 ? createElement("p", { class: "muted" }, "None yet.") : createTable([
-      ["Start, UTC", "", formatStart],
-      ["Pair", "", createPairLink],
-      ["Route", "", formatRoute],
-      ["Result", "", createResultBadge],
-      ["Duration", "number", (migration) => formatMillis(getEndMillis(migration, model) - getStartMillis(migration))],
-      ["Worst p99", "number", ({ impact }) => createLatency(impact?.pair_p99_micros)],
-      ["Other pairs", "number", ({ impact }) => createLatency(impact?.other_pairs_p99_micros)],
-      ["Refused", "number", ({ impact }) => createRefusedCount(impact)],
-      ["Reason", "text", (migration) => [createBadge("", formatConstant(migration.trigger)), " ", migration.explanation]],
-    ], model.migrations),
   ];
 }
 
@@ -56,8 +38,16 @@ export function renderCharts(model, pair, histories, rangeSeconds, width) {
       className: "phase-migration",
       startTime: getStartMillis(migration) / 1000,
       endTime: getEndMillis(migration, model) / 1000,
-      description: `${formatRoute(migration)}: ${migration.explanation}`,
-    })),
+      description: `${formatRoute(migration)}: ${formatSentence(migration.explanation)}`,
+    })).concat(model.outages.map((outage) => ({
+      name: "outage",
+      className: "phase-outage",
+      startTime: outage.startMillis / 1000,
+      endTime: outage.endMillis / 1000,
+      description: `${outage.subject}: ${formatAge(outage.durationMillis)}. ${formatSentence(outage.reason)}`,
+    }))),
+    markers: model.takeovers.flatMap((takeover) => takeover.pairs).filter((takeover) => takeover.pair_id === pair.pair_id)
+      .map((takeover) => ({ time: takeover.epoch_millis / 1000, label: "takeover" })),
   };
   return [
     createElement("div", { class: "heading" },
@@ -75,13 +65,13 @@ export function renderCharts(model, pair, histories, rangeSeconds, width) {
   ];
 }
 
-function createResultBadge({ progress }) {
+export function createResultBadge({ progress }) {
   if (progress.phase === "COMPLETED") return createBadge("good", progress.throttled ? "completed, throttled" : "completed");
   if (progress.phase === "ABORTED") return createBadge("bad", `aborted: ${formatConstant(progress.abort_reason)}`);
   return createBadge("active", progress.phase === "NONE" ? "requested" : formatConstant(progress.phase));
 }
 
-function createRefusedCount(impact) {
+export function createRefusedCount(impact) {
   return createElement("span", { class: impact?.refused_count > 0 && "bad-text" }, impact ? formatCount(impact.refused_count) : "–");
 }
 
@@ -110,7 +100,7 @@ function createMigrationView(migration, model) {
     createElement("ol", { class: "phases" }, createPhases(migration, model)),
     createElement("dl", { class: "figures" }, figures.map(([name, value]) =>
       createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)))),
-    createElement("p", {}, createBadge("", formatConstant(migration.trigger)), " ", migration.explanation),
+    createElement("p", {}, createBadge("", formatConstant(migration.trigger)), " ", formatSentence(migration.explanation)),
     createElement("p", { class: "muted" },
       `Started at ${formatTime(getStartMillis(migration))} UTC, ${formatAge(model.nowMillis - getStartMillis(migration))} ago.`));
 }

@@ -4,21 +4,34 @@ import { LATENCY_LIMIT_MILLIS, formatMillis } from "./format.js";
 
 export const LATENCY_LIMIT_MICROS = LATENCY_LIMIT_MILLIS * 1000;
 export const SESSION_REGISTRY_PAIR_ID = 0;
+const MAX_NAMED_PAIR_COUNT = 3;
+const JOURNAL_GROUP_SIZE = 3;
+/** Pairs that leave one partition within this time of each other belong to one takeover. */
+const TAKEOVER_GAP_MILLIS = 5000;
+const RANK_CHANGE_FACTOR = 2;
+const RANK_CHANGE_MIN_RATE = 100;
 
-export function createModel(overview) {
+/** previousModel is null at first. */
+export function createModel(overview, previousModel) {
   const trafficByPairId = new Map(overview.pairs.map((traffic) => [traffic.pair_id, traffic]));
   const impactsById = new Map(overview.impacts.map((impact) => [impact.migration_id, impact]));
-  const { status } = overview;
-  const pairs = status.pairs.map((pair) => ({ ...pair, traffic: trafficByPairId.get(pair.pair_id) }));
-  pairs.sort((first, second) => second.hot - first.hot
-    || second.commands_per_second - first.commands_per_second
-    || (first.pair_id === SESSION_REGISTRY_PAIR_ID) - (second.pair_id === SESSION_REGISTRY_PAIR_ID));
+  const { status, running_gateway_count: runningGatewayCount } = overview;
+  const pairs = status.pairs.map((pair) => ({
+    ...pair,
+    // The owner's rate is a moving average, which outlasts the traffic.
+    commands_per_second: (pair.available || pair.migration_id !== 0) && runningGatewayCount > 0 ? pair.commands_per_second : 0,
+    rankedRate: computeRankedRate(pair.commands_per_second, previousModel?.pairsById.get(pair.pair_id)?.rankedRate),
+    traffic: trafficByPairId.get(pair.pair_id),
+  }));
+  pairs.sort((first, second) => second.hot - first.hot || second.rankedRate - first.rankedRate);
   const addImpact = (migration) => ({ ...migration, impact: impactsById.get(migration.migration_id) });
   return {
     status,
+    runningGatewayCount,
     nowMillis: overview.epoch_millis,
     venue: overview.venue,
-    takeovers: overview.takeovers.toSorted((first, second) => second.epoch_millis - first.epoch_millis),
+    takeovers: groupTakeovers(overview.takeovers),
+    outages: overview.outages.map((outage) => convertOutage(outage, overview.epoch_millis)),
     commitStallMicros: overview.commit_stall_micros,
     pairs,
     tradingPairs: pairs.filter((pair) => pair.pair_id !== SESSION_REGISTRY_PAIR_ID),
@@ -26,6 +39,70 @@ export function createModel(overview) {
     migrations: overview.migrations.map(addImpact),
     activeMigrations: status.active_migrations.map(addImpact),
   };
+}
+
+/** Follows only large changes of the rate, so that ordinary traffic does not reorder the rows. */
+function computeRankedRate(rate, rankedRate = rate) {
+  return Math.max(rate, rankedRate) > RANK_CHANGE_FACTOR * Math.min(rate, rankedRate) + RANK_CHANGE_MIN_RATE ? rate : rankedRate;
+}
+
+/** Returns one item for each failure of a partition, newest first. */
+function groupTakeovers(pairTakeovers) {
+  const groups = [];
+  for (const pair of pairTakeovers.toSorted((first, second) => first.epoch_millis - second.epoch_millis)) {
+    const group = groups.findLast(({ formerPartitionId }) => formerPartitionId === pair.former_partition_id);
+    if (group && pair.epoch_millis - group.pairs.at(-1).epoch_millis < TAKEOVER_GAP_MILLIS
+      && group.pairs.every((other) => other.pair_id !== pair.pair_id)) {
+      group.pairs.push(pair);
+    } else {
+      groups.push({ formerPartitionId: pair.former_partition_id, startMillis: pair.epoch_millis, pairs: [pair] });
+    }
+  }
+  return groups.reverse().map((group) => ({
+    ...group,
+    route: `${formatPartition(group.formerPartitionId)} → ${[...new Set(group.pairs.map((pair) => pair.partition_id))].join(", ")}`,
+  }));
+}
+
+function convertOutage(outage, nowMillis) {
+  const endMillis = outage.end_epoch_millis || nowMillis;
+  return {
+    startMillis: outage.start_epoch_millis,
+    endMillis,
+    durationMillis: endMillis - outage.start_epoch_millis,
+    ongoing: outage.end_epoch_millis === 0,
+    subject: formatSymbols(outage.symbols, outage.pair_count),
+    reason: outage.reason,
+  };
+}
+
+export function listJournalGroups({ status, commitStallMicros }) {
+  return commitStallMicros.map((stallMicros, group) => {
+    const replicas = status.nodes.filter((node) => node.role === "journal" && Math.floor(node.index / JOURNAL_GROUP_SIZE) === group);
+    const hasQuorum = replicas.filter((node) => node.ready || node.degraded).length >= 2;
+    return { group, stallMicros, replicas, hasQuorum, readyCount: replicas.filter((node) => node.ready).length };
+  });
+}
+
+export function countTradingPairs(pairIds) {
+  return pairIds.filter((pairId) => pairId !== SESSION_REGISTRY_PAIR_ID).length;
+}
+
+function formatSymbols(symbols, pairCount) {
+  const namedSymbols = symbols.slice(0, MAX_NAMED_PAIR_COUNT);
+  return namedSymbols.join(", ") + (pairCount > namedSymbols.length ? ` and ${pairCount - namedSymbols.length} more` : "");
+}
+
+/** The session registry is named only if it is the only item. */
+export function formatPairs(pairs) {
+  const symbols = pairs.filter((pair) => pair.pair_id !== SESSION_REGISTRY_PAIR_ID).map((pair) => pair.symbol);
+  return symbols.length > 0 ? formatSymbols(symbols, symbols.length) : "the session registry";
+}
+
+/** Replaces "pairId=7", "pair 7" and "pairIds=[7, 8]" in a node's message with symbols. */
+export function replacePairIds(message, { pairsById }) {
+  const findSymbol = (pairId) => (pairsById.has(Number(pairId)) ? formatPairs([pairsById.get(Number(pairId))]) : `pair ${pairId}`);
+  return message.replace(/\bpair(?:Ids?=|s? )(\d+|\[[\d, ]+\])/g, (match, pairIds) => pairIds.match(/\d+/g).map(findSymbol).join(", "));
 }
 
 export function isDegraded({ traffic }) {

@@ -1,14 +1,24 @@
 // The top of the page: the cluster's state, and the three questions of an operator who has just been paged.
 import { createBadge, createCard, createElement } from "./dom.js";
 import { LATENCY_LIMIT_MILLIS, formatAge, formatConstant, formatCount, formatMillis, formatQuantity, formatTime } from "./format.js";
-import { LATENCY_LIMIT_MICROS, createLatency, formatPartition, formatRoute, getEndMillis, getStartMillis, isDegraded } from "./model.js";
+import {
+  LATENCY_LIMIT_MICROS, countTradingPairs, createLatency, formatPairs, formatPartition, formatRoute, getEndMillis, getStartMillis, isDegraded,
+} from "./model.js";
 
-const MAX_NAMED_PAIR_COUNT = 3;
 const RECENT_MILLIS = 600_000;
 
-export function renderClusterState({ status, tradingPairs, nowMillis }) {
+/** Returns null if there is no problem. */
+export function formatProblemSummary(model) {
+  const stoppedCount = listStoppedPairs(model).length;
+  if (stoppedCount > 0) return `${stoppedCount} of ${formatQuantity(model.tradingPairs.length, "pair")} cannot trade`;
+  return model.problems.length > 0 ? formatQuantity(model.problems.length, "problem") : null;
+}
+
+export function renderClusterState(model) {
+  const { status, tradingPairs, nowMillis } = model;
+  const problemSummary = formatProblemSummary(model);
   return [
-    status.ready ? createBadge("good", "Ready") : createBadge("bad", formatQuantity(status.problems.length, "problem")),
+    problemSummary ? createBadge("bad", problemSummary) : createBadge("good", "Ready"),
     createElement("span", {}, `${formatCount(sumRates(tradingPairs))} commands/s on ${formatQuantity(tradingPairs.length, "pair")}`),
     status.leader
       ? createElement("span", { class: "muted" }, `Leader: ${status.coordinator}`)
@@ -24,33 +34,24 @@ export function renderSummary(model, venueHistory) {
   return [createHotCard(model), createActionCard(model), createImpactCard(model, venueHistory)];
 }
 
-export function renderProblems({ status }) {
-  return [
-    createElement("h2", {}, "Problems"),
-    createElement("ul", {}, status.problems.map((problem) => createElement("li", {}, problem))),
-  ];
-}
-
 function sumRates(pairs) {
   return pairs.reduce((sum, pair) => sum + pair.commands_per_second, 0);
 }
 
-function formatSymbols(pairs) {
-  const omittedCount = pairs.length - MAX_NAMED_PAIR_COUNT;
-  return pairs.slice(0, MAX_NAMED_PAIR_COUNT).map((pair) => pair.symbol).join(", ")
-    + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
+function listStoppedPairs({ problems }) {
+  return [...new Map(problems.flatMap((problem) => problem.pairs).map((pair) => [pair.pair_id, pair])).values()];
 }
 
 function createHotCard({ status, tradingPairs }) {
   const title = "What is hot";
-  const [busiest] = tradingPairs;
+  const [busiest] = tradingPairs.toSorted((first, second) => second.hot - first.hot || second.commands_per_second - first.commands_per_second);
   const totalRate = sumRates(tradingPairs);
   if (totalRate === 0) return createCard(title, "good", "Nothing", "No pair receives commands.");
   const hotPairs = tradingPairs.filter((pair) => pair.hot);
   const owner = status.partitions.find((partition) => partition.partition_id === busiest.owner_partition_id);
-  const otherCount = owner ? owner.owned_pair_ids.length - 1 : 0;
+  const otherCount = owner ? countTradingPairs(owner.owned_pair_ids) - 1 : 0;
   return createCard(title, busiest.hot ? "warn" : "good",
-    busiest.hot ? formatSymbols(hotPairs) : "Nothing",
+    busiest.hot ? formatPairs(hotPairs) : "Nothing",
     `${hotPairs.length === 1 ? "" : `The busiest, ${busiest.symbol}, has `}${formatCount(busiest.commands_per_second)} commands/s, `
       + `${Math.round(100 * busiest.commands_per_second / totalRate)}% of the venue.`,
     owner && `It is on ${formatPartition(owner.partition_id)} ${otherCount ? `with ${formatQuantity(otherCount, "other pair")}` : "alone"}, `
@@ -60,20 +61,18 @@ function createHotCard({ status, tradingPairs }) {
 function createActionCard(model) {
   const title = "What Beacon did";
   const migration = model.activeMigrations[0] ?? model.migrations[0];
-  const takeovers = model.takeovers.filter((takeover) => model.nowMillis - takeover.epoch_millis < RECENT_MILLIS);
-  const [takeover] = takeovers;
-  const takeoverHeadline = takeover && `Took over ${formatSymbols(takeovers)} ${formatAge(model.nowMillis - takeover.epoch_millis)} ago`;
+  const takeover = model.takeovers.find(({ startMillis }) => model.nowMillis - startMillis < RECENT_MILLIS);
+  const takeoverHeadline = takeover && `Took over ${formatPairs(takeover.pairs)} ${formatAge(model.nowMillis - takeover.startMillis)} ago`;
   const takeoverLine = takeover && `${takeoverHeadline}.`;
-  if (takeover && (!migration || takeover.epoch_millis > getEndMillis(migration, model))) {
-    return createCard(title, "warn", takeoverHeadline,
-      `${takeover.symbol}: ${formatPartition(takeover.former_partition_id)} → ${takeover.partition_id}, after its owner failed.`);
+  if (takeover && (!migration || takeover.startMillis > getEndMillis(migration, model))) {
+    return createCard(title, "warn", takeoverHeadline, `${takeover.route}, after the owner failed.`);
   }
   if (!migration) return createCard(title, "good", "No migration", "The history is empty.");
   const { phase, abort_reason: abortReason, throttle_per_second: throttle } = migration.progress;
   const recentCount = model.migrations.filter((other) => model.nowMillis - getStartMillis(other) < RECENT_MILLIS).length;
   const cause = `Trigger: ${formatConstant(migration.trigger)}. ${formatQuantity(recentCount, "migration")} in 10 min.`;
   if (model.activeMigrations.length > 0) {
-    return createCard(title, "active", `Moving ${formatSymbols(model.activeMigrations)}`,
+    return createCard(title, "active", `Moving ${formatPairs(model.activeMigrations)}`,
       `${formatRoute(migration)}, in ${phase === "NONE" ? "request" : formatConstant(phase)}`
         + `${throttle ? `, throttled to ${formatCount(throttle)}/s` : ""}.`, cause, takeoverLine);
   }
@@ -86,23 +85,30 @@ function createActionCard(model) {
       `${formatRoute(migration)}. Reason: ${formatConstant(abortReason)}.`, cause, takeoverLine);
 }
 
-function createImpactCard({ status, pairs, tradingPairs, venue, nowMillis }, venueHistory) {
+function createImpactCard(model, venueHistory) {
+  const { status, pairs, tradingPairs, venue, nowMillis } = model;
   const title = "Did traders notice";
   const period = formatAge(nowMillis - (venueHistory.epoch_millis[0] ?? nowMillis));
   const worst = pairs.reduce((first, second) => (second.traffic.worst_p99_micros > first.traffic.worst_p99_micros ? second : first));
   const worstMicros = worst.traffic.worst_p99_micros;
+  const [outage] = model.outages.filter(({ endMillis }) => nowMillis - endMillis < RECENT_MILLIS)
+    .sort((first, second) => second.ongoing - first.ongoing || second.durationMillis - first.durationMillis);
   const lines = [
+    outage && `${outage.subject} could not trade for ${formatAge(outage.durationMillis)}`
+      + `${outage.ongoing ? " so far" : ""}, from ${formatTime(outage.startMillis)} UTC.`,
     ["Now, all pairs: p99 ", createLatency(venue.p99_micros), `, ${formatCount(venue.refused_count)} refused`,
       venue.waiting_micros > LATENCY_LIMIT_MICROS && [", a command waiting for ", createLatency(venue.waiting_micros)], "."],
     worstMicros + venue.recent_refused_count > 0 && [`Last ${period}: worst p99 `, createLatency(worstMicros),
       ` on ${worst.symbol}, ${formatCount(venue.recent_refused_count)} refused.`],
   ];
-  const unavailablePairs = pairs.filter((pair) => !pair.available);
+  const stoppedPairs = listStoppedPairs(model);
   const degradedPairs = tradingPairs.filter(isDegraded);
   const missingCount = status.nodes.filter((node) => node.role === "gateway" && !node.connected).length;
-  if (unavailablePairs.length > 0) return createCard(title, "bad", `Yes: ${formatSymbols(unavailablePairs)} unavailable`, ...lines);
-  if (degradedPairs.length > 0) return createCard(title, "bad", `Yes, now: ${formatSymbols(degradedPairs)}`, ...lines);
-  if (missingCount > 0) return createCard(title, "warn", `Unknown: ${formatQuantity(missingCount, "gateway")} not reporting`, ...lines);
+  if (stoppedPairs.length > 0) return createCard(title, "bad", `Yes: ${formatPairs(stoppedPairs)} cannot trade`, ...lines);
+  if (model.problems[0]?.headline) return createCard(title, "bad", "Yes: nobody can log in", ...lines);
+  if (degradedPairs.length > 0) return createCard(title, "bad", `Yes, now: ${formatPairs(degradedPairs)}`, ...lines);
+  if (outage) return createCard(title, "warn", `Earlier: an outage of ${formatAge(outage.durationMillis)}`, ...lines);
+  if (missingCount > 0) return createCard(title, "warn", `Possibly: ${formatQuantity(missingCount, "gateway")} down`, ...lines);
   if (worstMicros > LATENCY_LIMIT_MICROS || venue.recent_refused_count > 0) return createCard(title, "warn", "Earlier, not now", ...lines);
   return createCard(title, "good", worstMicros ? `No: every p99 under ${LATENCY_LIMIT_MILLIS} ms` : "No recent traffic", ...lines);
 }

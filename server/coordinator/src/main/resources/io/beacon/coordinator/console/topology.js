@@ -1,22 +1,27 @@
 // The tables of pairs, partitions, journal groups and other nodes.
 import { createBadge, createElement, createTable } from "./dom.js";
 import { formatCompactCount, formatConstant, formatCount, formatEpoch, formatQuantity } from "./format.js";
-import { createLatency, createPairLink, formatPartition, isDegraded } from "./model.js";
+import { countTradingPairs, createLatency, createPairLink, formatPartition, isDegraded, listJournalGroups } from "./model.js";
 
 const LISTED_PAIR_COUNT = 8;
 const MAX_MATCH_COUNT = 50;
 const TILE_PAIR_COUNT = 2;
-const JOURNAL_GROUP_SIZE = 3;
 const HIGH_UTILIZATION = 0.7;
 
-/** filter is a part of a symbol, or a partition's name. */
-export function renderPairs(model, filter) {
+/** Returns the pairs that match filter, which is a part of a symbol or a partition's name, in display order. */
+export function selectPairs(model, filter) {
   const text = filter.trim().toLowerCase();
-  const getRank = (pair) => (pair.hot ? 3 : !pair.available ? 2 : Number(isDegraded(pair)));
-  const matches = model.pairs
+  const getRank = (pair) => (pair.hot ? 3 : !pair.available && pair.migration_id === 0 ? 2 : Number(isDegraded(pair)));
+  const matches = model.tradingPairs
     .filter((pair) => pair.symbol.toLowerCase().includes(text) || formatPartition(pair.owner_partition_id) === text)
     .sort((first, second) => getRank(second) - getRank(first));
-  const rows = matches.slice(0, text ? MAX_MATCH_COUNT : LISTED_PAIR_COUNT);
+  const pairIds = matches.slice(0, text ? MAX_MATCH_COUNT : LISTED_PAIR_COUNT).map((pair) => pair.pair_id);
+  return { filter, pairIds, matchCount: matches.length };
+}
+
+/** selection is a result of selectPairs, possibly for an earlier model. */
+export function renderPairs(model, selection) {
+  const rows = selection.pairIds.flatMap((pairId) => model.pairsById.get(pairId) ?? []);
   return [
     createTable([
       ["Pair", "", createPairLink],
@@ -33,13 +38,13 @@ export function renderPairs(model, filter) {
         "data-action": "migrate", "data-id": pair.pair_id, disabled: !pair.available || pair.migration_id !== 0,
       }, "Migrate")],
     ], rows),
-    createElement("p", { class: "muted" }, `${rows.length} of ${matches.length}. Worst p99 and Refused cover 10 min.`),
+    createElement("p", { class: "muted" }, `${rows.length} of ${selection.matchCount}. Worst p99 and Refused cover 10 min.`),
   ];
 }
 
 export function renderPartitions(model) {
   const pairsByPartitionId = new Map(model.status.partitions.map((partition) => [partition.partition_id, []]));
-  model.pairs.forEach((pair) => pairsByPartitionId.get(pair.owner_partition_id)?.push(pair));
+  model.tradingPairs.forEach((pair) => pairsByPartitionId.get(pair.owner_partition_id)?.push(pair));
   return [
     createElement("h2", {}, "Partitions"),
     createElement("div", { class: "tiles" }, model.status.partitions.map((partition) =>
@@ -47,13 +52,9 @@ export function renderPartitions(model) {
   ];
 }
 
-export function renderNodes({ status, commitStallMicros }) {
-  const listNodes = (role) => status.nodes.filter((node) => node.role === role);
-  const groups = commitStallMicros.map((stallMicros, group) => {
-    const replicas = listNodes("journal").filter((node) => Math.floor(node.index / JOURNAL_GROUP_SIZE) === group);
-    const hasQuorum = replicas.filter((node) => node.ready || node.degraded).length >= 2;
-    return { group, stallMicros, replicas, hasQuorum, readyCount: replicas.filter((node) => node.ready).length };
-  }).sort((first, second) => first.readyCount - second.readyCount);
+export function renderNodes(model) {
+  const listNodes = (role) => model.status.nodes.filter((node) => node.role === role);
+  const groups = listJournalGroups(model).sort((first, second) => first.readyCount - second.readyCount);
   return [
     createElement("h2", {}, "Journal"),
     createElement("div", { class: "journal-groups" }, groups.map(({ group, stallMicros, replicas, hasQuorum, readyCount }) =>
@@ -88,7 +89,7 @@ function createPartitionTile(partition, pairs) {
   const name = formatPartition(partition.partition_id);
   const busy = partition.utilization >= HIGH_UTILIZATION || pairs.some((pair) => pair.hot);
   const omittedCount = pairs.length - TILE_PAIR_COUNT;
-  const standbyCount = partition.standby_pair_ids.length;
+  const standbyCount = countTradingPairs(partition.standby_pair_ids);
   const state = !partition.ready ? createBadge("bad", "not ready")
     : partition.draining ? createBadge("warn", "draining")
       : partition.spare && createBadge("active", "spare");

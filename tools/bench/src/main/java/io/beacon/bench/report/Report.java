@@ -26,6 +26,7 @@ public record Report(
         double scale,
         boolean reduced,
         double durationSeconds,
+        double surgeStartSeconds,
         long violationCount,
         long unresolvedCommandCount,
         long acceptedCommandCount,

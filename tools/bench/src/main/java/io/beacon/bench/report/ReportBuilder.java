@@ -65,6 +65,7 @@ public final class ReportBuilder {
                 plan.getScenario().getLoadScale(),
                 plan.getScenario().getLoadScale() < 1,
                 durationSeconds,
+                periods.getSurgeStartSeconds(),
                 verification.violationCount()
                         + (attached ? 0 : verification.counts().foreignCommandCount()),
                 verification.counts().unresolvedCommandCount(),

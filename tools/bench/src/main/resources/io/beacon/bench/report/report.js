@@ -25,21 +25,29 @@ function listPhaseBands(migration) {
   });
 }
 
-function createRunChart(chart) {
+function listWorstWindowBands({ worst_window_start_seconds: startTime, worst_window_p99_ms: p99Millis }) {
+  return startTime === null ? [] : [{
+    name: "worst second", className: "phase-worst", startTime, endTime: startTime + 1,
+    description: `p99 ${formatMillis(p99Millis)} at ${formatSeconds(startTime)}`,
+  }];
+}
+
+/** The worst window of latencies is marked. */
+function createRunChart(chart, latencies = report.overall) {
   return createChart({
     width: Math.max(400, mainElement.clientWidth - 62),
     height: 180,
     startTime: 0,
     endTime: report.duration_seconds,
     formatTime: (time) => `${Math.floor(time)} s`,
-    bands: report.migrations.flatMap(listPhaseBands),
+    bands: [...listWorstWindowBands(latencies), ...report.migrations.flatMap(listPhaseBands)],
     markers: report.faults.map((fault) => ({ time: fault.at_seconds, label: `${formatConstant(fault.action)} ${fault.node}` })),
     ...chart,
   });
 }
 
-function createLatencyChart(title, series) {
-  return createRunChart({ title, series, logarithmic: true, formatValue: formatMillis });
+function createLatencyChart(title, series, latencies) {
+  return createRunChart({ title, series, logarithmic: true, formatValue: formatMillis }, latencies);
 }
 
 function createSection(title, ...content) {
@@ -53,8 +61,22 @@ function createCutoverCard(bound) {
     `Worst p99: ${formatMillis(bound.worst_cutover_answer_p99_ms)} to the first response, ${formatMillis(bound.worst_cutover_p99_ms)} with retries.`);
 }
 
+function createWorstWindowCard() {
+  const { generator, overall, surge_start_seconds: surgeSeconds } = report;
+  const [earlier] = report.time_series.filter(({ second }) => second < surgeSeconds)
+    .flatMap(({ second, populations }) => populationNames.map((name) => ({ second, p99Millis: populations[name].p99_ms })))
+    .filter(({ p99Millis }) => p99Millis > 0)
+    .sort((first, second) => second.p99Millis - first.p99Millis);
+  return createCard("Worst one-second p99", generator.bottleneck ? "warn" : "", formatMillis(overall.worst_window_p99_ms),
+    `At ${formatSeconds(overall.worst_window_start_seconds)}, of all commands `
+      + (surgeSeconds > 0 ? `from the surge at ${formatSeconds(surgeSeconds)} to the end.` : "of the run."),
+    earlier && `Before the surge: ${formatMillis(earlier.p99Millis)}, at ${formatSeconds(earlier.second)}.`,
+    `The generator's own send lag had a worst p99 of ${formatMillis(generator.send_lag_worst_window_p99_ms)}.`
+      + (generator.bottleneck ? " The generator was the limit." : ""));
+}
+
 function createSummary() {
-  const { topology, machine, generator, overall } = report;
+  const { topology, machine } = report;
   const passed = report.violation_count === 0 && report.unresolved_command_count === 0;
   const completedCount = report.migrations.filter((migration) => migration.completed).length;
   return createElement("div", { class: "cards" },
@@ -64,9 +86,7 @@ function createSummary() {
     createCard("Throughput", "", `${formatCount(report.accepted_per_second)} commands/s`,
       `${formatCount(report.accepted_command_count)} accepted, of which the matcher rejected ${formatCount(report.rejected_command_count)}; `
         + `${formatCount(report.never_accepted_command_count)} never accepted.`),
-    createCard("Worst one-second p99", generator.bottleneck ? "warn" : "", formatMillis(overall.worst_window_p99_ms),
-      `The generator's own send lag had a worst p99 of ${formatMillis(generator.send_lag_worst_window_p99_ms)}.`
-        + (generator.bottleneck ? " The generator was the limit." : "")),
+    createWorstWindowCard(),
     createCard("Migrations", "", `${completedCount} of ${report.migrations.length} completed`,
       `${formatQuantity(report.faults.length, "fault")} injected.${report.migration_enabled ? "" : " Migration was disabled."}`),
     createCard("Setup", report.reduced ? "warn" : "", `${formatQuantity(topology.pair_count, "pair")}${report.reduced ? ", reduced" : ""}`,
@@ -95,6 +115,7 @@ function createOverview() {
       ...[["Baseline p50", "baseline_p50_ms"], ["Baseline p99", "baseline_p99_ms"], ["Worst-window p99", "worst_window_p99_ms"],
         ["Settled p50", "settled_p50_ms"], ["Settled p99", "settled_p99_ms"], ["Maximum", "max_ms"]]
         .map(([heading, key]) => [heading, "number", ([, latencies]) => formatMillis(latencies[key])]),
+      ["Worst window at", "number", ([, latencies]) => formatSeconds(latencies.worst_window_start_seconds)],
       ["Refused at least once", "number", ([, latencies]) => `${Number((100 * latencies.refused_fraction).toPrecision(2))}%`],
     ], [...populationNames.map((name) => [name, report.populations[name]]), ["all", report.overall]]));
 }
@@ -103,7 +124,7 @@ function createPopulationSection(name, index) {
   const colorClassName = `series-${index % SERIES_COLOR_COUNT}`;
   return createSection(`Population: ${name}`, createLatencyChart("Latency of each second",
     [["p99", "p99_ms", colorClassName], ["p50", "p50_ms", "series-4"], ["maximum", "max_ms", "series-4 dashed"]].map(([label, key, className]) =>
-      ({ name: label, className, points: listPoints((second) => second.populations[name][key]) }))));
+      ({ name: label, className, points: listPoints((second) => second.populations[name][key]) })), report.populations[name]));
 }
 
 /** The phases are too short to tell apart on the scale of a whole run, so each migration also has a bar of its own. */

@@ -1,0 +1,49 @@
+// One table of migrations, takeovers and outages, newest first.
+import { createBadge, createElement, createTable } from "./dom.js";
+import { formatAge, formatConstant, formatMillis, formatSentence } from "./format.js";
+import { createRefusedCount, createResultBadge } from "./migrations.js";
+import { createLatency, createPairLink, formatPairs, formatPartition, formatRoute, getEndMillis, getStartMillis } from "./model.js";
+
+const MAX_ROW_COUNT = 100;
+
+export function renderHistory(model) {
+  const rows = [
+    ...model.migrations.map((migration) => ({
+      startMillis: getStartMillis(migration),
+      pairs: createPairLink(migration),
+      route: formatRoute(migration),
+      result: createResultBadge(migration),
+      duration: formatMillis(getEndMillis(migration, model) - getStartMillis(migration)),
+      impact: migration.impact,
+      reason: [createBadge("", formatConstant(migration.trigger)), " ", formatSentence(migration.explanation)],
+    })),
+    ...model.takeovers.map((takeover) => ({
+      startMillis: takeover.startMillis,
+      pairs: formatPairs(takeover.pairs),
+      route: takeover.route,
+      result: createBadge("warn", "takeover"),
+      reason: `${formatPartition(takeover.formerPartitionId)} failed or stopped serving.`,
+    })),
+    ...model.outages.map((outage) => ({
+      startMillis: outage.startMillis,
+      pairs: outage.subject,
+      result: createBadge("bad", outage.ongoing ? "outage, ongoing" : "outage"),
+      duration: formatAge(outage.durationMillis),
+      reason: formatSentence(outage.reason),
+    })),
+  ].sort((first, second) => second.startMillis - first.startMillis).slice(0, MAX_ROW_COUNT);
+  return [
+    createElement("h2", {}, "History"),
+    rows.length === 0 ? createElement("p", { class: "muted" }, "None yet.") : createTable([
+      ["Start, UTC", "", (row) => new Date(row.startMillis).toISOString().slice(5, 19).replace("T", " ")],
+      ["Pairs", "", (row) => row.pairs],
+      ["Route", "", (row) => row.route ?? "–"],
+      ["Result", "", (row) => row.result],
+      ["Duration", "number", (row) => row.duration ?? "–"],
+      ["Worst p99", "number", ({ impact }) => createLatency(impact?.pair_p99_micros)],
+      ["Other pairs", "number", ({ impact }) => createLatency(impact?.other_pairs_p99_micros)],
+      ["Refused", "number", ({ impact }) => createRefusedCount(impact)],
+      ["Reason", "text", (row) => row.reason],
+    ], rows),
+  ];
+}

@@ -1,0 +1,84 @@
+// What cannot trade, why, and what to do: the problems of an overview as sentences, worst first.
+import { createElement } from "./dom.js";
+import { formatSentence } from "./format.js";
+import { SESSION_REGISTRY_PAIR_ID, formatPairs, listJournalGroups, replacePairIds } from "./model.js";
+
+/** Each rule is [a pattern of the server's reason, the operator's action]. The first match applies. */
+const PAIR_ACTIONS = [
+  [/lost committed entries/, "Restore newer journal disks, or accept the loss; see the runbook “Lost entries”."],
+  [/quarantined|its copy on/, "Remove the cause that the partition's log names, and start the stopped partitions."],
+  [/enough memory/, "Start the stopped partition, or add one with more memory."],
+  [/cannot commit/, "Check the journal replicas' disks, and the network between them and the partition."],
+  [/taking over/, "Wait for the takeover."],
+  [/./, "Start the stopped partitions; a ready partition takes over automatically."],
+];
+const RESTRICTIONS = { HALTED: "halted", CANCEL_ONLY: "restricted to cancels" };
+const ROLES_BY_SEVERITY = ["journal", "gateway", "partition", "feed", "coordinator"];
+
+/** Returns [{pairs, headline, text}], where pairs are those that the problem stops. */
+export function listProblems(model) {
+  const stops = [...listGatewayStops(model), ...listPairStops(model)].sort((first, second) => second.pairs.length - first.pairs.length);
+  return [...stops, ...listRestrictions(model), ...listOtherProblems(model)];
+}
+
+export function renderProblems({ problems }) {
+  return [
+    createElement("h2", {}, "Problems"),
+    problems.filter((problem) => problem.headline).map(({ headline, text }) =>
+      [createElement("p", { class: "headline" }, headline), createElement("p", {}, text)]),
+    createElement("ul", {}, problems.filter((problem) => !problem.headline).map(({ text }) => createElement("li", {}, text))),
+  ];
+}
+
+function createStop(model, pairs, reason, action) {
+  const tradingPairs = pairs.filter((pair) => pair.pair_id !== SESSION_REGISTRY_PAIR_ID);
+  const effects = [
+    tradingPairs.length > 0 && (tradingPairs.length === model.tradingPairs.length ? "No pair can trade" : `${formatPairs(tradingPairs)} cannot trade`),
+    tradingPairs.length < pairs.length && "Nobody can log in",
+  ];
+  return { pairs: tradingPairs, headline: effects.filter(Boolean).join(". "), text: `${formatSentence(replacePairIds(reason, model))} ${action}` };
+}
+
+function formatStartAction(nodes) {
+  return `Start ${new Intl.ListFormat("en-US").format(nodes.map((node) => node.name))}`;
+}
+
+function listGatewayStops(model) {
+  if (model.runningGatewayCount > 0) return [];
+  const gateways = model.status.nodes.filter((node) => node.role === "gateway");
+  return [createStop(model, model.pairs, "no gateway is running", `${gateways.length === 1 ? formatStartAction(gateways) : "Start the gateways"}.`)];
+}
+
+/** A cutover takes milliseconds and needs no action, so it is omitted. */
+function listPairStops(model) {
+  const groups = listJournalGroups(model);
+  const stoppedPairs = model.status.pairs.filter((pair) => !pair.available && pair.unavailable_reason !== "in cutover");
+  return [...Map.groupBy(stoppedPairs, (pair) => pair.unavailable_reason)].map(([reason, pairs]) => {
+    const { hasQuorum, replicas } = groups[pairs[0].journal_group];
+    return createStop(model, pairs, reason, hasQuorum
+      ? PAIR_ACTIONS.find(([pattern]) => pattern.test(reason))[1]
+      : `${formatStartAction(replicas.filter((node) => !node.ready && !node.degraded))} with their data; see the runbook “Quorum loss”.`);
+  });
+}
+
+function listRestrictions(model) {
+  return Object.entries(RESTRICTIONS).flatMap(([tradingStatus, description]) => {
+    const pairs = model.status.pairs.filter((pair) => pair.trading_status === tradingStatus);
+    return pairs.length === 0 ? [] : createStop(model, pairs, `trading is ${description}`,
+      `To reopen it, run “beacon pair resume ${pairs.length === 1 ? pairs[0].symbol : "PAIR"}”.`);
+  });
+}
+
+/** The server's lines about nodes and pairs are rebuilt from their fields. The remaining lines concern the whole cluster. */
+function listOtherProblems(model) {
+  const { problems, nodes, pairs } = model.status;
+  const failedNodes = nodes.filter((node) => !node.ready)
+    .sort((first, second) => ROLES_BY_SEVERITY.indexOf(first.role) - ROLES_BY_SEVERITY.indexOf(second.role));
+  const reasons = [...new Set([...failedNodes, ...pairs].map((item) => item.unavailable_reason))];
+  return [
+    ...problems.filter((line) => !reasons.some((reason) => line.endsWith(`: ${reason}`))),
+    ...failedNodes.map((node) => (node.connected
+      ? `${node.name} is ${node.degraded ? "degraded" : "not ready"}: ${node.unavailable_reason}`
+      : `${node.name} is down or unreachable. Start it, or check its network`)),
+  ].map((line) => ({ pairs: [], text: formatSentence(replacePairIds(line, model)) }));
+}
