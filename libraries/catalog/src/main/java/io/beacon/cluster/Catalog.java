@@ -2,6 +2,7 @@ package io.beacon.cluster;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +25,8 @@ public record Catalog(
         Map<Integer, List<Integer>> feedIndexesByPairId,
         List<Integer> revokedSessionIds,
         List<Integer> disabledAccountIds,
-        KeyState keys) {
+        KeyState keys,
+        MemberChanges memberChanges) {
     public static final int JOURNAL_GROUP_SIZE = 3;
     public static final int MAX_PAIR_COUNT = 10_000;
     public static final int MAX_MEMBER_COUNT = 1_000;
@@ -35,6 +37,11 @@ public record Catalog(
     public static final long MIN_COMMITTED_VERSION = 2;
     public static final Catalog EMPTY = new Catalog(0, List.of(), List.of(), 0, List.of(), List.of());
 
+    /** A stored document may lack memberChanges. */
+    public Catalog {
+        memberChanges = Objects.requireNonNullElse(memberChanges, MemberChanges.EMPTY);
+    }
+
     /** Creates the catalog of a cluster that has created no key. */
     public Catalog(
             long version,
@@ -43,7 +50,16 @@ public record Catalog(
             int feedCopyCount,
             List<Integer> revokedSessionIds,
             List<Integer> disabledAccountIds) {
-        this(version, members, pairs, feedCopyCount, Map.of(), revokedSessionIds, disabledAccountIds, KeyState.EMPTY);
+        this(
+                version,
+                members,
+                pairs,
+                feedCopyCount,
+                Map.of(),
+                revokedSessionIds,
+                disabledAccountIds,
+                KeyState.EMPTY,
+                MemberChanges.EMPTY);
     }
 
     public boolean isCommitted() {
@@ -59,7 +75,8 @@ public record Catalog(
                 feedIndexesByPairId,
                 revokedSessionIds,
                 disabledAccountIds,
-                keys);
+                keys,
+                memberChanges);
     }
 
     /** Sorts newMembers by role and index. */
@@ -75,14 +92,35 @@ public record Catalog(
                 feedIndexesByPairId,
                 revokedSessionIds,
                 disabledAccountIds,
-                keys);
+                keys,
+                memberChanges);
     }
 
-    /** A node's own cluster file decides the address of each member that it lists. */
+    /** A node's own cluster file decides the address of each member that it lists, unless a command has changed it. */
     public Catalog withMembersOf(Catalog file) {
-        Stream<Member> unlisted =
-                members.stream().filter(member -> file.findMember(member.role(), member.index()) == null);
-        return withMembers(Stream.concat(file.members.stream(), unlisted).toList());
+        if (members.containsAll(file.members)) {
+            return this;
+        }
+        Map<Member.Id, Member> membersById = new LinkedHashMap<>();
+        members.forEach(member -> membersById.put(member.getId(), member));
+        MemberNumbering.resolveMembers(file, this).values().forEach(member -> membersById.put(member.getId(), member));
+        return withMembers(List.copyOf(membersById.values()));
+    }
+
+    /** Applies an operator's command. To move a member, remove it and add its name with the new address. */
+    public Catalog changeMembers(List<Member> removed, List<Member> added) {
+        Stream<Member> remaining = members.stream().filter(member -> !removed.contains(member));
+        return new Catalog(
+                        version,
+                        members,
+                        pairs,
+                        feedCopyCount,
+                        feedIndexesByPairId,
+                        revokedSessionIds,
+                        disabledAccountIds,
+                        keys,
+                        memberChanges.recordChange(removed, added))
+                .withMembers(Stream.concat(remaining, added.stream()).toList());
     }
 
     public Catalog withPairs(List<PairDefinition> newPairs) {
@@ -94,22 +132,47 @@ public record Catalog(
                 feedIndexesByPairId,
                 revokedSessionIds,
                 disabledAccountIds,
-                keys);
+                keys,
+                memberChanges);
     }
 
     public Catalog withFeeds(int copyCount, Map<Integer, List<Integer>> assignments) {
         return new Catalog(
-                version, members, pairs, copyCount, assignments, revokedSessionIds, disabledAccountIds, keys);
+                version,
+                members,
+                pairs,
+                copyCount,
+                assignments,
+                revokedSessionIds,
+                disabledAccountIds,
+                keys,
+                memberChanges);
     }
 
     public Catalog withRevokedSessions(List<Integer> sessionIds) {
         return new Catalog(
-                version, members, pairs, feedCopyCount, feedIndexesByPairId, sessionIds, disabledAccountIds, keys);
+                version,
+                members,
+                pairs,
+                feedCopyCount,
+                feedIndexesByPairId,
+                sessionIds,
+                disabledAccountIds,
+                keys,
+                memberChanges);
     }
 
     public Catalog withDisabledAccounts(List<Integer> accountIds) {
         return new Catalog(
-                version, members, pairs, feedCopyCount, feedIndexesByPairId, revokedSessionIds, accountIds, keys);
+                version,
+                members,
+                pairs,
+                feedCopyCount,
+                feedIndexesByPairId,
+                revokedSessionIds,
+                accountIds,
+                keys,
+                memberChanges);
     }
 
     public Catalog withKeys(KeyState newKeys) {
@@ -121,7 +184,8 @@ public record Catalog(
                 feedIndexesByPairId,
                 revokedSessionIds,
                 disabledAccountIds,
-                newKeys);
+                newKeys,
+                memberChanges);
     }
 
     /** Returns the members of a role, in index order. */

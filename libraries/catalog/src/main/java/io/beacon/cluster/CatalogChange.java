@@ -30,7 +30,8 @@ public record CatalogChange(
         List<Integer> disabledAccountIds,
         List<Integer> enabledAccountIds,
         int sessionIdLimit,
-        @Nullable KeyState keys) {
+        @Nullable KeyState keys,
+        @Nullable MemberChanges memberChanges) {
 
     public static CatalogChange computeChange(Catalog base, Catalog target) {
         Map<Integer, List<Integer>> assignments = new TreeMap<>(target.feedIndexesByPairId());
@@ -47,7 +48,8 @@ public record CatalogChange(
                 subtractList(target.disabledAccountIds(), base.disabledAccountIds()),
                 subtractList(base.disabledAccountIds(), target.disabledAccountIds()),
                 sessionIdLimit,
-                base.keys().withSessionIdLimit(sessionIdLimit).equals(target.keys()) ? null : target.keys());
+                base.keys().withSessionIdLimit(sessionIdLimit).equals(target.keys()) ? null : target.keys(),
+                base.memberChanges().equals(target.memberChanges()) ? null : target.memberChanges());
     }
 
     public Catalog applyTo(Catalog base) {
@@ -67,7 +69,8 @@ public record CatalogChange(
                 assignments,
                 concatenateLists(base.revokedSessionIds(), revokedSessionIds),
                 concatenateLists(subtractList(base.disabledAccountIds(), enabledAccountIds), disabledAccountIds),
-                requireNonNullElse(keys, base.keys()).withSessionIdLimit(sessionIdLimit));
+                requireNonNullElse(keys, base.keys()).withSessionIdLimit(sessionIdLimit),
+                requireNonNullElse(memberChanges, base.memberChanges()));
     }
 
     private static <T> List<T> subtractList(List<T> elements, List<T> excluded) {

@@ -71,6 +71,14 @@ public final class ClusterFile {
         requireProtectedEnsemble();
     }
 
+    private ClusterFile(ClusterFile source, Catalog catalog) {
+        path = source.path;
+        sourceName = source.sourceName;
+        document = source.document;
+        tls = source.tls;
+        this.catalog = catalog;
+    }
+
     public static ClusterFile readFile(Path file) {
         return new ClusterFile(file, YamlFiles.readTree(file), file.toString());
     }
@@ -124,6 +132,11 @@ public final class ClusterFile {
         return catalog;
     }
 
+    /** Returns a copy with the members' names in stored, and with the changes that commands have made to them. */
+    public ClusterFile withMembersOf(Catalog stored) {
+        return new ClusterFile(this, MemberNumbering.resolveFile(catalog, stored));
+    }
+
     /** Returns the member with a name such as "partition-3". */
     public Member getMember(String name) {
         List<String> names = catalog.members().stream().map(Member::getName).toList();
@@ -172,6 +185,7 @@ public final class ClusterFile {
 
     /** Returns what a node needs. A role that has no TLS port reads no TLS file. */
     public NetworkSecurity createNodeSecurity(Member member) {
+        requireProtection(member.getInternalAddress());
         LinkKey linkKey = new LinkKey(readSecret());
         return tls.isUsedBy(member.role())
                 ? new NetworkSecurity(linkKey, tls.createServerTls(member), tls.createClientTls(), tls.encryptsLinks())

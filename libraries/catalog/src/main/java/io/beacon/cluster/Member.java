@@ -16,9 +16,23 @@ public record Member(Role role, int index, String host, int port, boolean spare)
     /** A host name or an IPv4 address. */
     public static final String HOST_REGEX = "[\\w.-]{1,253}";
 
+    record Id(Role role, int index) {}
+
+    Id getId() {
+        return new Id(role, index);
+    }
+
+    Member withIndex(int newIndex) {
+        return new Member(role, newIndex, host, port, spare);
+    }
+
     /** Returns whether a member that starts at otherHost:otherPort would share a port with this one. */
     public boolean overlapsPorts(String otherHost, int otherPort) {
         return host.equals(otherHost) && Math.abs(port - otherPort) < PORT_COUNT;
+    }
+
+    public boolean hasSameRoleAndAddress(Member other) {
+        return role == other.role && port == other.port && host.equals(other.host);
     }
 
     /** Returns a name such as "partition-3". */

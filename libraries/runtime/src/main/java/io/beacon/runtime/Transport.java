@@ -28,6 +28,15 @@ final class Transport {
     private static final RawUnixChannelOption CONGESTION_OPTION =
             new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, RENO.length);
 
+    static {
+        if (!EPOLL) {
+            LoggerFactory.getLogger(Transport.class)
+                    .warn(
+                            "epoll is unavailable, so the NIO transport adds up to 1 ms of latency per hop: cause={}",
+                            String.valueOf(Epoll.unavailabilityCause()));
+        }
+    }
+
     private Transport() {}
 
     static IoHandlerFactory createIoHandlerFactory() {

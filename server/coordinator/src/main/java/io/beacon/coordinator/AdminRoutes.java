@@ -3,11 +3,13 @@ package io.beacon.coordinator;
 import io.beacon.cluster.Json;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
+import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
 import io.beacon.coordinator.admin.AdminMessages.MigrateRequest;
 import io.beacon.coordinator.admin.AdminMessages.PolicyRequest;
+import io.beacon.coordinator.admin.AdminMessages.RemoveMemberRequest;
 import io.beacon.coordinator.admin.AdminMessages.TradingStatusRequest;
 import io.beacon.coordinator.admin.MigrationRecord;
 import java.util.concurrent.CompletableFuture;
@@ -60,9 +62,15 @@ final class AdminRoutes {
                                         parseBody(body, TradingStatusRequest.class)
                                                 .tradingStatus(),
                                         "trading_status"));
+                    case "POST /v1/members" -> admin.addMembers(parseBody(body, AddMembersRequest.class));
+                    case "POST /v1/members/remove" ->
+                        admin.removeMember(requireKey(
+                                parseBody(body, RemoveMemberRequest.class).name(), "name"));
                     case "POST /v1/partitions" -> admin.addPartition(parseBody(body, AddPartitionRequest.class));
                     case "POST /v1/partitions/{id}/drain" -> admin.setDraining(shortId, true);
                     case "POST /v1/partitions/{id}/undrain" -> admin.setDraining(shortId, false);
+                    case "GET /v1/keys" -> admin.listKeysAfter(0);
+                    case "GET /v1/keys/{id}/after" -> admin.listKeysAfter(shortId);
                     case "POST /v1/keys" -> {
                         CreateKeyRequest request = parseBody(body, CreateKeyRequest.class);
                         yield admin.createKey(request.accountId(), request.privileged());

@@ -4,21 +4,30 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
+import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
+import io.beacon.coordinator.admin.AdminMessages.KeyPage;
 import io.beacon.coordinator.admin.AdminMessages.Leadership;
+import io.beacon.coordinator.admin.AdminMessages.MemberList;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.Overview;
 import io.beacon.coordinator.catalog.KeyRegistry;
 import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.runtime.Address;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -175,15 +184,18 @@ public final class AdminService {
     }
 
     public CompletableFuture<Member> addPartition(AddPartitionRequest request) {
-        Leader leader = requireLeader();
-        Member member = CatalogAdditions.createPartition(leader.catalogs.getLatest(), request);
-        Catalog changed = CatalogAdditions.addPartition(leader.catalogs.getLatest(), member);
-        CompletableFuture<Member> result = leader.requests.addRequest(STORE);
-        LOG.info("adding a partition: {}", member);
-        leader.control.addedPartitionIds.add(member.index());
-        leader.control.record.writeDocument();
-        leader.catalogs.storeCatalog(changed, () -> result.complete(member));
-        return result;
+        Address address = new Address(Objects.requireNonNullElse(request.host(), ""), request.port());
+        return addMembers(new AddMembersRequest(Role.PARTITION, List.of(address), request.spare()))
+                .thenApply(added -> added.members().get(0));
+    }
+
+    public CompletableFuture<MemberList> addMembers(AddMembersRequest request) {
+        return changeMembers(catalog -> Membership.addMembers(catalog, request));
+    }
+
+    public CompletableFuture<Acknowledgement> removeMember(String name) {
+        return changeMembers(catalog -> Membership.removeMember(catalog, name, this::isRunning))
+                .thenApply(added -> new Acknowledgement(name + " is removed"));
     }
 
     public CompletableFuture<Acknowledgement> setDraining(int partitionId, boolean draining) {
@@ -215,6 +227,10 @@ public final class AdminService {
         LOG.info("creating a key: sessionId={}, accountId={}, privileged={}", key.sessionId(), accountId, privileged);
         leader.keys.registerKey(key, () -> result.complete(key));
         return result;
+    }
+
+    public KeyPage listKeysAfter(int sessionId) {
+        return requireLeader().keys.listKeysAfter(sessionId);
     }
 
     public CompletableFuture<Acknowledgement> revokeKey(int sessionId) {
@@ -258,6 +274,29 @@ public final class AdminService {
             leader.catalogs.storeCatalog(changed, createAcknowledger(result, "account " + accountId + " is enabled"));
         }
         return result;
+    }
+
+    /** Completes with the members that are new, or have a new address, once the change is committed. */
+    private CompletableFuture<MemberList> changeMembers(UnaryOperator<Catalog> change) {
+        Leader leader = requireLeader();
+        Catalog previous = leader.catalogs.getLatest();
+        Catalog changed = change.apply(previous);
+        List<Member> added = subtractMembers(changed, previous);
+        CompletableFuture<MemberList> result = leader.requests.addRequest(STORE);
+        LOG.info("changing the members: added={}, removed={}", added, subtractMembers(previous, changed));
+        leader.catalogs.storeCatalog(changed, () -> result.complete(new MemberList(added)));
+        return result;
+    }
+
+    private static List<Member> subtractMembers(Catalog catalog, Catalog excluded) {
+        return catalog.members().stream()
+                .filter(Predicate.not(new HashSet<>(excluded.members())::contains))
+                .toList();
+    }
+
+    private boolean isRunning(Member member) {
+        NodeView node = context.view.findNode(member.role().getCode(), member.index());
+        return node != null && context.failures.isRunning(node);
     }
 
     private static Runnable createAcknowledger(CompletableFuture<Acknowledgement> result, String message) {

@@ -7,7 +7,6 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
-import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import io.beacon.coordinator.catalog.CatalogMerge;
 import io.beacon.coordinator.catalog.KeyRegistry;
 import java.math.BigDecimal;
@@ -29,11 +28,6 @@ final class CatalogAdditions {
     static Catalog addPair(Catalog catalog, PairDefinition pair) {
         requireCapacity("pairs", catalog.getTradingPairs().size(), Catalog.MAX_PAIR_COUNT);
         return CatalogMerge.assignFeeds(catalog.withPairs(appendElement(catalog.pairs(), pair)), catalog);
-    }
-
-    static Catalog addPartition(Catalog catalog, Member member) {
-        requireCapacity("partitions", catalog.getMembers(Role.PARTITION).size(), Catalog.MAX_MEMBER_COUNT);
-        return catalog.withMembers(appendElement(catalog.members(), member));
     }
 
     static Catalog revokeSessions(Catalog catalog, List<Integer> sessionIds) {
@@ -97,28 +91,6 @@ final class CatalogAdditions {
                 defaults.maxQuantity(),
                 defaults.maxAccountOrderCount(),
                 defaults.maxRestingOrderCount());
-    }
-
-    static Member createPartition(Catalog catalog, AddPartitionRequest request) {
-        String host = request.host();
-        int port = request.port();
-        if (host == null || !host.matches(Member.HOST_REGEX) || port < 1 || port > Member.MAX_FIRST_PORT) {
-            throw createInvalidRequest("invalid address: host=" + host + ", port=" + port);
-        }
-        for (Member member : catalog.members()) {
-            if (member.overlapsPorts(host, port)) {
-                throw new AdminException(
-                        Kind.CONFLICT,
-                        "each member uses " + Member.PORT_COUNT + " ports, and these overlap: port=" + port + ", "
-                                + member.getName() + " has port=" + member.port());
-            }
-        }
-        int partitionId = catalog.getMembers(Role.PARTITION).stream()
-                        .mapToInt(Member::index)
-                        .max()
-                        .orElse(-1)
-                + 1;
-        return new Member(Role.PARTITION, partitionId, host, port, request.spare());
     }
 
     /** Returns the requested value if it is allowed, and without a request the allowed value with the fewest pairs. */

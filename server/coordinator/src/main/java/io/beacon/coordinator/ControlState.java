@@ -18,7 +18,7 @@ final class ControlState {
 
     final StoredRecord record;
     final SortedSet<Integer> drainingPartitionIds = new TreeSet<>();
-    /** Partitions that were added at run time, and stay in the catalog although the cluster file omits them. */
+    /** Partitions that release 0.1.0 added by command. They stay in the catalog although the cluster file omits them. */
     final SortedSet<Integer> addedPartitionIds = new TreeSet<>();
     /** Disabled accounts whose orders are not yet cancelled on every pair. */
     final SortedSet<Integer> cancellingAccountIds = new TreeSet<>();

@@ -1,20 +1,25 @@
 package io.beacon.coordinator;
 
+import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
+import io.beacon.coordinator.admin.AdminMessages.KeyPage;
+import io.beacon.coordinator.admin.AdminMessages.KeySummary;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.catalog.KeyRegistry;
 import io.beacon.coordinator.catalog.KeyRegistry.IssuedKey;
 import io.beacon.runtime.RunClock;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
 /** Creates API keys and registers them. A new key is one append, and no message to any other node. */
 final class KeyIssuer {
     private static final long LIMIT_UPDATE_INTERVAL_MILLIS = 1_000;
+    private static final int PAGE_KEY_COUNT = 10_000;
 
     private final RunClock clock;
     private final RandomGenerator nonceSource;
@@ -56,6 +61,19 @@ final class KeyIssuer {
         return log.getKeys().containsSession(sessionId)
                 || log.getCatalog().keys().unregisteredRanges().stream()
                         .anyMatch(range -> range.containsSession(sessionId));
+    }
+
+    KeyPage listKeysAfter(int sessionId) {
+        IntPredicate revoked = AccessLists.copyFromCatalog(log.getCatalog()).createRevocationPredicate();
+        List<KeySummary> keys = log.getKeys()
+                .streamKeysAfter(sessionId)
+                .limit(PAGE_KEY_COUNT)
+                .map(key -> new KeySummary(
+                        key.sessionId(), key.accountId(), key.privileged(), revoked.test(key.sessionId())))
+                .toList();
+        boolean hasMore = !keys.isEmpty()
+                && keys.get(keys.size() - 1).sessionId() + 1 < log.getKeys().getSessionIdLimit();
+        return new KeyPage(keys, hasMore, log.getCatalog().keys().unregisteredRanges());
     }
 
     List<Integer> listSessionsAfter(int sessionId) {

@@ -26,13 +26,15 @@ public final class LiveCatalog {
     private static final String HEADER = "beacon-catalog 2\n";
     private static final String VERSION_1_HEADER = "beacon-catalog 1\n";
 
+    private final Consumer<Catalog> onStored;
     private volatile Catalog catalog;
 
     /** Used only on the writer's thread. */
     private long storedVersion;
 
     /** Without a stored copy, the catalog is not committed. */
-    LiveCatalog(Path directory, Catalog fileCatalog) throws IOException {
+    LiveCatalog(Path directory, Catalog fileCatalog, Consumer<Catalog> onStored) throws IOException {
+        this.onStored = onStored;
         Path file = directory.resolve(FILE_NAME);
         catalog = Files.exists(file)
                 ? readFile(file).withMembersOf(fileCatalog)
@@ -44,11 +46,16 @@ public final class LiveCatalog {
     public static @Nullable Catalog findStoredCatalog(ClusterFile file) throws IOException {
         Catalog newest = Catalog.EMPTY;
         for (Member member : file.getCatalog().members()) {
-            Path path = file.getDataDirectory(member).resolve(FILE_NAME);
-            Catalog stored = Files.isReadable(path) ? readFile(path) : Catalog.EMPTY;
+            Catalog stored = readStoredCopy(file.getDataDirectory(member));
             newest = stored.version() > newest.version() ? stored : newest;
         }
         return newest.isCommitted() ? newest.withMembersOf(file.getCatalog()) : null;
+    }
+
+    /** Returns {@link Catalog#EMPTY} if directory has no readable copy. */
+    static Catalog readStoredCopy(Path directory) throws IOException {
+        Path file = directory.resolve(FILE_NAME);
+        return Files.isReadable(file) ? readFile(file) : Catalog.EMPTY;
     }
 
     Catalog getCatalog() {
@@ -83,6 +90,7 @@ public final class LiveCatalog {
             DataLayout.replaceFile(disk, FILE_NAME, HEADER + Json.formatJson(newest));
             storedVersion = newest.version();
             LOG.info("stored the catalog: version={}", storedVersion);
+            onStored.accept(newest);
         }
     }
 

@@ -55,7 +55,7 @@ public final class NodeContext {
         this.disk = disk;
         this.hooks = hooks;
         security = file.createNodeSecurity(member);
-        liveCatalog = new LiveCatalog(getDataDirectory(), file.getCatalog());
+        liveCatalog = new LiveCatalog(getDataDirectory(), file.getCatalog(), this::checkMembership);
     }
 
     /** Locks the member's data directory for the life of this process. */
@@ -173,6 +173,20 @@ public final class NodeContext {
                 supervise(threadName, termination);
             }
         });
+    }
+
+    /** Ends the process if catalog has removed its member, or has another name for its address. */
+    private void checkMembership(Catalog catalog) {
+        if (catalog.memberChanges().findRemovedMember(member) != null) {
+            failureMessage.complete(
+                    member.getName() + " at " + member.getInternalAddress() + " was removed from the cluster");
+        }
+        for (Member listed : catalog.members()) {
+            if (listed.hasSameRoleAndAddress(member) && listed.index() != member.index()) {
+                failureMessage.complete("the member at " + member.getInternalAddress() + " is not " + member.getName()
+                        + "; run: beacon node " + listed.getName());
+            }
+        }
     }
 
     private NettyEnvironment launchEnvironment(String threadName, Consumer<NettyEnvironment> main) {

@@ -29,14 +29,15 @@ final class PartitionRole implements NodeRole {
             System.gc(); // Frees the warm-up's direct memory now, instead of in a pause under load.
         }
         context.startEnvironment("partition", environment -> {
-            new PartitionNode(
-                            environment,
-                            // Only a committed catalog defines pairs.
-                            context.getFileCatalog().withPairs(List.of()),
-                            context.getMember(),
-                            settings,
-                            context.getMigrationObserver())
-                    .start();
+            PartitionNode node = new PartitionNode(
+                    environment,
+                    // Only a committed catalog defines pairs.
+                    context.getFileCatalog().withPairs(List.of()),
+                    context.getMember(),
+                    settings,
+                    context.getMigrationObserver());
+            node.setCatalogListener(context.getLiveCatalog().createWriter(environment));
+            node.start();
         });
     }
 }

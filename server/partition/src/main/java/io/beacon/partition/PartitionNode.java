@@ -16,6 +16,7 @@ import io.beacon.partition.publisher.RouteAnnouncer;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.MetricSink;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class PartitionNode {
     private final PageAccounting pages;
     private final CoordinatorRequests requests;
     private final LoadReporter loadReporter;
+    private Consumer<Catalog> catalogListener = catalog -> {};
     private boolean ready;
 
     public PartitionNode(Environment environment, Catalog catalog, Member member, PartitionSettings settings) {
@@ -64,6 +66,11 @@ public final class PartitionNode {
         pages = new PageAccounting(context.getBudget(), context.getAllocator(), pairs);
         requests = new CoordinatorRequests(context, pairs, observer);
         loadReporter = new LoadReporter(context, pairs, pages, matcher);
+    }
+
+    /** Sets the receiver of each catalog that a coordinator sends. */
+    public void setCatalogListener(Consumer<Catalog> listener) {
+        catalogListener = listener;
     }
 
     public void start() {
@@ -125,6 +132,7 @@ public final class PartitionNode {
         @Override
         public void onCatalog(Catalog catalog) {
             context.applyCatalog(catalog);
+            catalogListener.accept(catalog);
             routes.announceAccessLists(AccessLists.copyFromCatalog(catalog));
         }
 

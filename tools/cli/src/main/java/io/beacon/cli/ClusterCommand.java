@@ -5,6 +5,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.launcher.LocalCluster;
+import io.beacon.node.MemberLookup;
 import io.beacon.node.NodeRole;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -48,7 +49,7 @@ final class ClusterCommand {
                             description = "Fail after this long. A failed start of the whole cluster stops it again."
                                     + " Default: ${DEFAULT-VALUE}.")
                     int timeoutSeconds) {
-        ClusterFile file = option.readFile();
+        ClusterFile file = readFile(option, memberNames);
         NodeRole.validateSettings(file);
         long startNanos = System.nanoTime();
         try (LocalCluster cluster = new LocalCluster(file)) {
@@ -93,7 +94,7 @@ final class ClusterCommand {
 
     @Command(name = "status", description = "List the processes. Exits with 1 unless all run and the cluster is ready.")
     int printStatus(@Mixin ClusterFileOption option, @Mixin JsonOption json) {
-        ClusterFile file = option.readFile();
+        ClusterFile file = readFile(option, null);
         LocalCluster cluster = new LocalCluster(file);
         List<MemberProcess> members = file.getCatalog().members().stream()
                 .map(member -> new MemberProcess(
@@ -110,7 +111,7 @@ final class ClusterCommand {
     void stopCluster(
             @Mixin ClusterFileOption option,
             @Parameters(paramLabel = "MEMBER", description = MEMBERS_HELP) @Nullable List<String> memberNames) {
-        ClusterFile file = option.readFile();
+        ClusterFile file = readFile(option, memberNames);
         LocalCluster cluster = new LocalCluster(file);
         if (memberNames == null) {
             getOutput().printf("Stopped %d processes.%n", cluster.stop());
@@ -125,6 +126,10 @@ final class ClusterCommand {
                                     ? "Stopped " + member.getName() + "."
                                     : member.getName() + " is not running on this machine.");
         }
+    }
+
+    private static ClusterFile readFile(ClusterFileOption option, @Nullable List<String> memberNames) {
+        return MemberLookup.resolveMembers(option.readFile(), memberNames == null ? List.of() : memberNames);
     }
 
     private static List<Member> findMembers(ClusterFile file, List<String> memberNames) {

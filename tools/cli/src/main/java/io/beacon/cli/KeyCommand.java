@@ -1,16 +1,20 @@
 package io.beacon.cli;
 
+import io.beacon.cluster.KeyState;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
+import io.beacon.coordinator.admin.AdminMessages.KeyPage;
 import io.beacon.coordinator.admin.AdminTokens;
 import io.beacon.monitoring.ReadAccess;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "key", description = "Create and revoke API keys.")
+@Command(name = "key", description = "Create, list and revoke API keys.")
 final class KeyCommand {
     @Command(
             name = "create",
@@ -22,6 +26,16 @@ final class KeyCommand {
             @Option(names = "--privileged", description = "Allow reading the complete outcome stream.")
                     boolean privileged) {
         return options.runRequest(client -> client.createKey(accountId, privileged), CreatedKey::key);
+    }
+
+    @Command(name = "list", description = "List the session, account, privilege and state of each key.")
+    int listKeys(
+            @Mixin AdminOptions options,
+            @Parameters(paramLabel = "ACCOUNT", arity = "0..1", description = "Default: all accounts.") @Nullable
+                    Integer accountId) {
+        return options.runRequest(
+                client -> client.listKeys(key -> accountId == null || key.accountId() == accountId),
+                KeyCommand::formatKeys);
     }
 
     @Command(name = "revoke", description = "Disconnect a key's session and refuse its logins, permanently.")
@@ -54,5 +68,24 @@ final class KeyCommand {
         String token = AdminTokens.createToken(options.cluster.readFile().readSecret());
         options.printResult(Map.of("token", token), result -> token);
         return ExitCode.OK;
+    }
+
+    private static String formatKeys(KeyPage page) {
+        StringBuilder text = new StringBuilder(AdminText.formatTable(
+                "SESSION ACCOUNT PRIVILEGED STATE",
+                page.keys(),
+                key -> List.of(
+                        key.sessionId(),
+                        key.accountId(),
+                        key.privileged() ? "yes" : "no",
+                        key.revoked() ? "revoked" : "valid")));
+        for (KeyState.SessionIdRange range : page.unregisteredRanges()) {
+            text.append("\nNot listed: the unregistered keys, such as those of release 0.1.0, with sessions from ")
+                    .append(range.first())
+                    .append(" to ")
+                    .append(range.limit() - 1)
+                    .append('.');
+        }
+        return text.toString();
     }
 }

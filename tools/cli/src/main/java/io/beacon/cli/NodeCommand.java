@@ -3,7 +3,9 @@ package io.beacon.cli;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.launcher.JvmOptions;
+import io.beacon.node.LogRotation;
 import io.beacon.node.Machine;
+import io.beacon.node.MemberLookup;
 import io.beacon.node.NodeContext;
 import io.beacon.node.NodeHooks;
 import io.beacon.node.NodeRole;
@@ -30,7 +32,7 @@ final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        ClusterFile file = cluster.readFile();
+        ClusterFile file = MemberLookup.resolveMember(cluster.readFile(), memberName);
         Member member = file.getMember(memberName);
         if (printJvmOptions) {
             JvmOptions.createOptions(file, member, Machine.detectMachine()).forEach(System.out::println);
@@ -42,6 +44,7 @@ final class NodeCommand implements Callable<Integer> {
     /** Returns the failure that stopped the node. */
     static IllegalStateException runNode(ClusterFile file, Member member, NodeHooks hooks) throws IOException {
         LogConfigurator.enableNodeLogging();
+        LogRotation.startIfConfigured();
         NodeRole role = NodeRole.createRole(file, member.role());
         NodeContext context = NodeContext.open(file, member, hooks);
         role.start(context);

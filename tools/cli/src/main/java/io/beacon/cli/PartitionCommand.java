@@ -41,7 +41,6 @@ final class PartitionCommand {
             @Option(names = "--spare", description = "Reserve it for hot pairs.") boolean spare) {
         return options.runRequest(
                 client -> client.addPartition(new AddPartitionRequest(host, port, spare)),
-                member -> "added " + member.getName() + " at " + member.getInternalAddress()
-                        + "; list it in the cluster file, then run: beacon node " + member.getName());
+                MemberCommand::formatAddedMember);
     }
 }

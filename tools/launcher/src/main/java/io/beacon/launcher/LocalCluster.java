@@ -2,6 +2,7 @@ package io.beacon.launcher;
 
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
+import io.beacon.node.LogRotation;
 import io.beacon.node.Machine;
 import io.beacon.node.PidFile;
 import io.beacon.runtime.Address;
@@ -208,6 +209,8 @@ public final class LocalCluster implements AutoCloseable {
         command.addAll(List.of(
                 mainClass, "node", member.getName(), "--cluster", file.getPath().toString()));
         Map<String, String> variables = Map.of(
+                LogRotation.FILE_VARIABLE,
+                getLogFile(member).toString(),
                 "CLASSPATH",
                 System.getProperty("java.class.path"),
                 "GLIBC_TUNABLES",

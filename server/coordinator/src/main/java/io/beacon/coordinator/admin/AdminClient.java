@@ -7,16 +7,22 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
+import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
+import io.beacon.coordinator.admin.AdminMessages.KeyPage;
+import io.beacon.coordinator.admin.AdminMessages.KeySummary;
+import io.beacon.coordinator.admin.AdminMessages.MemberList;
 import io.beacon.coordinator.admin.AdminMessages.MigrateRequest;
 import io.beacon.coordinator.admin.AdminMessages.PolicyRequest;
+import io.beacon.coordinator.admin.AdminMessages.RemoveMemberRequest;
 import io.beacon.coordinator.admin.AdminMessages.TradingStatusRequest;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.ClientTls;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -161,6 +167,15 @@ public final class AdminClient {
         return transport.callLeader("POST", "/v1/partitions", request, Member.class);
     }
 
+    public MemberList addMembers(AddMembersRequest request) {
+        return transport.callLeader("POST", "/v1/members", request, MemberList.class);
+    }
+
+    /** Returns once the change is stored; the member's process ends when it receives it. */
+    public Acknowledgement removeMember(String name) {
+        return transport.callLeader("POST", "/v1/members/remove", new RemoveMemberRequest(name), Acknowledgement.class);
+    }
+
     /** Returns once the setting is stored; the pairs move afterwards. */
     public Acknowledgement setDraining(int partitionId, boolean draining) {
         String path = "/v1/partitions/" + partitionId + (draining ? "/drain" : "/undrain");
@@ -183,6 +198,20 @@ public final class AdminClient {
 
     public CreatedKey createKey(int accountId, boolean privileged) {
         return transport.callLeader("POST", "/v1/keys", new CreateKeyRequest(accountId, privileged), CreatedKey.class);
+    }
+
+    /** Reads every page, and returns the keys that filter accepts. */
+    public KeyPage listKeys(Predicate<KeySummary> filter) {
+        List<KeySummary> keys = new ArrayList<>();
+        String path = "/v1/keys";
+        while (true) {
+            KeyPage page = transport.callLeader("GET", path, null, KeyPage.class);
+            page.keys().stream().filter(filter).forEach(keys::add);
+            if (!page.hasMore()) {
+                return new KeyPage(keys, false, page.unregisteredRanges());
+            }
+            path = "/v1/keys/" + page.keys().get(page.keys().size() - 1).sessionId() + "/after";
+        }
     }
 
     public Acknowledgement revokeKeysAfter(int sessionId) {

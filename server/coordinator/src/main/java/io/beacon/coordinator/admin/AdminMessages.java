@@ -1,7 +1,12 @@
 package io.beacon.coordinator.admin;
 
+import io.beacon.cluster.KeyState;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.runtime.Address;
 import java.math.BigDecimal;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The small request and response bodies of the admin API. A request's component is null if its key is absent. */
@@ -22,6 +27,24 @@ public final class AdminMessages {
             @Nullable BigDecimal lotSize) {}
 
     public record AddPartitionRequest(@Nullable String host, int port, boolean spare) {}
+
+    /** Each address is the first of a member's ports. */
+    public record AddMembersRequest(
+            @Nullable Role role, @Nullable List<Address> addresses, boolean spare) {}
+
+    public record RemoveMemberRequest(@Nullable String name) {}
+
+    public record MemberList(List<Member> members) {}
+
+    public record KeySummary(int sessionId, int accountId, boolean privileged, boolean revoked) {}
+
+    /**
+     * Consecutive keys, in the order of their creation.
+     *
+     * @param hasMore whether keys follow the last of this page
+     * @param unregisteredRanges may contain valid keys that no page lists, such as those of release 0.1.0
+     */
+    public record KeyPage(List<KeySummary> keys, boolean hasMore, List<KeyState.SessionIdRange> unregisteredRanges) {}
 
     public record CreateKeyRequest(int accountId, boolean privileged) {}
 

@@ -15,17 +15,26 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the leader among the coordinators and exchanges JSON with it. Thread safe. */
 final class AdminTransport {
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+
+    /** How long a request that a follower can serve waits for the response of a possible leader. */
+    private static final Duration LEADER_PREFERENCE_TIMEOUT = Duration.ofSeconds(2);
+
     private static final Duration MUTATION_TIMEOUT = Duration.ofSeconds(20);
     private static final long RETRY_INTERVAL_MILLIS = 50;
 
@@ -41,7 +50,7 @@ final class AdminTransport {
     private final Duration leaderTimeout;
 
     AdminTransport(List<Address> coordinators, String token, @Nullable ClientTls tls, Duration leaderTimeout) {
-        http = ClientTls.createHttpClient(tls, PROBE_TIMEOUT);
+        http = ClientTls.createHttpClient(tls, READ_TIMEOUT);
         scheme = tls == null ? "http://" : "https://";
         this.coordinators = coordinators;
         this.token = token;
@@ -76,34 +85,42 @@ final class AdminTransport {
         }
     }
 
-    /** Asks all coordinators at once, because a paused one accepts connections and never answers. */
+    /**
+     * Asks all coordinators at once, because a paused one accepts connections and never responds. While a response is
+     * outstanding, the followers are asked again, since one of them may be elected meanwhile.
+     */
     private Address findCoordinator(boolean acceptFollower) {
         BlockingQueue<Probe> probes = new LinkedBlockingQueue<>();
-        for (Address address : coordinators) {
-            var unused = http.sendAsync(
-                            createRequest(address, "GET", "/v1/leader", null, PROBE_TIMEOUT),
-                            HttpResponse.BodyHandlers.ofString())
-                    .whenComplete((response, failure) -> probes.add(new Probe(address, response, failure)));
-        }
+        coordinators.forEach(address -> sendProbe(address, probes));
+        long startNanos = System.nanoTime();
         Address follower = null;
         AdminException rejection = null;
-        List<String> reasons = new ArrayList<>();
-        for (int remaining = coordinators.size(); remaining > 0; remaining--) {
-            Probe probe = takeProbe(probes);
+        Map<Address, String> reasons = new LinkedHashMap<>();
+        List<Address> idleFollowers = new ArrayList<>();
+        while (reasons.size() < coordinators.size()) {
+            Probe probe = pollProbe(probes);
+            if (probe == null) {
+                idleFollowers.forEach(address -> sendProbe(address, probes));
+                idleFollowers.clear();
+                continue;
+            }
             HttpResponse<String> response = probe.response();
             if (response == null) {
-                String tlsFailure = probe.failure() == null ? null : TlsProtocol.describeFailure(probe.failure());
-                reasons.add(probe.address() + " is unreachable" + (tlsFailure == null ? "" : " (" + tlsFailure + ")"));
+                reasons.put(
+                        probe.address(), probe.address() + describeFailure(Objects.requireNonNull(probe.failure())));
                 continue;
             }
             try {
-                if (parseResponse(response, Leadership.class).leader()) {
+                if (parseResponse(response, Leadership.class).leader()
+                        || (acceptFollower && System.nanoTime() - startNanos > LEADER_PREFERENCE_TIMEOUT.toNanos())) {
                     return probe.address();
                 }
                 follower = probe.address();
-                reasons.add(probe.address() + " is a follower");
+                reasons.put(follower, follower + " is a follower");
+                idleFollowers.add(follower);
             } catch (AdminException e) {
                 rejection = e;
+                reasons.put(probe.address(), probe.address() + ": " + e.getMessage());
             }
         }
         if (follower != null && acceptFollower) {
@@ -112,7 +129,24 @@ final class AdminTransport {
         if (follower == null && rejection != null) {
             throw rejection;
         }
-        throw new AdminException(Kind.UNAVAILABLE, "no coordinator is the leader: " + String.join(", ", reasons));
+        throw new AdminException(
+                Kind.UNAVAILABLE, "no coordinator responded as the leader: " + String.join(", ", reasons.values()));
+    }
+
+    private void sendProbe(Address address, BlockingQueue<Probe> probes) {
+        var unused = http.sendAsync(
+                        createRequest(address, "GET", "/v1/leader", null, READ_TIMEOUT),
+                        HttpResponse.BodyHandlers.ofString())
+                .whenComplete((response, failure) -> probes.add(new Probe(address, response, failure)));
+    }
+
+    private static String describeFailure(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        if (cause instanceof HttpTimeoutException) {
+            return " did not respond within " + READ_TIMEOUT.toSeconds() + " s";
+        }
+        String tlsFailure = TlsProtocol.describeFailure(failure);
+        return " is unreachable" + (tlsFailure == null ? "" : " (" + tlsFailure + ")");
     }
 
     private <T> T sendRequest(
@@ -169,9 +203,9 @@ final class AdminTransport {
         }
     }
 
-    private static Probe takeProbe(BlockingQueue<Probe> probes) {
+    private static @Nullable Probe pollProbe(BlockingQueue<Probe> probes) {
         try {
-            return probes.take();
+            return probes.poll(RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         } catch (InterruptedException e) {
             throw restoreInterrupt();
         }

@@ -2,6 +2,7 @@ package io.beacon.coordinator.catalog;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.MemberNumbering;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import java.math.BigDecimal;
@@ -17,15 +18,16 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The stored catalog combined with the cluster file. The file decides the members and the home partitions, and can add
- * pairs. It names a pair by its symbol, and cannot change, renumber or remove one, whose journal depends on the definition.
+ * The stored catalog combined with the cluster file. The file decides the members that no command has changed and the
+ * home partitions, and can add pairs. It names a pair by its symbol, and cannot change, renumber or remove one, whose journal depends on the definition.
  *
  * @param catalog has the stored catalog's version
  * @param conflicts the file's changes that were not applied
  */
 public record CatalogMerge(Catalog catalog, List<String> conflicts) {
     /** isInUse selects the stored members that stay although the file omits them. A journal group with a pair stays too. */
-    public static CatalogMerge mergeCatalogs(Catalog stored, Catalog file, Predicate<Member> isInUse) {
+    public static CatalogMerge mergeCatalogs(Catalog stored, Catalog unresolvedFile, Predicate<Member> isInUse) {
+        Catalog file = MemberNumbering.resolveFile(unresolvedFile, stored);
         List<String> conflicts = new ArrayList<>();
         List<PairDefinition> pairs = mergePairs(stored, file, conflicts);
         IntStream runningGroups = stored.getMembers(Role.JOURNAL).stream()

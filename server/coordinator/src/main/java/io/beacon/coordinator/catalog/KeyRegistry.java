@@ -6,6 +6,7 @@ import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.KeyDigests;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.IntArrayList;
 
-/** The session identifier and the digest of each issued key, in the order of the identifiers: 16 bytes per key. */
+/** The identity and the digest of each issued key, in the order of the session identifiers: 20 bytes per key. */
 public final class KeyRegistry {
     /** Lower identifiers are for tools that derive their keys from the secret. */
     public static final int FIRST_SESSION_ID = 500_000_000;
@@ -36,6 +37,8 @@ public final class KeyRegistry {
     }
 
     private final IntArrayList sessionIds = new IntArrayList();
+    private final IntArrayList accountIds = new IntArrayList();
+    private final BitSet privilegedIndexes = new BitSet();
     private final ExpandableArrayBuffer digests = new ExpandableArrayBuffer();
 
     /**
@@ -62,9 +65,14 @@ public final class KeyRegistry {
     }
 
     public List<Integer> listSessionsAfter(int sessionId) {
-        return sessionIds.stream()
-                .filter(registeredId -> registeredId > sessionId)
-                .toList();
+        return streamKeysAfter(sessionId).map(ApiKeys.Identity::sessionId).toList();
+    }
+
+    public Stream<ApiKeys.Identity> streamKeysAfter(int sessionId) {
+        int firstIndex = Math.abs(Collections.binarySearch(sessionIds, sessionId) + 1);
+        return IntStream.range(firstIndex, sessionIds.size())
+                .mapToObj(index -> new ApiKeys.Identity(
+                        sessionIds.getInt(index), accountIds.getInt(index), privilegedIndexes.get(index)));
     }
 
     public Stream<byte[]> streamDigests() {
@@ -81,6 +89,8 @@ public final class KeyRegistry {
                     + ", minSessionId=" + getSessionIdLimit());
         }
         digests.putBytes(sessionIds.size() * DIGEST_LENGTH, Base64.getDecoder().decode(key.digest()));
+        privilegedIndexes.set(sessionIds.size(), key.privileged());
+        accountIds.addInt(key.accountId());
         sessionIds.addInt(key.sessionId());
     }
 }

@@ -1,0 +1,42 @@
+package io.beacon.cluster;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members that operators have added or removed by command, which a cluster file cannot undo. A member that has moved
+ * is in both lists.
+ *
+ * @param added stay in the catalog although a cluster file omits them
+ * @param removed are ignored if a cluster file lists them, by their role and address
+ */
+public record MemberChanges(List<Member> added, List<Member> removed) {
+    public static final MemberChanges EMPTY = new MemberChanges(List.of(), List.of());
+
+    /** Returns the removed member that had the role and the address of member, or null. */
+    public @Nullable Member findRemovedMember(Member member) {
+        return removed.stream().filter(member::hasSameRoleAndAddress).findAny().orElse(null);
+    }
+
+    /** Returns an index above that of each of members, and of each removed member, that has role. */
+    public int computeNextIndex(Role role, Stream<Member> members) {
+        return Stream.concat(members, removed.stream())
+                .filter(member -> member.role() == role)
+                .mapToInt(member -> member.index() + 1)
+                .max()
+                .orElse(0);
+    }
+
+    /** Keeps the newest {@link Catalog#MAX_MEMBER_COUNT} removals. */
+    MemberChanges recordChange(List<Member> removedMembers, List<Member> addedMembers) {
+        Stream<Member> stillAdded = added.stream().filter(member -> !removedMembers.contains(member));
+        Stream<Member> stillRemoved =
+                removed.stream().filter(member -> addedMembers.stream().noneMatch(member::hasSameRoleAndAddress));
+        return new MemberChanges(
+                Stream.concat(stillAdded, addedMembers.stream()).toList(),
+                Stream.concat(removedMembers.stream(), stillRemoved)
+                        .limit(Catalog.MAX_MEMBER_COUNT)
+                        .toList());
+    }
+}

@@ -1,0 +1,112 @@
+package io.beacon.coordinator;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.MemberChanges;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminException;
+import io.beacon.coordinator.admin.AdminException.Kind;
+import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
+import io.beacon.runtime.Address;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Validates the requests that add or remove members. Each method returns the changed catalog, or throws AdminException. */
+final class Membership {
+    /** A gatewayId has 9 bits for the index. */
+    private static final int MAX_GATEWAY_COUNT = 512;
+
+    private Membership() {}
+
+    static Catalog addMembers(Catalog catalog, AddMembersRequest request) {
+        Role role = request.role();
+        List<Address> addresses = request.addresses();
+        if (role == null || addresses == null || addresses.isEmpty()) {
+            throw createInvalidRequest("the request needs a role and at least one address");
+        }
+        if (request.spare() && role != Role.PARTITION) {
+            throw createInvalidRequest("only a partition can be a spare: role=" + role.getLabel());
+        }
+        return switch (role) {
+            case GATEWAY, PARTITION -> appendMembers(catalog, role, addresses, request.spare());
+            default ->
+                throw createInvalidRequest("only the cluster file can add a member with role=" + role.getLabel());
+        };
+    }
+
+    static Catalog removeMember(Catalog catalog, String name, Predicate<Member> isRunning) {
+        Member member = requireMember(catalog, name);
+        Catalog changed = catalog.changeMembers(List.of(member), List.of());
+        switch (member.role()) {
+            case GATEWAY -> {
+                if (changed.getMembers(Role.GATEWAY).stream().noneMatch(isRunning)) {
+                    throw new AdminException(Kind.CONFLICT, "no other gateway is running: member=" + name);
+                }
+            }
+            default ->
+                throw createInvalidRequest("only the cluster file can remove a member with role="
+                        + member.role().getLabel());
+        }
+        return changed;
+    }
+
+    private static Catalog appendMembers(Catalog catalog, Role role, List<Address> addresses, boolean spare) {
+        Catalog changed = catalog;
+        for (Address address : addresses) {
+            requireFreeAddress(changed, address);
+            Member member =
+                    new Member(role, chooseIndex(changed, role, address), address.host(), address.port(), spare);
+            changed = changed.changeMembers(List.of(), List.of(member));
+        }
+        return changed;
+    }
+
+    /** A removed member regains its index. No other member receives that, until every index has been used. */
+    private static int chooseIndex(Catalog catalog, Role role, Address address) {
+        int maxCount = role == Role.GATEWAY ? MAX_GATEWAY_COUNT : Catalog.MAX_MEMBER_COUNT;
+        CatalogAdditions.requireCapacity(
+                role.getLabel() + "s", catalog.getMembers(role).size(), maxCount);
+        MemberChanges changes = catalog.memberChanges();
+        Member removed = changes.findRemovedMember(new Member(role, 0, address.host(), address.port(), false));
+        if (removed != null && catalog.findMember(role, removed.index()) == null) {
+            return removed.index();
+        }
+        int nextIndex = changes.computeNextIndex(role, catalog.members().stream());
+        return IntStream.concat(IntStream.range(nextIndex, maxCount), IntStream.range(0, maxCount))
+                .filter(index -> catalog.findMember(role, index) == null)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static void requireFreeAddress(Catalog catalog, @Nullable Address address) {
+        if (address == null
+                || address.host() == null
+                || !address.host().matches(Member.HOST_REGEX)
+                || address.port() < 1
+                || address.port() > Member.MAX_FIRST_PORT) {
+            throw createInvalidRequest(
+                    "invalid address=" + address + "; expected a host and a port from 1 to " + Member.MAX_FIRST_PORT);
+        }
+        for (Member member : catalog.members()) {
+            if (member.overlapsPorts(address.host(), address.port())) {
+                throw new AdminException(
+                        Kind.CONFLICT,
+                        "each member uses " + Member.PORT_COUNT + " ports, and these overlap: port=" + address.port()
+                                + ", " + member.getName() + " has port=" + member.port());
+            }
+        }
+    }
+
+    private static Member requireMember(Catalog catalog, String name) {
+        return catalog.members().stream()
+                .filter(member -> member.getName().equals(name))
+                .findAny()
+                .orElseThrow(() -> new AdminException(Kind.NOT_FOUND, "unknown member=" + name));
+    }
+
+    private static AdminException createInvalidRequest(String message) {
+        return new AdminException(Kind.INVALID_REQUEST, message);
+    }
+}

@@ -1,0 +1,106 @@
+package io.beacon.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
+import io.beacon.coordinator.admin.AdminMessages.KeyPage;
+import io.beacon.coordinator.admin.AdminMessages.KeySummary;
+import io.beacon.runtime.Address;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+    private final ScriptedCluster cluster = ScriptedCluster.startCluster(1);
+
+    @Test
+    void shouldKeepAddedAndRemovedGatewaysAlthoughTheClusterFileIsUnchanged() {
+        Member added = addGateway("gateway-1");
+        cluster.startMember(added);
+        cluster.waitUntilReady();
+        cluster.completeRequest(admin -> admin.removeMember("gateway-0"));
+        cluster.getProcess("gateway-0").kill();
+        cluster.getProcess("gateway-1").kill();
+
+        cluster.restartMembers(Role.COORDINATOR);
+        cluster.runMillis(5_000);
+        cluster.startMember(added);
+        cluster.waitUntilReady();
+
+        assertThat(cluster.callAdmin(AdminService::getCatalog).getMembers(Role.GATEWAY))
+                .containsExactly(added);
+        assertThat(cluster.gatewayShards.get(0).getCatalog().getMembers(Role.GATEWAY))
+                .containsExactly(added);
+        assertThat(addGateway("another-host").index()).isEqualTo(2);
+        assertThat(addGateway("gateway-0").index()).isZero();
+    }
+
+    @Test
+    void shouldRefuseInvalidChanges() {
+        addGateway("gateway-1");
+
+        assertThatThrownBy(() -> cluster.completeRequest(admin -> admin.removeMember("gateway-0")))
+                .hasMessageContaining("no other gateway is running");
+        assertThatThrownBy(() -> cluster.completeRequest(admin -> admin.removeMember("gateway-7")))
+                .hasMessageContaining("unknown member=gateway-7");
+        assertThatThrownBy(() -> cluster.completeRequest(admin -> admin.removeMember("coordinator-0")))
+                .hasMessageContaining("role=coordinator");
+        assertThatThrownBy(() -> addGateway("gateway-1")).hasMessageContaining("overlap");
+        assertThatThrownBy(() -> addGateway("a b")).hasMessageContaining("invalid address");
+    }
+
+    @Test
+    void shouldNotRenumberSparesWhenTheFileGainsAPartition() {
+        List<Member> previous = cluster.fileCatalog.getMembers(Role.PARTITION);
+        Stream<Member> shifted = cluster.fileCatalog.members().stream()
+                .map(member -> member.spare()
+                        ? new Member(member.role(), member.index() + 1, member.host(), member.port(), true)
+                        : member);
+        cluster.fileCatalog = cluster.fileCatalog
+                .withMembers(Stream.concat(shifted, Stream.of(new Member(Role.PARTITION, 3, "new-host", 9_000, false)))
+                        .toList())
+                .withPairs(cluster.fileCatalog.pairs().stream()
+                        .map(pair -> pair.pairId() == 9 ? pair.withPlacement(9, 3) : pair)
+                        .toList());
+
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            cluster.restartMembers(Role.COORDINATOR);
+            cluster.runMillis(6_000);
+
+            Catalog catalog = cluster.callAdmin(AdminService::getCatalog);
+            assertThat(catalog.getMembers(Role.PARTITION))
+                    .hasSize(6)
+                    .containsAll(previous)
+                    .contains(new Member(Role.PARTITION, 5, "new-host", 9_000, false));
+            assertThat(catalog.findPair(9).homePartitionId()).isEqualTo(5);
+        }
+    }
+
+    @Test
+    void shouldListKeysAfterALeaderChange() {
+        int firstId =
+                cluster.completeRequest(admin -> admin.createKey(5, false)).sessionId();
+        int secondId =
+                cluster.completeRequest(admin -> admin.createKey(6, true)).sessionId();
+        cluster.completeRequest(admin -> admin.revokeKey(firstId));
+        cluster.restartMembers(Role.COORDINATOR);
+        cluster.waitUntilReady();
+
+        KeySummary second = new KeySummary(secondId, 6, true, false);
+        assertThat(cluster.callAdmin(admin -> admin.listKeysAfter(0)).keys())
+                .containsExactly(new KeySummary(firstId, 5, false, true), second);
+        assertThat(cluster.<KeyPage>callAdmin(admin -> admin.listKeysAfter(firstId)))
+                .isEqualTo(new KeyPage(List.of(second), false, List.of()));
+    }
+
+    private Member addGateway(String host) {
+        AddMembersRequest request = new AddMembersRequest(Role.GATEWAY, List.of(new Address(host, 9_000)), false);
+        return cluster.completeRequest(admin -> admin.addMembers(request))
+                .members()
+                .get(0);
+    }
+}

@@ -1,0 +1,78 @@
+package io.beacon.node;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.ClusterFile;
+import io.beacon.coordinator.admin.AdminClient;
+import io.beacon.coordinator.admin.AdminException;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.FreePorts;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Completes a cluster file with the catalog's members, so that a command can start one that the file does not list. */
+public final class MemberLookup {
+    private static final Logger LOG = LoggerFactory.getLogger(MemberLookup.class);
+
+    private MemberLookup() {}
+
+    /** As {@link #resolveMembers}, but prefers the member's own copy of the catalog. */
+    public static ClusterFile resolveMember(ClusterFile file, String memberName) {
+        Catalog ownCopy = readCatalog(file.getDataDirectory().resolve(memberName));
+        ClusterFile resolved = file.withMembersOf(ownCopy);
+        return ownCopy.isCommitted() && hasLocalMember(resolved, memberName)
+                ? resolved
+                : resolveMembers(file, List.of(memberName));
+    }
+
+    /** Uses the newest catalog on this machine. Asks the leader unless that places each of memberNames on this machine. */
+    public static ClusterFile resolveMembers(ClusterFile file, List<String> memberNames) {
+        ClusterFile resolved = file.withMembersOf(findNewestCatalog(file.getDataDirectory()));
+        if (memberNames.stream().allMatch(name -> hasLocalMember(resolved, name))) {
+            return resolved;
+        }
+        try {
+            AdminClient admin = new AdminClient(file);
+            admin.getStatus(); // Fails at once if no coordinator runs, whereas getCatalog waits for an election.
+            return file.withMembersOf(admin.getCatalog());
+        } catch (AdminException e) {
+            LOG.warn("cannot look up a member in the catalog: members={}, cause={}", memberNames, e.getMessage());
+            return resolved;
+        }
+    }
+
+    private static boolean hasLocalMember(ClusterFile file, String memberName) {
+        return file.getCatalog().members().stream()
+                .anyMatch(member ->
+                        member.getName().equals(memberName) && FreePorts.isFree(new Address(member.host(), 0)));
+    }
+
+    private static Catalog findNewestCatalog(Path dataDirectory) {
+        if (!Files.isDirectory(dataDirectory) || !Files.isReadable(dataDirectory)) {
+            return Catalog.EMPTY;
+        }
+        try (Stream<Path> directories = Files.list(dataDirectory)) {
+            return directories
+                    .map(MemberLookup::readCatalog)
+                    .max(Comparator.comparingLong(Catalog::version))
+                    .orElse(Catalog.EMPTY);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot list " + dataDirectory + ": " + e, e);
+        }
+    }
+
+    /** Skips a damaged copy, which its own member reports when it starts. */
+    private static Catalog readCatalog(Path directory) {
+        try {
+            return LiveCatalog.readStoredCopy(directory);
+        } catch (IOException e) {
+            return Catalog.EMPTY;
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package io.beacon.cli;
+
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
+import io.beacon.coordinator.admin.AdminMessages.MemberList;
+import io.beacon.runtime.Address;
+import java.util.List;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "member", description = "List, add and remove the members of a running cluster.")
+final class MemberCommand {
+    @Command(name = "list", description = "List the members in the catalog.")
+    int listMembers(@Mixin AdminOptions options) {
+        return options.runRequest(
+                client -> new MemberList(client.getCatalog().members()),
+                list -> AdminText.formatTable(
+                        "MEMBER ADDRESS SPARE",
+                        list.members(),
+                        member -> List.of(member.getName(), member.getInternalAddress(), member.spare() ? "yes" : "")));
+    }
+
+    @Command(name = "add", description = "Announce new members to the running nodes. Start them afterwards.")
+    int addMembers(
+            @Mixin AdminOptions options,
+            @Parameters(index = "0", paramLabel = "ROLE", description = "gateway or partition.") Role role,
+            @Parameters(
+                            index = "1..*",
+                            arity = "1..*",
+                            paramLabel = "HOST:PORT",
+                            converter = AddressConverter.class,
+                            description = "The first of each member's 8 ports.")
+                    List<Address> addresses,
+            @Option(names = "--spare", description = "Reserve the partitions for hot pairs.") boolean spare) {
+        return options.runRequest(
+                client -> client.addMembers(new AddMembersRequest(role, addresses, spare)),
+                added -> added.members().stream()
+                        .map(MemberCommand::formatAddedMember)
+                        .collect(Collectors.joining("\n")));
+    }
+
+    @Command(name = "remove", description = "Remove a gateway from the cluster, which ends its process.")
+    int removeMember(
+            @Mixin AdminOptions options,
+            @Parameters(paramLabel = "MEMBER", description = "The member's name, such as gateway-1.") String name) {
+        return options.runRequest(client -> client.removeMember(name));
+    }
+
+    static String formatAddedMember(Member member) {
+        return "added " + member.getName() + " at " + member.getInternalAddress() + "; on that host, run: beacon node "
+                + member.getName();
+    }
+}

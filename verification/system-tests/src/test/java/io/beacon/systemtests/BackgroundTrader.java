@@ -1,0 +1,62 @@
+package io.beacon.systemtests;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.client.BeaconClient;
+import io.beacon.client.Order;
+import io.beacon.client.Report;
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.Side;
+import io.beacon.runtime.Address;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+
+/** Places resting orders on PAIR-1, one at a time, until it is closed. Closing fails if any order was not accepted. */
+final class BackgroundTrader implements AutoCloseable {
+    private final AtomicLong acceptedCount = new AtomicLong();
+    private final BeaconClient client;
+    private final CompletableFuture<Void> completion;
+    private volatile boolean closed;
+
+    BackgroundTrader(List<Address> gateways, String apiKey) {
+        client = BeaconClient.connect(gateways, apiKey, report -> {});
+        completion = CompletableFuture.runAsync(this::placeOrders, task -> new Thread(task).start());
+    }
+
+    long getAcceptedCount() {
+        return acceptedCount.get();
+    }
+
+    /** Returns once an order that was submitted after this call has been accepted. */
+    void awaitProgress() {
+        long expectedCount = acceptedCount.get() + 2;
+        while (acceptedCount.get() < expectedCount) {
+            assertThat(completion).isNotDone();
+            LockSupport.parkNanos(MILLISECONDS.toNanos(5));
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        try (client) {
+            completion.join();
+        }
+    }
+
+    private void placeOrders() {
+        while (!closed) {
+            Order order = Order.createLimitOrder(acceptedCount.get() + 1, Side.BUY, 100, 1);
+            Report ack = client.placeOrder(client.getPair("PAIR-1"), order)
+                    .orTimeout(30, SECONDS)
+                    .join();
+            assertThat(ack.outcomeType()).isEqualTo(OutcomeType.ACCEPTED);
+            acceptedCount.incrementAndGet();
+            LockSupport.parkNanos(MILLISECONDS.toNanos(1));
+        }
+    }
+}
