@@ -18,15 +18,17 @@ import org.agrona.concurrent.UnsafeBuffer;
  * 0   int32  the content's length; the content is in the LZ4 block format if the rest of the block is shorter
  * 4   int32  the sender's clock, in microseconds
  * 8   int32  that field of the last block received, plus the time since its arrival; 0 if it was echoed before
- * 12         the content
+ * 12  int32  the number of links that currently send to the sender's thread; see {@link WriteBudget}
+ * 16         the content
  * </pre>
  */
 final class BlockStream {
-    static final int HEADER_LENGTH = 12;
+    static final int HEADER_LENGTH = 16;
     static final int MAX_CONTENT_LENGTH = 64 << 10;
 
     private static final int CLOCK_OFFSET = 4;
     private static final int ECHO_OFFSET = 8;
+    private static final int SENDER_COUNT_OFFSET = 12;
     private static final int MIN_COMPRESSED_CONTENT_LENGTH = 256;
     private static final int INITIAL_CAPACITY = 1 << 10;
 
@@ -34,9 +36,6 @@ final class BlockStream {
     private static final double MAX_USEFUL_RATIO = 0.85;
 
     private static final int INCOMPRESSIBLE_SKIP_COUNT = 15;
-
-    /** Covers the blocks that arrive before the first is answered. */
-    private static final int MAX_UNANSWERED_COUNT = 4;
 
     /** The buffers that the streams of one thread share. Input and output are separate, because a handler may send. */
     static final class Codec {
@@ -51,7 +50,7 @@ final class BlockStream {
     }
 
     private final Codec codec;
-    private final WritePacer pacer;
+    private final WriteBudget.Account account;
     private final FrameWriter writer;
     private final FrameReader contentReader;
     private byte[] contentBytes = new byte[INITIAL_CAPACITY];
@@ -60,12 +59,11 @@ final class BlockStream {
     private int skippedBlockCount;
     private int peerClockOffsetMicros;
     private boolean echoPending;
-    private int unansweredCount;
 
     /** contentReader receives the content of the blocks that arrive. */
-    BlockStream(Codec codec, WritePacer pacer, FrameWriter writer, FrameReader contentReader) {
+    BlockStream(Codec codec, WriteBudget.Account account, FrameWriter writer, FrameReader contentReader) {
         this.codec = codec;
-        this.pacer = pacer;
+        this.account = account;
         this.writer = writer;
         this.contentReader = contentReader;
     }
@@ -73,15 +71,6 @@ final class BlockStream {
     /** Returns the bytes that are in no block yet. */
     int getPendingLength() {
         return contentLength;
-    }
-
-    /** Returns whether a block has arrived that no earlier call has counted as answered. */
-    boolean tryAnswerBlock() {
-        if (unansweredCount == 0) {
-            return false;
-        }
-        unansweredCount--;
-        return true;
     }
 
     void appendPrefix(int prefix) {
@@ -105,7 +94,7 @@ final class BlockStream {
         int storedLength = contentLength;
         if (skippedBlockCount > 0) {
             skippedBlockCount--;
-        } else if (contentLength >= MIN_COMPRESSED_CONTENT_LENGTH && pacer.isCompressionUseful()) {
+        } else if (contentLength >= MIN_COMPRESSED_CONTENT_LENGTH && account.isCompressionUseful()) {
             storedLength = Math.min(
                     contentLength,
                     codec.compressor.compress(contentBytes, 0, contentLength, codec.outputBytes, HEADER_LENGTH));
@@ -115,6 +104,7 @@ final class BlockStream {
         codec.output.putInt(0, contentLength, LITTLE_ENDIAN);
         codec.output.putInt(CLOCK_OFFSET, nowMicros, LITTLE_ENDIAN);
         codec.output.putInt(ECHO_OFFSET, echoPending ? nowMicros + peerClockOffsetMicros : 0, LITTLE_ENDIAN);
+        codec.output.putInt(SENDER_COUNT_OFFSET, account.getSenderCount(), LITTLE_ENDIAN);
         writer.writePrefix(FrameReader.BLOCK_FLAG | (HEADER_LENGTH + storedLength));
         if (storedLength < contentLength) {
             writer.writeBytes(codec.output, 0, HEADER_LENGTH + storedLength);
@@ -143,11 +133,11 @@ final class BlockStream {
         int echoMicros = block.getInt(offset + ECHO_OFFSET, LITTLE_ENDIAN);
         if (echoMicros != 0) {
             int roundTripMicros = nowMicros - echoMicros;
-            pacer.recordRoundTrip(roundTripMicros * 1000L);
+            account.recordRoundTrip(roundTripMicros * 1000L);
         }
         peerClockOffsetMicros = block.getInt(offset + CLOCK_OFFSET, LITTLE_ENDIAN) - nowMicros;
         echoPending = true;
-        unansweredCount = Math.min(unansweredCount + 1, MAX_UNANSWERED_COUNT);
+        account.recordBlock(inputLength > 0, block.getInt(offset + SENDER_COUNT_OFFSET, LITTLE_ENDIAN));
         contentReader.readBytes(codec.input, inputLength);
         return true;
     }

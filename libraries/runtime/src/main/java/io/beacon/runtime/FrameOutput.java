@@ -12,6 +12,12 @@ public interface FrameOutput {
     /** Sends the first length bytes of message, followed by a payload, as one frame. */
     void send(DirectBuffer message, int length, DirectBuffer payload, int payloadOffset, int payloadLength);
 
+    /**
+     * Declares whether the following frames respond to no request of the peer. On a machine that is over its packet budget,
+     * such frames wait, and leave with the next response.
+     */
+    default void setUnsolicited(boolean unsolicited) {}
+
     /** Writes queued frames now instead of after the current round of pollers. */
     void flush();
 

@@ -3,7 +3,7 @@ package io.beacon.runtime;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** What only a connection between nodes has: keepalives, and toward another machine, blocks with paced writes. */
+/** What only a connection between nodes has: keepalives, and toward another machine, blocks within a write budget. */
 final class LinkFraming {
     private static final long MAX_SILENT_INTERVAL_COUNT =
             TransportTimeouts.SILENCE_TIMEOUT_NANOS / TransportTimeouts.KEEPALIVE_INTERVAL_NANOS;
@@ -11,8 +11,7 @@ final class LinkFraming {
     private final NettyNetwork network;
     private final NettyConnection connection;
     private final FrameWriter writer;
-    private final WritePacer pacer;
-    private final Runnable pacedWrite = this::writeWhenDue;
+    private final WriteBudget.Account account;
 
     /** Created when this end first sends or receives a block. */
     private @Nullable BlockStream blocks;
@@ -20,7 +19,7 @@ final class LinkFraming {
     /** The same object if this end sends blocks. */
     private final @Nullable BlockStream outputBlocks;
 
-    private boolean awaitingPacer;
+    private boolean unsolicited;
     private boolean readingBlock;
     private boolean sentInInterval;
 
@@ -32,7 +31,7 @@ final class LinkFraming {
         this.network = network;
         this.connection = connection;
         this.writer = writer;
-        pacer = accepted ? network.acceptedPacer : network.outgoingPacer;
+        account = network.writeBudget.openAccount(accepted, connection::requestFlush);
         outputBlocks = remote ? getBlocks() : null;
     }
 
@@ -46,8 +45,18 @@ final class LinkFraming {
         outputBlocks.appendPrefix(length + payloadLength);
         outputBlocks.appendBytes(message, 0, length);
         outputBlocks.appendBytes(payload, payloadOffset, payloadLength);
-        requestPacedWrite();
+        network.loop.markBusy();
+        account.requestWrite(FrameReader.PREFIX_LENGTH + length + payloadLength);
+        if (writer.getQueuedBytes() > 0) {
+            connection.requestFlush(); // Complete blocks are bulk data, which gains nothing by waiting.
+        } else if (!unsolicited) {
+            account.releaseResponse();
+        }
         return true;
+    }
+
+    void setUnsolicited(boolean value) {
+        unsolicited = value;
     }
 
     /** Returns false if the block is malformed, or is inside another. */
@@ -65,6 +74,7 @@ final class LinkFraming {
         if (getPendingBlockLength() > 0 && !writer.isBlocked()) {
             getBlocks().writeBlock();
         }
+        account.recordWrite();
     }
 
     int getPendingBlockLength() {
@@ -96,29 +106,8 @@ final class LinkFraming {
     private BlockStream getBlocks() {
         if (blocks == null) {
             blocks = new BlockStream(
-                    network.getBlockCodec(), pacer, writer, new FrameReader(ConnectionKind.INTERNAL, connection));
+                    network.getBlockCodec(), account, writer, new FrameReader(ConnectionKind.INTERNAL, connection));
         }
         return blocks;
-    }
-
-    /**
-     * Complete blocks are bulk data, which gains nothing by waiting. The accepting end may also answer each block at
-     * once, because the peer's pacer has limited their number.
-     */
-    private void requestPacedWrite() {
-        if (connection.isFlushRequested()
-                || writer.getQueuedBytes() > 0
-                || (pacer == network.acceptedPacer && getBlocks().tryAnswerBlock())) {
-            connection.requestFlush();
-        } else if (!awaitingPacer) {
-            awaitingPacer = true;
-            network.loop.markBusy();
-            pacer.requestWrite(pacedWrite);
-        }
-    }
-
-    private void writeWhenDue() {
-        awaitingPacer = false;
-        connection.requestFlush();
     }
 }

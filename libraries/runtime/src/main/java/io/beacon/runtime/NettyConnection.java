@@ -82,6 +82,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
 
     @Override
+    public void setUnsolicited(boolean unsolicited) {
+        if (link != null) {
+            link.setUnsolicited(unsolicited);
+        }
+    }
+
+    @Override
     public void flush() {
         if (open) {
             if (link != null) {
@@ -272,10 +279,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     /** Returns whether a socket event opens, authenticates or closes a client connection. */
     boolean isSetupEvent(boolean closedByPeer) {
         return (anonymous || closedByPeer) && kind != ConnectionKind.INTERNAL;
-    }
-
-    boolean isFlushRequested() {
-        return dirty;
     }
 
     void onKeepaliveInterval() {

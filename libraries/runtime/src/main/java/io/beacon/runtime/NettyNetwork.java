@@ -36,10 +36,7 @@ final class NettyNetwork {
 
     final Set<NettyConnection> internalConnections = new LinkedHashSet<>();
 
-    /** Separate, so that a partition's many gateways do not delay its few journal links. */
-    final WritePacer acceptedPacer;
-
-    final WritePacer outgoingPacer;
+    final WriteBudget writeBudget;
 
     final ExtraReadBudget extraReads = new ExtraReadBudget();
     final HandshakeLog handshakeLog = new HandshakeLog();
@@ -69,8 +66,7 @@ final class NettyNetwork {
         this.resolverFactory = resolverFactory;
         internalReadAllocator = new ReadAllocator(loop, extraReads, 256 << 10, 16);
         clientReadAllocator = new ReadAllocator(loop, extraReads, 32 << 10, 1);
-        acceptedPacer = new WritePacer(loop);
-        outgoingPacer = new WritePacer(loop);
+        writeBudget = new WriteBudget(System::nanoTime, delayNanos -> loop.schedule(delayNanos, () -> {}));
     }
 
     void shortenBulkReads() {
@@ -79,8 +75,7 @@ final class NettyNetwork {
 
     void treatLoopbackAsRemote(long roundTripNanos) {
         loopbackRemote = true;
-        acceptedPacer.setMinRoundTripNanos(roundTripNanos);
-        outgoingPacer.setMinRoundTripNanos(roundTripNanos);
+        writeBudget.setMinRoundTripNanos(roundTripNanos);
     }
 
     /** Returns whether the peer is on another machine. */
@@ -166,8 +161,7 @@ final class NettyNetwork {
 
     /** Also runs part of the set-up queue. Returns true if that, or drained output, may have given a poller work. */
     boolean flushConnections() {
-        outgoingPacer.runDueWrites();
-        acceptedPacer.runDueWrites();
+        writeBudget.runDueWrites();
         boolean hasDrained = false;
         for (NettyConnection next = pollDirtyConnection(); next != null; next = pollDirtyConnection()) {
             hasDrained |= next.flushAfterRound();

@@ -17,15 +17,16 @@ import org.junit.jupiter.api.Test;
 class BlockStreamTest implements FrameReader.Listener {
     private final EmbeddedChannel channel = new EmbeddedChannel();
     private final FrameWriter writer = new FrameWriter(channel, List.of(new BufferPool(1 << 10, 0)), () -> {});
-    private final WritePacer pacer = new WritePacer(new EventLoop("unused"));
+    private final WriteBudget budget = new WriteBudget(System::nanoTime, delayNanos -> {});
+    private final WriteBudget.Account account = budget.openAccount(false, () -> {});
     private final BlockStream stream =
-            new BlockStream(new BlockStream.Codec(), pacer, writer, new FrameReader(ConnectionKind.INTERNAL, this));
+            new BlockStream(new BlockStream.Codec(), account, writer, new FrameReader(ConnectionKind.INTERNAL, this));
     private final List<byte[]> receivedFrames = new ArrayList<>();
     private int malformedCount;
 
     @Test
     void shouldRestoreFramesThatSpanBlocksAndReads() {
-        pacer.setMinRoundTripNanos(1_000_000);
+        budget.setMinRoundTripNanos(1_000_000);
         Random random = new Random(1);
         List<byte[]> frames = new ArrayList<>();
         for (int length : new int[] {0, 1, 65_525, 2, 300_000, 700, 65_532, 9}) {
@@ -54,33 +55,15 @@ class BlockStreamTest implements FrameReader.Listener {
         assertThat(encodeFrames(frames).length).isGreaterThan(10_000);
 
         for (int count = 0; count < 20; count++) {
-            pacer.recordRoundTrip(3_000_000);
+            account.recordRoundTrip(3_000_000);
         }
 
         assertThat(encodeFrames(frames).length).isLessThan(200);
     }
 
     @Test
-    void shouldAllowOneAnswerPerReceivedBlockUpToALimit() {
-        byte[] wire = encodeFrames(List.of(new byte[10]));
-        FrameReader reader = new FrameReader(ConnectionKind.INTERNAL, this);
-        for (int blockCount : new int[] {0, 1, 3, 100}) {
-            for (int index = 0; index < blockCount; index++) {
-                reader.readBytes(new UnsafeBuffer(wire), wire.length);
-            }
-
-            int answerCount = 0;
-            while (stream.tryAnswerBlock()) {
-                answerCount++;
-            }
-
-            assertThat(answerCount).isEqualTo(Math.min(blockCount, 4));
-        }
-    }
-
-    @Test
     void shouldRejectMalformedBlocks() {
-        pacer.setMinRoundTripNanos(1_000_000);
+        budget.setMinRoundTripNanos(1_000_000);
         byte[] wire = encodeFrames(List.of(new byte[10_000]));
         UnsafeBuffer block = new UnsafeBuffer(Arrays.copyOfRange(wire, FrameReader.PREFIX_LENGTH, wire.length));
 

@@ -21,10 +21,10 @@ class RemoteLinkTest extends NettyEnvironmentTest {
     void assertOnlyKeepalives(byte[] received) {
         ByteBuffer blocks = ByteBuffer.wrap(received).order(ByteOrder.LITTLE_ENDIAN);
         assertThat(received).isNotEmpty();
-        for (int offset = 0; offset < received.length; offset += 16) {
+        for (int offset = 0; offset < received.length; offset += 20) {
             assertThat(blocks.getLong(offset))
                     .as("the prefix and content length of an empty block")
-                    .isEqualTo(1 << 30 | 12);
+                    .isEqualTo(1 << 30 | 16);
         }
     }
 }

@@ -54,6 +54,11 @@ final class LinkStream implements Connection {
     }
 
     @Override
+    public void setUnsolicited(boolean unsolicited) {
+        framing.getOutput().setUnsolicited(unsolicited);
+    }
+
+    @Override
     public void flush() {
         framing.getOutput().flush();
     }

@@ -6,6 +6,8 @@ import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.OutcomeBatchEncoder;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
 
 /** Builds and sends the OutcomeBatch frames of one pair in one epoch. */
 final class BatchWriter {
@@ -52,6 +54,7 @@ final class BatchWriter {
                     (int) Math.min(lastSequence - sequence + 1, maxFrameOutcomeCount - subscription.frameOutcomeCount);
             subscription.frame.appendOutcomes(outcomes.getBuffer(sequence), outcomes.getOffset(sequence), count);
             subscription.frameOutcomeCount += count;
+            subscription.frameHasResult = subscription.frameHasResult || containsResult(sequence, count);
             subscription.scannedCursor = sequence + count - 1;
             if (subscription.frameOutcomeCount == maxFrameOutcomeCount) {
                 sendBatch(subscription);
@@ -78,6 +81,7 @@ final class BatchWriter {
                 .creditLimit(admission.getOrderCreditLimit())
                 .cancelCreditLimit(admission.getCancelCreditLimit())
                 .expectedDelayMicros(admission.getExpectedDelayMicros());
+        subscription.connection.setUnsolicited(!subscription.frameHasResult);
         OutcomeCodec.Encoder frame = subscription.frame;
         if (frame == null) {
             context.sendMessage(subscription.connection);
@@ -86,8 +90,23 @@ final class BatchWriter {
             resources.releaseEncoder(subscription, frame);
             subscription.frame = null;
         }
+        subscription.connection.setUnsolicited(false);
+        subscription.frameHasResult = false;
         subscription.frameOutcomeCount = 0;
         subscription.sentCursor = subscription.scannedCursor;
         subscription.answered = true;
+    }
+
+    private boolean containsResult(long firstSequence, int outcomeCount) {
+        for (long sequence = firstSequence; sequence < firstSequence + outcomeCount; sequence++) {
+            int type = outcomes.getBuffer(sequence)
+                    .getByte(outcomes.getOffset(sequence) + OutcomeDecoder.outcomeTypeEncodingOffset());
+            if (type == OutcomeType.ACCEPTED.value()
+                    || type == OutcomeType.REJECTED.value()
+                    || type == OutcomeType.CONTROL.value()) {
+                return true;
+            }
+        }
+        return false;
     }
 }

@@ -73,7 +73,7 @@ public final class RouteAnnouncer {
         for (int index = 0; index < consumers.size(); index++) {
             Connection connection = consumers.get(index).connection();
             sendRoute(connection, pairId);
-            connection.flush(); // Commands wait for this message, so it bypasses write pacing.
+            connection.flush(); // Commands wait for this message, so it ignores the write budget.
         }
     }
 

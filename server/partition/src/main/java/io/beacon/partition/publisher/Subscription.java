@@ -25,6 +25,9 @@ public final class Subscription {
     /** Whether the subscriber has been sent the current credits. */
     boolean answered;
 
+    /** Whether the frame has the result of a command. */
+    boolean frameHasResult;
+
     /** Whether the current pass of its group ends with a batch for it. */
     boolean selected;
 
