@@ -161,14 +161,16 @@
     <field name="incarnationVector" id="1" type="int64"/>
   </sbe:message>
 
-  <!-- Replica to peer, periodically. reachedByThirdReplica: the sender receives this message from its other peer. -->
+  <!-- Replica to peer, periodically. reachedByThirdReplica: the sender receives this message from its other peer.
+       slowResponseMillis: the recipient's response time if it is much slower than that peer, or 0. -->
   <sbe:message name="JournalCompare" id="223">
     <field name="memberIndex" id="1" type="int32"/>
     <field name="maxLogCount" id="2" type="int32"/>
     <field name="reachedByThirdReplica" id="3" type="BooleanType"/>
+    <field name="slowResponseMillis" id="4" type="int32"/>
   </sbe:message>
 
-  <!-- Peer to replica: its connected writers, and the logs that changed since it last listed them on this connection.
+  <!-- Peer to replica, after a sync: its connected writers, and the logs that changed since it last listed them on this connection.
        complete means that no such log is left. -->
   <sbe:message name="JournalComparison" id="224">
     <field name="complete" id="1" type="BooleanType"/>

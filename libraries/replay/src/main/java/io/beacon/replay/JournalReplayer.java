@@ -182,7 +182,12 @@ public final class JournalReplayer {
 
     /** Removes the queued outcomes, and labels each with the partition and epoch of the last EPOCH_START. */
     public void emitOutcomes(OutcomeSink sink) {
-        for (RecordQueue outcomes = findOutcomes(); outcomes != null; outcomes = findOutcomes()) {
+        emitOutcomes(sink, Long.MAX_VALUE);
+    }
+
+    /** Leaves the outcomes after lastSequence queued. */
+    public void emitOutcomes(OutcomeSink sink, long lastSequence) {
+        for (RecordQueue outcomes = findOutcomes(); outcomes != null && outcomes.getFirstSequence() <= lastSequence; outcomes = findOutcomes()) {
             long sequence = outcomes.getFirstSequence();
             DirectBuffer buffer = outcomes.getBuffer(sequence);
             int offset = outcomes.getOffset(sequence);
@@ -190,7 +195,7 @@ public final class JournalReplayer {
                 partitionId = epochDecoder.partitionId();
                 epoch = epochDecoder.epoch();
             }
-            int maxCount = outcomes.getContiguousCount(sequence, outcomes.getNextSequence() - 1);
+            int maxCount = outcomes.getContiguousCount(sequence, Math.min(lastSequence, outcomes.getNextSequence() - 1));
             int count = 1;
             while (count < maxCount && !isEpochStart(buffer, offset + count * OUTCOME_LENGTH)) {
                 count++;

@@ -76,6 +76,11 @@ public final class ReplayResources {
         return addReplay(new CheckpointReplay(this, pair, maxOutcomeSequence, worker, onLoaded));
     }
 
+    /** Returns whether the replays use less than half of their budget. */
+    public boolean hasSpareMemory() {
+        return getUsedBytes() < maxBytes / 2;
+    }
+
     public long getUsedBytes() {
         long usedBytes = 0;
         for (int index = 0; index < replays.size(); index++) {

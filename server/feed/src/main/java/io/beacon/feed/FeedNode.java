@@ -1,5 +1,6 @@
 package io.beacon.feed;
 
+import io.beacon.runtime.RunClock;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
@@ -25,7 +26,9 @@ public final class FeedNode {
     private static final Metric RECOVERY_READS =
             Metric.createGauge("feed_recovery_reads", "Open reads of missed outcomes for gateways.");
 
-    private final Environment environment;
+    private static final Metric LAG = Metric.createGauge("feed_lag_seconds", "How far the slowest stream trails its pair.");
+
+private final Environment environment;
     private final Catalog initialCatalog;
     private final Member member;
     private final ApiKeys apiKeys;
@@ -86,8 +89,9 @@ public final class FeedNode {
             isPinned = regenerator::isPinned;
             chainRegenerator = new ChainRegenerator(environment, resources.replays, settings, store);
             RelaySender relay = new RelaySender(environment);
-            StreamServices shared = new StreamServices(
-                    environment, store, resources, regenerator, chainRegenerator, relay, this::disconnectReaders);
+            RunClock clock = new RunClock(environment, 2 * RelaySender.HEARTBEAT_NANOS);
+environment.scheduleRepeating(RelaySender.HEARTBEAT_NANOS, clock::getNanos);
+StreamServices shared = new StreamServices(environment, clock, store, resources, regenerator, chainRegenerator, relay, this::disconnectReaders);
             streams = new PairStreams(environment, catalogSource.get(), member, shared);
             gateways = new RecoveryServer(streams);
             subscribers = new SubscriberServer(environment, streams, apiKeys, settings.maxSubscriberCount());
@@ -139,7 +143,8 @@ public final class FeedNode {
 
         @Override
         public void collectMetrics(MetricSink sink) {
-            sink.addValue(RECOVERY_READS, getRecoveryReadCount());
+            sink.addValue(LAG, services == null ? 0 : services.streams.computeMaxDelayNanos() / 1e9);
+sink.addValue(RECOVERY_READS, getRecoveryReadCount());
             sink.addValue(SUBSCRIBERS, services == null ? 0 : services.subscribers.getConnectionCount());
         }
 

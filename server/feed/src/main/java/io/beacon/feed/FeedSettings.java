@@ -15,8 +15,8 @@ import static io.beacon.cluster.SettingChecks.requireRange;
  * @param maxSegmentCount segment files that are retained
  * @param minFreeBytes disk space that the feed leaves free, by deleting its oldest segments
  * @param syncIntervalBytes bytes written between two syncs, which bounds the feed's dirty pages
- * @param maxRegenerationCount pair states held at once to regenerate for subscribers; gateways and resuming
- *     sessions may each use as many again
+ * @param maxRegenerationCount states of one pair, or of all pairs while memory is short, held at once to regenerate for
+ *     subscribers; gateways and resuming sessions may each use as many again
  * @param regenerationReadAheadCount outcomes that a running replay skips to reach a reader, instead of loading a
  *     checkpoint
  * @param maxSubscriberCount open subscriber connections

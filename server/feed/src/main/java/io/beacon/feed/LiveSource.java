@@ -1,5 +1,6 @@
 package io.beacon.feed;
 
+import io.beacon.runtime.PeerLiveness;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSubscription;
 import io.beacon.cluster.PartitionLinks;
@@ -29,16 +30,17 @@ final class LiveSource implements PairSubscription.Listener {
 
     static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** Two of the owner's heartbeat intervals. Ticks are counted, so that a pause of this process is no silence. */
-    private static final int MAX_SILENT_TICK_COUNT = 10;
+    /** Two of the owner's heartbeat intervals. */
+    private static final long OWNER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private static final int MAX_RELAY_SILENT_TICK_COUNT = 7;
-    private static final int MAX_STALE_TICK_COUNT = 25;
+    private static final long RELAY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+    private static final long MAX_STALENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
 
     private final PairDefinition pair;
     private final StreamServices services;
     private final PartitionLinks links;
     private final Listener listener;
+private final PeerLiveness owner;
 
     /** null while the outcomes are relayed. */
     private @Nullable PairSubscription subscription;
@@ -47,7 +49,7 @@ final class LiveSource implements PairSubscription.Listener {
     private long cursor;
     private EntryMark lastEntry;
     private boolean cursorRejected;
-    private long silentTickCount;
+    private long deliveryNanos;
     private long stalenessNanos;
 
     /** lastEntry caused the outcome cursor. */
@@ -64,6 +66,8 @@ final class LiveSource implements PairSubscription.Listener {
         this.cursor = cursor;
         this.lastEntry = lastEntry;
         this.listener = listener;
+owner = new PeerLiveness(services.clock());
+owner.recordResponse(); // The timeout starts now.
         subscription = subscribeToOwner(cursor);
     }
 
@@ -73,7 +77,7 @@ final class LiveSource implements PairSubscription.Listener {
     }
 
     boolean isOwnerSilent() {
-        return silentTickCount > MAX_SILENT_TICK_COUNT;
+        return owner.getSilenceNanos() > OWNER_TIMEOUT_NANOS;
     }
 
     /** Returns how long ago an owner or the journal last showed that the stream was complete. */
@@ -82,11 +86,13 @@ final class LiveSource implements PairSubscription.Listener {
     }
 
     boolean isStale() {
-        return stalenessNanos > MAX_STALE_TICK_COUNT * TICK_NANOS;
-    }
+        return stalenessNanos > MAX_STALENESS_NANOS; }
+
+/** Returns the age that the last batch had on arrival, or 0 if it was empty. It compares two clocks. */
+long getDeliveryNanos() { return deliveryNanos; }
 
     void onTick() {
-        if (++silentTickCount > MAX_RELAY_SILENT_TICK_COUNT) {
+        if (owner.getSilenceNanos() > RELAY_TIMEOUT_NANOS) {
             leaveRelay();
         }
         stalenessNanos = Math.min(
@@ -164,7 +170,7 @@ final class LiveSource implements PairSubscription.Listener {
 
     private void recordOwnerContact() {
         cursorRejected = false;
-        silentTickCount = 0;
+        owner.recordResponse();
         stalenessNanos = 0;
         closeFollower();
     }
@@ -184,7 +190,8 @@ final class LiveSource implements PairSubscription.Listener {
     }
 
     private void deliverBatch(StreamBatch batch) {
-        cursor = Math.max(cursor, batch.cursor());
+        deliveryNanos = batch.outcomeCount() == 0 ? 0 : Math.max(0, services.clock().getEpochNanos() - batch.entry().timestampNanos());
+cursor = Math.max(cursor, batch.cursor());
         lastEntry = batch.entry().sequence() > lastEntry.sequence() ? batch.entry() : lastEntry;
         listener.onBatch(batch);
     }

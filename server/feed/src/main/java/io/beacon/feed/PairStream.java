@@ -57,7 +57,7 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
 
     /** Returns the last outcome that may be served, or 0. */
     long getLastSequence() {
-        return source == null ? 0 : index.getLastSequence();
+        return source == null || verifier.isRepeating() ? 0 : index.getLastSequence();
     }
 
     /** Returns the entry that caused the last outcome, or a later one, or NONE. */
@@ -73,6 +73,11 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
     /** Returns how far the stream may trail the pair while no owner is heard, or -1 while one is. */
     long getLagNanos() {
         return source != null && source.isOwnerSilent() ? source.getStalenessNanos() : -1;
+    }
+
+    /** Returns how far the stream trails the pair, whether or not an owner is heard. */
+    long getDelayNanos() {
+        return source == null ? 0 : Math.max(getLagNanos(), source.getDeliveryNanos());
     }
 
     /**

@@ -59,7 +59,11 @@ final class PairStreams {
                 + TimeUnit.NANOSECONDS.toMillis(slowest.getLagNanos());
     }
 
-    Catalog getCatalog() {
+    long computeMaxDelayNanos() {
+return streamsByPairId.values().stream().mapToLong(PairStream::getDelayNanos).max().orElse(0);
+}
+
+Catalog getCatalog() {
         return catalog;
     }
 
@@ -83,7 +87,7 @@ final class PairStreams {
             receiversByFeedIndex
                     .computeIfAbsent(
                             feeds.get(0).index(),
-                            index -> new RelayReceiver(services.environment(), member, feeds.get(0)))
+                            index -> new RelayReceiver(services.environment(), services.clock(), member, feeds.get(0)))
                     .addStream(stream);
         }
     }

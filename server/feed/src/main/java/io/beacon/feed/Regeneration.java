@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Recomputes missing outcomes of one pair from a checkpoint and the journal. It advances only as far as readers ask, and
+ * Recomputes missing outcomes of one pair on a worker, from a checkpoint and the journal. It stores only what readers ask for, and
  * its last two slices are pinned in memory. A forward reader therefore needs one replay, however little the store retains.
  */
 final class Regeneration {
@@ -22,7 +22,10 @@ final class Regeneration {
     /** A shorter pause between two slices is the feed's own polling, and not a slow reader. */
     private static final long MIN_IDLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private static final int SLICE_WORK_BUDGET = 512;
+    private static final int SLICE_OUTCOME_COUNT = 1024;
+
+/** The worker stays about this far ahead of the readers. */
+private static final int PREFETCH_OUTCOME_COUNT = 4096;
 
     private final Environment environment;
     private final int pairId;
@@ -33,7 +36,9 @@ final class Regeneration {
     private @Nullable CheckpointReplay replay;
     private @Nullable JournalReplayer replayer;
     private long checkpointSequence;
-    /** The last outcome that the state includes. */
+    private long appliedEntrySequence;
+
+/** The last outcome that has been stored or skipped. */
     private long replayedSequence;
     /** Outcomes before this one are replayed but not stored. */
     private long firstStoredSequence = Long.MAX_VALUE;
@@ -65,7 +70,7 @@ final class Regeneration {
     /** Loads the newest checkpoint before outcome sequence. */
     void start(PairDefinition pair, long sequence, ReplayResources resources) {
         horizonSequence = sequence;
-        replay = resources.startInlineReplay(pair, sequence - 1, loaded -> {
+        replay = resources.startWorkerReplay(pair, sequence - 1, loaded -> {
             LOG.info(
                     "regenerating outcomes: pairId={}, neededSequence={}, checkpointOutcomeSequence={}",
                     pairId,
@@ -152,7 +157,7 @@ final class Regeneration {
     }
 
     /** Returns false if there was nothing to do. */
-    boolean replaySlice(long maxWorkBudget) {
+    boolean replaySlice(long maxOutcomeCount) {
         boolean postponed = pinnedBlockRead;
         pinnedBlockRead = false;
         if (replayer == null || isIdle()) {
@@ -161,16 +166,20 @@ final class Regeneration {
         if (postponed) {
             return true;
         }
-        if (!replayer.submitEntries(Long.MAX_VALUE, (int) Math.min(SLICE_WORK_BUDGET, maxWorkBudget))) {
+        long previousSequence = replayedSequence;
+        long skippedSequence = Math.max(replayedSequence, firstStoredSequence - 1);
+        replayer.emitOutcomes(this::storeOutcomes, skippedSequence + Math.min(SLICE_OUTCOME_COUNT, maxOutcomeCount));
+        long missingCount = neededSequence + PREFETCH_OUTCOME_COUNT - replayer.getOutcomeSequence();
+        replayer.submitEntries(replayer.getAppliedSequence() + missingCount, JournalReplayer.MAX_WORK_BUDGET);
+        if (replayer.getAppliedSequence() > appliedEntrySequence || replayedSequence > previousSequence) {
+            appliedEntrySequence = replayer.getAppliedSequence();
+            progressNanos = environment.getMonotonicNanos();
+        }
+        if (replayedSequence == previousSequence) {
             return false;
         }
-        replayer.emitOutcomes(this::storeOutcomes);
-        progressNanos = environment.getMonotonicNanos();
-        if (replayer.getOutcomeSequence() > replayedSequence) {
-            firstPinnedSequence = lastSliceSequence;
-            lastSliceSequence = replayedSequence + 1;
-            replayedSequence = replayer.getOutcomeSequence();
-        }
+        firstPinnedSequence = Math.max(lastSliceSequence, replayedSequence + 1 - 2 * SLICE_OUTCOME_COUNT);
+lastSliceSequence = previousSequence + 1;
         if (isIdle() && !expectsRequest()) {
             appender.flushBlock();
         }
@@ -194,7 +203,8 @@ final class Regeneration {
 
     private void storeOutcomes(
             int partitionId, long epoch, long firstSequence, DirectBuffer buffer, int offset, int outcomeCount) {
-        long startSequence = Math.max(firstSequence, firstStoredSequence);
+        replayedSequence = firstSequence + outcomeCount - 1;
+long startSequence = Math.max(firstSequence, firstStoredSequence);
         // Later outcomes arrive from the owner, with the partition and epoch that really emitted them.
         long endSequence = Math.min(firstSequence + outcomeCount, index.getLastSequence() + 1);
         if (startSequence < endSequence) {

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a bounded number of {@link Regeneration}s, one slice per poll, so that live outcomes never wait long. A reader
+ * Runs a bounded number of {@link Regeneration}s, a few slices per poll, so that live outcomes never wait long. A reader
  * repeats its request in every poll until its outcome is present, so no request needs to be remembered.
  */
 final class Regenerator {
@@ -22,7 +22,12 @@ final class Regenerator {
     private static final long SLOT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int MAX_BACKFILL_COUNT = 16 << 10;
 
-    private record Backfill(PairDefinition pair, long sequence) {}
+    private static final int MAX_SLICES_PER_POLL = 8;
+
+/** Bounds the buffers and pinned blocks, which the budget of the replays does not count. */
+private static final int MAX_TOTAL_COUNT = 128;
+
+private record Backfill(PairDefinition pair, long sequence) {}
 
     private final Environment environment;
 
@@ -99,22 +104,18 @@ final class Regenerator {
     boolean poll() {
         hasNewRequest = false;
         // A slice must fit in the free half of the write queue, or its blocks would not be stored.
-        long maxWorkBudget = Math.max(1, (long) settings.blockOutcomeCount() * settings.maxPendingBlockCount() / 8);
-        boolean reserved = false;
-        for (int i = 0; i < regenerations.size(); i++) {
+        long maxOutcomeCount = Math.max(1, (long) settings.blockOutcomeCount() * settings.maxPendingBlockCount() / 4);
+boolean reserved = false; int sliceCount = 0; for (int i = 0; i < regenerations.size() && sliceCount < MAX_SLICES_PER_POLL; i++) {
             nextIndex = (nextIndex + 1) % regenerations.size();
             Regeneration regeneration = regenerations.get(nextIndex);
             if (regeneration.hasFailed()) {
                 regenerations.remove(nextIndex).close();
                 return true;
             }
-            if (regeneration.replaySlice(maxWorkBudget)) {
-                return true;
-            }
+            if (regeneration.replaySlice(maxOutcomeCount)) { sliceCount += store.getLog().isBacklogged() ? MAX_SLICES_PER_POLL : 1; }
             reserved |= regeneration.isReserved();
         }
-        if (reserved || backfills.isEmpty() || store.getLog().isBacklogged()) {
-            return false;
+        if (sliceCount > 0 || reserved || backfills.isEmpty() || store.getLog().isBacklogged()) { return sliceCount > 0;
         }
         Backfill backfill = backfills.removeFirst();
         if (store.getIndex(backfill.pair().pairId()).isMissing(backfill.sequence())) {
@@ -149,7 +150,11 @@ final class Regenerator {
             }
         }
         int maxCount = settings.maxRegenerationCount() * (pattern.isUrgent() ? 2 : 1);
-        if (freeSlot(maxCount, false) || freeSlot(maxCount, true)) {
+        // Pairs compete for slots only while memory is short.
+boolean shared = regenerations.size() >= MAX_TOTAL_COUNT || !resources.hasSpareMemory();
+List<Regeneration> competitors = new ArrayList<>(regenerations);
+competitors.removeIf(other -> !shared && other.getPairId() != pair.pairId());
+if (freeSlot(competitors, maxCount, false) || freeSlot(competitors, maxCount, true)) {
 
             Regeneration regeneration =
                     new Regeneration(environment, store, pair.pairId(), settings.regenerationReadAheadCount());
@@ -164,17 +169,18 @@ final class Regenerator {
     }
 
     /** Closes unreserved regenerations, oldest first, until fewer than maxCount remain. Returns whether it succeeded. */
-    private boolean freeSlot(int maxCount, boolean displacesReaders) {
+    private boolean freeSlot(List<Regeneration> competitors, int maxCount, boolean displacesReaders) {
         int index = 0;
-        while (regenerations.size() >= maxCount && index < regenerations.size()) {
-            Regeneration candidate = regenerations.get(index);
+        while (competitors.size() >= maxCount && index < competitors.size()) {
+            Regeneration candidate = competitors.get(index);
             if (!candidate.isReserved() && (displacesReaders || !candidate.expectsRequest())) {
-                regenerations.remove(index).close();
+                regenerations.remove(competitors.remove(index));
+                candidate.close();
             } else {
                 index++;
             }
         }
-        return regenerations.size() < maxCount;
+        return competitors.size() < maxCount;
     }
 
     /** Frees the states that nobody reads from, and those whose journal group is unavailable. */

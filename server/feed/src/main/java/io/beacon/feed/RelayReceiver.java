@@ -1,5 +1,7 @@
 package io.beacon.feed;
 
+import io.beacon.runtime.PeerLiveness;
+import io.beacon.runtime.RunClock;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
@@ -17,19 +19,19 @@ import org.agrona.collections.Int2ObjectHashMap;
 /** The link to another feed's {@link RelaySender}. Used on the environment's thread. */
 final class RelayReceiver implements ConnectionHandler {
     /** Shorter than the owner's outcome retention, so that a stream continues without a gap. */
-    private static final int MAX_MISSED_HEARTBEAT_COUNT = 4;
+    private static final long TIMEOUT_NANOS = 3 * RelaySender.HEARTBEAT_NANOS;
 
     private final int ownFeedIndex;
     private final Int2ObjectHashMap<PairStream> streamsByPairId = new Int2ObjectHashMap<>();
     private final OutcomeBatchDecoder batch = new OutcomeBatchDecoder();
     private final OutcomeCodec.Decoder payload = new OutcomeCodec.Decoder();
-    private long missedHeartbeatCount;
+    private final PeerLiveness liveness;
 
-    RelayReceiver(Environment environment, Member self, Member sender) {
+    RelayReceiver(Environment environment, RunClock clock, Member self, Member sender) { liveness = new PeerLiveness(clock);
         ownFeedIndex = self.index();
         var unused = new Link(environment, sender.getInternalAddress(), this);
         environment.scheduleRepeating(RelaySender.HEARTBEAT_NANOS, () -> {
-            if (++missedHeartbeatCount == MAX_MISSED_HEARTBEAT_COUNT) {
+            if (liveness.getSilenceNanos() >= TIMEOUT_NANOS) {
                 streamsByPairId.values().forEach(PairStream::onRelayLost);
             }
         });
@@ -53,7 +55,7 @@ final class RelayReceiver implements ConnectionHandler {
 
     @Override
     public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
-        missedHeartbeatCount = 0;
+        liveness.recordResponse();
         if (Messages.getTemplateId(buffer, offset) != OutcomeBatchDecoder.TEMPLATE_ID) {
             return;
         }

@@ -1,5 +1,6 @@
 package io.beacon.feed;
 
+import io.beacon.runtime.RunClock;
 import io.beacon.runtime.Environment;
 import java.util.function.IntConsumer;
 
@@ -9,7 +10,7 @@ import java.util.function.IntConsumer;
  * @param lossListener receives a pairId when outcomes that may have been served turn out to be lost
  */
 record StreamServices(
-        Environment environment,
+        Environment environment, RunClock clock,
         OutcomeStore store,
         FeedResources resources,
         Regenerator regenerator,

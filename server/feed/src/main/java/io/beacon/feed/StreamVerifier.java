@@ -37,6 +37,7 @@ final class StreamVerifier {
     private final LossReporter losses;
     private final Listener listener;
     private State state = State.UNVERIFIED;
+private boolean repeating;
     private Environment.Cancellable verification = () -> {};
     private EntryMark unverifiedEntry = EntryMark.NONE;
 
@@ -55,12 +56,12 @@ final class StreamVerifier {
         });
     }
 
-    /** Compares a verified stream with the journal again. It is served meanwhile. */
+    /** Compares a verified stream with the journal again. It continues meanwhile, but is not served. */
     void repeatVerification(EntryMark lastEntry) {
         if (state == State.VERIFIED) {
-            verifyEntry(lastEntry, false);
-        }
-    }
+            repeating = true; verifyEntry(lastEntry, false); } }
+
+boolean isRepeating() { return repeating; }
 
     /** Discards a verified stream whose loss an operator has already accepted. */
     void discardLostOutcomes() {
@@ -101,7 +102,7 @@ final class StreamVerifier {
         });
     }
 
-    private void resumeStream(EntryMark lastEntry) {
+    private void resumeStream(EntryMark lastEntry) { repeating = false;
         if (state != State.VERIFIED) {
             state = State.VERIFIED;
             listener.onVerified(lastEntry);

@@ -1,5 +1,6 @@
 package io.beacon.journal;
 
+import org.agrona.concurrent.UnsafeBuffer;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.JournalAckEncoder;
 import io.beacon.protocol.codec.JournalAcksEncoder;
@@ -68,7 +69,13 @@ final class DurableReplies {
         openReplyCount++;
     }
 
-    /** The previous sealed group must have been released. */
+    void sendWhenDurable(Connection connection, MessageBuffer response) {
+UnsafeBuffer copy = new UnsafeBuffer(new byte[response.getLength()]);
+copy.putBytes(0, response.getBuffer(), 0, copy.capacity());
+runWhenDurable(() -> connection.send(copy, copy.capacity()));
+}
+
+/** The previous sealed group must have been released. */
     void sealReplies(long incarnationVector) {
         List<Outbox> outboxes = openOutboxes;
         openOutboxes = sealedOutboxes;

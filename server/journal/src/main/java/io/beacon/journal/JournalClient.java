@@ -14,7 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.ArrayList;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
@@ -47,7 +47,7 @@ public final class JournalClient implements EntrySource {
         writers.probeLinks();
     }
 
-    /** Returns whether two replicas are connected, and have responded since the last probe. */
+    /** Returns whether two voters are connected, and have responded since the last probe. */
     public boolean isQuorumReachable() {
         return writers.isQuorumReachable();
     }
@@ -133,25 +133,29 @@ public final class JournalClient implements EntrySource {
 
     /** Passes whether the log still holds entry, which was committed. It waits for the journal without a timeout. */
     public Environment.Cancellable verifyEntry(int pairId, EntryMark entry, Consumer<Boolean> onResult) {
-        AtomicReference<LogReader> reader = new AtomicReference<>();
-        Environment.Cancellable closeReader =
-                () -> Objects.requireNonNull(reader.get()).close();
-        reader.set(readers.openReader(pairId, entry.sequence() + 1, entry, 1, new LogReader.Listener() {
+        List<LogReader> opened = new ArrayList<>();
+        Environment.Cancellable closeReaders = () -> opened.forEach(LogReader::close);
+        LogReader.Listener listener = new LogReader.Listener() {
             @Override
             public void onEntries(long firstSequence, DirectBuffer entries, int offset, int entryCount) {}
 
             @Override
             public void onPredecessorFound() {
-                closeReader.cancel();
+                closeReaders.cancel();
                 onResult.accept(true);
             }
 
             @Override
             public void onEntryLost(EntryMark lostEntry) {
+                closeReaders.cancel();
                 onResult.accept(false);
             }
-        }));
-        return closeReader;
+        };
+        // Consecutive readers start at different replicas, so one that lags causes no delay.
+        for (int index = 0; index < Catalog.JOURNAL_GROUP_SIZE; index++) {
+            opened.add(readers.openReader(pairId, entry.sequence() + 1, entry, 1, listener));
+        }
+        return closeReaders;
     }
 
     /** The listener runs whenever a connection to a replica opens. */

@@ -1,5 +1,7 @@
 package io.beacon.journal;
 
+import io.beacon.runtime.PeerLiveness;
+import io.beacon.runtime.RunClock;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.BooleanType;
@@ -8,7 +10,7 @@ import io.beacon.protocol.codec.JournalCompareEncoder;
 import io.beacon.protocol.codec.JournalComparisonDecoder;
 import io.beacon.protocol.codec.JournalComparisonEncoder;
 import io.beacon.runtime.Connection;
-import io.beacon.runtime.Environment;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,31 +46,31 @@ final class PeerComparison {
 
     private static final class Peer {
         private final Member member;
-        private boolean requestOutstanding;
-        private long requestSentNanos;
-        private long requestReceivedNanos;
-        private long responseNanos;
+        private final PeerLiveness outgoing;
+private final PeerLiveness incoming;
+private long requestSentNanos = RunClock.NEVER;
+private int slowResponseMillis;
         private boolean reachedByThirdReplica;
 
         /** When each writer was first reported as connected to this peer, but not to this replica. */
         private Map<Integer, Long> missingNanosByPartitionId = Map.of();
 
-        Peer(Member member, long expiredNanos) {
-            this.member = member;
-            requestSentNanos = expiredNanos;
-            requestReceivedNanos = expiredNanos;
-            responseNanos = expiredNanos;
-        }
+        Peer(Member member, RunClock clock) { this.member = member; outgoing = new PeerLiveness(clock); incoming = new PeerLiveness(clock); }
+
+boolean isSilent() { return incoming.getSilenceNanos() >= CONTACT_TIMEOUT_NANOS; }
     }
 
     private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+private static final long MIN_SLOW_RESPONSE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+private static final long SLOW_CONFIRMATION_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** No more logs are requested while this many lag. The peer keeps them marked for a later response. */
     private static final int MAX_LAG_COUNT = 4096;
 
-    private final Environment environment;
+    private final RunClock clock;
+private final DurableReplies replies;
     private final Member self;
     private final JournalStorage storage;
     private final ReplicaLinks links;
@@ -81,33 +83,34 @@ final class PeerComparison {
     private final Map<Connection, ChangedLogs> changedLogsByConnection = new LinkedHashMap<>();
 
     /** When the last request was sent whose response left no changed log unreported. */
-    private long comparedNanos;
+    private long comparedNanos = RunClock.NEVER;
+
+/** When at least one peer last did not find this replica slow. */
+private long fastNanos;
 
     PeerComparison(
-            Environment environment,
+            RunClock clock, DurableReplies replies,
             Member self,
             List<Member> peerMembers,
             JournalStorage storage,
             ReplicaLinks links,
             CatchUp catchUp,
             BooleanSupplier isRecovered) {
-        this.environment = environment;
+        this.clock = clock; this.replies = replies;
         this.self = self;
         this.storage = storage;
         this.links = links;
         this.catchUp = catchUp;
         this.isRecovered = isRecovered;
-        long expiredNanos = environment.getMonotonicNanos() - CONTACT_TIMEOUT_NANOS;
-        comparedNanos = expiredNanos;
         peers = peerMembers.stream()
-                .map(member -> new Peer(member, expiredNanos))
+                .map(member -> new Peer(member, clock))
                 .toList();
     }
 
     /** Returns why this replica could not stand in for a peer, or null. A stopped peer is no reason. */
     @Nullable
     String getDegradedReason() {
-        if (peers.stream().allMatch(peer -> hasElapsed(peer.requestReceivedNanos, CONTACT_TIMEOUT_NANOS))) {
+        if (peers.stream().allMatch(Peer::isSilent)) {
             return "no peer reaches it at " + self.getInternalAddress();
         }
         for (int index = 0; index < peers.size(); index++) {
@@ -124,7 +127,8 @@ final class PeerComparison {
         if (missingEntryCount > 0) {
             return "it is behind its peers: missingEntryCount=" + missingEntryCount;
         }
-        return isComparisonOutdated() ? "it has not compared its logs with a peer's" : null;
+        if (hasElapsed(fastNanos, SLOW_CONFIRMATION_NANOS)) { return "it is slow: responseMillis=" + peers.get(0).slowResponseMillis; }
+return isComparisonOutdated() ? "it has not compared its logs with a peer's" : null;
     }
 
     void onWriterHello(Connection connection, int partitionId) {
@@ -140,11 +144,13 @@ final class PeerComparison {
     }
 
     void onLinkChange(int peerIndex) {
-        peers.get(peerIndex).requestOutstanding = false;
+        peers.get(peerIndex).outgoing.cancelRequest();
         sendRequest(peerIndex);
     }
 
     void onTimer() {
+long nowNanos = clock.getNanos();
+if (peers.stream().anyMatch(peer -> peer.slowResponseMillis == 0 || peer.isSilent())) { fastNanos = nowNanos; }
         lagsByPairId.values().removeIf(this::advanceLag);
         for (int index = 0; index < peers.size(); index++) {
             if (isComparisonOutdated() || hasElapsed(peers.get(index).requestSentNanos, REQUEST_INTERVAL_NANOS)) {
@@ -156,7 +162,8 @@ final class PeerComparison {
     void onRequest(Connection connection, JournalCompareDecoder request) {
         for (Peer peer : peers) {
             if (peer.member.index() == request.memberIndex()) {
-                peer.requestReceivedNanos = environment.getMonotonicNanos();
+                peer.incoming.recordResponse();
+peer.slowResponseMillis = request.slowResponseMillis();
                 peer.reachedByThirdReplica = request.reachedByThirdReplica() == BooleanType.TRUE;
             }
         }
@@ -177,14 +184,14 @@ final class PeerComparison {
                     .committedSequence(log.getCommittedSequence())
                     .committedEpoch(log.getEpochHistory().getEpoch(log.getCommittedSequence()));
         }
-        connection.send(message.getBuffer(), message.getLength());
+        // The response time then includes the disk, as that of an append does.
+replies.sendWhenDurable(connection, message);
     }
 
     void onResponse(int peerIndex, JournalComparisonDecoder response) {
-        long nowNanos = environment.getMonotonicNanos();
+        long nowNanos = clock.getNanos();
         Peer peer = peers.get(peerIndex);
-        peer.requestOutstanding = false;
-        peer.responseNanos = nowNanos;
+        peer.outgoing.recordResponse();
         boolean complete = response.complete() == BooleanType.TRUE;
         Map<Integer, Long> missingNanos = new TreeMap<>();
         for (JournalComparisonDecoder.WritersDecoder writer : response.writers()) {
@@ -242,12 +249,12 @@ final class PeerComparison {
 
     /** Returns the name of a node that reaches peer but not this replica, or null. */
     private @Nullable String findDisconnectedSender(Peer peer, Peer thirdReplica) {
-        if (peer.reachedByThirdReplica && hasElapsed(thirdReplica.requestReceivedNanos, CONTACT_TIMEOUT_NANOS)) {
+        if (peer.reachedByThirdReplica && thirdReplica.isSilent()) {
             return thirdReplica.member.getName();
         }
-        return peer.missingNanosByPartitionId.entrySet().stream()
-                .filter(entry -> peer.responseNanos - entry.getValue() >= CONTACT_TIMEOUT_NANOS
-                        && !hasElapsed(peer.responseNanos, CONTACT_TIMEOUT_NANOS))
+        long silenceNanos = peer.outgoing.getSilenceNanos();
+return peer.missingNanosByPartitionId.entrySet().stream()
+                .filter(entry -> silenceNanos < CONTACT_TIMEOUT_NANOS && hasElapsed(entry.getValue(), CONTACT_TIMEOUT_NANOS + silenceNanos))
                 .map(entry -> entry.getKey() >= 0 ? "partition-" + entry.getKey() : "a gateway or coordinator")
                 .findFirst()
                 .orElse(null);
@@ -255,15 +262,17 @@ final class PeerComparison {
 
     private void sendRequest(int peerIndex) {
         Peer peer = peers.get(peerIndex);
-        if (peer.requestOutstanding || !links.isConnected(peerIndex)) {
+        if (peer.outgoing.isWaiting() || !links.isConnected(peerIndex)) {
             return;
         }
-        peer.requestOutstanding = true;
-        peer.requestSentNanos = environment.getMonotonicNanos();
+        Peer thirdReplica = peers.get(1 - peerIndex);
+peer.outgoing.recordRequest();
+        peer.requestSentNanos = clock.getNanos();
         // Half of the timeout, so that a stopped replica is withdrawn here before the recipient misses it.
-        boolean reached = !hasElapsed(peers.get(1 - peerIndex).requestReceivedNanos, CONTACT_TIMEOUT_NANOS / 2);
+        boolean reached = thirdReplica.incoming.getSilenceNanos() < CONTACT_TIMEOUT_NANOS / 2;
+long slowNanos = peer.outgoing.isSlowerThan(thirdReplica.outgoing, MIN_SLOW_RESPONSE_NANOS) ? peer.outgoing.getResponseTimeNanos() : 0;
         message.beginMessage(new JournalCompareEncoder())
-                .memberIndex(self.index())
+                .memberIndex(self.index()).slowResponseMillis((int) TimeUnit.NANOSECONDS.toMillis(slowNanos))
                 .maxLogCount(isRecovered.getAsBoolean() ? Math.max(0, MAX_LAG_COUNT - lagsByPairId.size()) : 0)
                 .reachedByThirdReplica(reached ? BooleanType.TRUE : BooleanType.FALSE);
         links.sendMessage(peerIndex, message);
@@ -274,6 +283,6 @@ final class PeerComparison {
     }
 
     private boolean hasElapsed(long startNanos, long durationNanos) {
-        return environment.getMonotonicNanos() - startNanos >= durationNanos;
+        return clock.getNanos() - startNanos >= durationNanos;
     }
 }

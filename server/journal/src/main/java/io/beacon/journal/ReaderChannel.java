@@ -33,11 +33,13 @@ final class ReaderChannel implements ReplicaLinks.Listener {
     private final JournalReadResultDecoder resultDecoder = new JournalReadResultDecoder();
     private final Int2ObjectHashMap<CommittedLogReader> readersById = new Int2ObjectHashMap<>();
     private final List<Runnable> reconnectListeners = new ArrayList<>();
-    private int nextReaderId;
+    private final int firstReplicaIndex;
+private int nextReaderId;
 
     ReaderChannel(Environment environment, List<Member> replicas, int readEntryCount) {
         this.environment = environment;
         this.readEntryCount = readEntryCount;
+firstReplicaIndex = environment.getRandom().nextInt(replicas.size());
         links = new ReplicaLinks(environment, replicas, this);
         environment.scheduleRepeating(TIMER_NANOS, () -> copyReaders().forEach(CommittedLogReader::onTimer));
     }
@@ -48,7 +50,7 @@ final class ReaderChannel implements ReplicaLinks.Listener {
 
     LogReader openReader(
             int pairId, long firstSequence, EntryMark predecessor, int maxEntryCount, LogReader.Listener listener) {
-        int replicaIndex = environment.getRandom().nextInt(links.getLinkCount());
+        int replicaIndex = Math.floorMod(firstReplicaIndex + nextReaderId, links.getLinkCount());
         CommittedLogReader reader = new CommittedLogReader(
                 this,
                 nextReaderId,

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.agrona.concurrent.UnsafeBuffer;
+
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -174,9 +174,7 @@ final class Recovery {
     /** Answers a peer's request, whose vector the caller has merged. */
     void answerPeer(Connection connection, JournalRecoverDecoder request, boolean archiveIntact) {
         RecoveryPage.encodePage(message, request, storage, archiveIntact, pageLogCount);
-        UnsafeBuffer answer = new UnsafeBuffer(new byte[message.getLength()]);
-        answer.putBytes(0, message.getBuffer(), 0, answer.capacity());
-        replies.runWhenDurable(() -> connection.send(answer, answer.capacity()));
+        replies.sendWhenDurable(connection, message);
     }
 
     /** Receives a peer's answer, whose vector the caller has merged. */

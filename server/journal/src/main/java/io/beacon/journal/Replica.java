@@ -1,5 +1,6 @@
 package io.beacon.journal;
 
+import io.beacon.runtime.RunClock;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
@@ -73,7 +74,7 @@ final class Replica {
         readServer =
                 new ReadServer(environment, storage, settings, files, recovery::isRecovered, this::onDamagedArchive);
         repair = new ArchiveRepair(environment, files, settings, storage, group, peers, readServer::onArchiveReplaced);
-        comparison = new PeerComparison(environment, self, peerMembers, storage, peers, catchUp, recovery::isRecovered);
+        comparison = new PeerComparison(new RunClock(environment, 2 * TIMER_NANOS), replies, self, peerMembers, storage, peers, catchUp, recovery::isRecovered);
         environment.addPoller(this::pollWork);
         environment.scheduleRepeating(TIMER_NANOS, this::onTimer);
         environment.listen(self.getInternalAddress(), ConnectionKind.INTERNAL, RequestHandler::new);

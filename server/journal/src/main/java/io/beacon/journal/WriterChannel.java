@@ -65,7 +65,10 @@ final class WriterChannel implements ReplicaLinks.Listener {
     private final Long2ObjectHashMap<Endpoint> endpointsByOwnerId = new Long2ObjectHashMap<>();
     private final List<EpochWriter> blockedWriters = new ArrayList<>();
     private final List<EpochWriter> notifyingWriters = new ArrayList<>();
-    private final boolean[] awaitingAnswer = new boolean[Catalog.JOURNAL_GROUP_SIZE];
+    private final boolean[] awaitingResponse = new boolean[Catalog.JOURNAL_GROUP_SIZE];
+
+/** Whether the process at each connection is known to vote, which it then does until it ends. */
+private final boolean[] voting = new boolean[Catalog.JOURNAL_GROUP_SIZE];
     /** For each replica, the pairs whose last append probe on the current connection it answered positively. */
     private final List<IntHashSet> acceptedPairIds = new ArrayList<>();
 
@@ -90,7 +93,7 @@ final class WriterChannel implements ReplicaLinks.Listener {
         replicas.forEach(replica -> acceptedPairIds.add(new IntHashSet()));
         links = new ReplicaLinks(environment, replicas, this);
         relay = new PeerRelay(links, settings.maxQueuedBytes());
-        environment.scheduleRepeating(TIMER_NANOS, () -> copyEndpoints().forEach(Endpoint::onTimer));
+        environment.scheduleRepeating(TIMER_NANOS, this::onTimer);
         environment.addPoller(() -> {
             if (!blockedWriters.isEmpty()) {
                 blockedWriters.removeIf(EpochWriter::resumeSending);
@@ -118,8 +121,13 @@ final class WriterChannel implements ReplicaLinks.Listener {
         }
     }
 
-    private void probeLink(int index) {
-        awaitingAnswer[index] = true;
+    private void onTimer() {
+for (int index = 0; index < voting.length; index++) { if (!voting[index] && !awaitingResponse[index]) { probeLink(index); } }
+copyEndpoints().forEach(Endpoint::onTimer);
+}
+
+private void probeLink(int index) {
+        awaitingResponse[index] = true;
         message.beginMessage(new JournalReadEncoder())
                 .requestId(0)
                 .pairId(Records.SESSION_REGISTRY_PAIR_ID)
@@ -147,7 +155,7 @@ final class WriterChannel implements ReplicaLinks.Listener {
     boolean isQuorumReachable() {
         int connectedCount = 0;
         for (int index = 0; index < Catalog.JOURNAL_GROUP_SIZE; index++) {
-            connectedCount += links.isConnected(index) && !awaitingAnswer[index] ? 1 : 0;
+            connectedCount += voting[index] && !awaitingResponse[index] ? 1 : 0;
         }
         return connectedCount > Catalog.JOURNAL_GROUP_SIZE / 2;
     }
@@ -232,16 +240,18 @@ final class WriterChannel implements ReplicaLinks.Listener {
             links.sendMessage(replicaIndex, hello);
         }
         acceptedPairIds.get(replicaIndex).clear();
-        relay.onLinkChange();
+        voting[replicaIndex] = false;
+relay.onLinkChange();
         probeLink(replicaIndex); // The kernel accepts a connection even for a paused replica.
         copyEndpoints().forEach(endpoint -> endpoint.onLinkChange(replicaIndex));
     }
 
     @Override
     public void onFrame(int replicaIndex, DirectBuffer buffer, int offset, int length) {
-        awaitingAnswer[replicaIndex] = false;
-        completePreVote();
-        switch (Messages.getTemplateId(buffer, offset)) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+awaitingResponse[replicaIndex] = false;
+if (templateId == JournalReadResultDecoder.TEMPLATE_ID) { voting[replicaIndex] |= Messages.wrapMessage(new JournalReadResultDecoder(), buffer, offset).lastSequence() >= 0; }
+completePreVote(); switch (templateId) {
             case JournalAcksDecoder.TEMPLATE_ID -> onAcks(replicaIndex, buffer, offset, length);
             case JournalAppendRefusedDecoder.TEMPLATE_ID -> {
                 var refusal = Messages.wrapMessage(new JournalAppendRefusedDecoder(), buffer, offset);

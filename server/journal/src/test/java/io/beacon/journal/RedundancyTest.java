@@ -91,6 +91,35 @@ class RedundancyTest {
     }
 
     @Test
+    void shouldReportReplicaThatIsSlowerThanItsPeersAndCommitWithoutIt() {
+        group.getDisk(2).setSyncLatencyNanos(60 * MILLISECOND, 60 * MILLISECOND);
+        for (int round = 0; round < 3000; round++) {
+            writer.appendEntries(1);
+            group.world.runFor(3 * MILLISECOND);
+            assertThat(writer.getUncommittedCount()).isZero();
+        }
+
+        assertThat(group.getDegradedReason(2)).contains("it is slow: responseMillis=");
+        assertThat(group.getDegradedReason(0)).isNull();
+        group.getDisk(2).setSyncLatencyNanos(100_000, 600_000);
+        group.waitUntilRedundant();
+    }
+
+    @Test
+    void shouldNotCountLearnerTowardReachableQuorum() {
+        var process = group.world.startProcess("partition-9", environment -> {});
+        JournalClient client = new JournalClient(process.getEnvironment(), group.catalog, 0);
+        group.killReplica(2);
+        group.restartReplica(1);
+        group.world.runFor(SECOND);
+        assertThat(client.isQuorumReachable()).isFalse();
+
+        group.startReplica(2);
+        network.cut("partition-9", "journal-2");
+        group.waitUntil("the former learner counts", client::isQuorumReachable);
+    }
+
+    @Test
     void shouldReportStalledSync() {
         group.getDisk(2).setSyncLatencyNanos(20 * SECOND, 20 * SECOND);
         writer.commitEntries(1);

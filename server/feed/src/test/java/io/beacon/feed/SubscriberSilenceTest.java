@@ -1,0 +1,122 @@
+package io.beacon.feed;
+
+import static io.beacon.feed.FeedFixture.CATALOG;
+import static io.beacon.feed.FeedFixture.FEED;
+import static io.beacon.feed.FeedFixture.PAIR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
+import io.beacon.journal.JournalNode;
+import io.beacon.journal.JournalSettings;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.DisconnectDecoder;
+import io.beacon.protocol.codec.FeedLoginEncoder;
+import io.beacon.protocol.codec.StreamOutcomesDecoder;
+import io.beacon.protocol.codec.SubscribeOutcomesEncoder;
+import io.beacon.runtime.ConnectionKind;
+import io.beacon.simulatedruntime.SimulatedDisk;
+import io.beacon.simulatedruntime.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Checks what a subscriber receives while the feed cannot serve its next outcome yet. */
+class SubscriberSilenceTest {
+    private final FeedFixture fixture = new FeedFixture(5);
+    private final List<Member> members = new ArrayList<>(CATALOG.members());
+
+    @Test
+    void shouldRegenerateAllPairsConcurrently() {
+        List<PairDefinition> pairs = new ArrayList<>();
+        for (int pairId = 10; pairId < 18; pairId++) {
+            pairs.add(addPairWithExpiredOutcomes(pairId));
+        }
+        fixture.world.getNetwork().setLatencyNanos(5_000_000, 5_000_000);
+        fixture.startFeed(new Catalog(0, members, pairs, 1, List.of(), List.of()));
+
+        List<TestConnection> subscribers = pairs.stream().map(this::subscribeToPair).toList();
+        fixture.runMillis(200);
+
+        assertThat(subscribers).allMatch(subscriber -> !subscriber.getFrames(StreamOutcomesDecoder.TEMPLATE_ID).isEmpty());
+    }
+
+    @Test
+    void shouldSendSubscriberToOtherFeedDuringLongRegeneration() {
+        fixture.addEntries(100);
+        fixture.expireOwnerRetention();
+        fixture.journals.forEach(SimulatedProcess::pause);
+        members.add(new Member(Role.FEED, 1, "other-feed", 1000, false));
+        fixture.world.getHost("other-feed");
+        fixture.startFeed(CATALOG.withMembers(members).withFeeds(2, Map.of(PAIR.pairId(), List.of(0, 1))));
+
+        TestConnection subscriber = subscribeToPair(PAIR);
+        fixture.runMillis(3100);
+
+        assertRetryableDisconnect(subscriber, "regenerating");
+        fixture.journals.forEach(SimulatedProcess::resume);
+        fixture.assertServesFrom(1);
+    }
+
+    @Test
+    void shouldServeNothingUntilRestartedJournalConfirmsStream() {
+        SimulatedDisk disk = fixture.world.getHost("journal-0").getDisk();
+        SimulatedDisk.Image oldImage = disk.copyImage();
+        fixture.startFeed();
+        fixture.addEntries(100);
+        fixture.assertServesFrom(1);
+        fixture.journals.forEach(SimulatedProcess::kill);
+        disk.restoreImage(oldImage);
+        startReplica(0);
+        fixture.runMillis(500);
+
+        TestConnection subscriber = subscribeToPair(PAIR);
+        fixture.runMillis(3100);
+
+        assertRetryableDisconnect(subscriber, "comparing");
+        startReplica(1);
+        startReplica(2);
+        fixture.assertServesFrom(1);
+    }
+
+    private static void assertRetryableDisconnect(TestConnection subscriber, String expectedText) {
+        assertThat(subscriber.getFrames(StreamOutcomesDecoder.TEMPLATE_ID)).isEmpty();
+        assertThat(subscriber.closed).isTrue();
+        DisconnectDecoder disconnect = Messages.wrapMessage(
+                new DisconnectDecoder(), subscriber.getFrames(DisconnectDecoder.TEMPLATE_ID).get(0), 0);
+        assertThat(disconnect.retryable()).isEqualTo(BooleanType.TRUE);
+        assertThat(disconnect.text()).contains(expectedText);
+    }
+
+    private void startReplica(int index) {
+        Member member = CATALOG.getJournalGroup(0).get(index);
+        fixture.world.startProcess(
+                member.host(),
+                environment -> new JournalNode(environment, CATALOG, member, JournalSettings.createSmall()).start());
+    }
+
+    private PairDefinition addPairWithExpiredOutcomes(int pairId) {
+        PairDefinition pair = PairDefinition.createDefault(pairId, "PAIR-" + pairId, 0, 0);
+        Member member = new Member(Role.PARTITION, pairId, "partition-" + pairId, 1000, false);
+        members.add(member);
+        SimulatedProcess process = fixture.world.startProcess(member.host(), environment -> {});
+        TestPartition owner = new TestPartition(process.getEnvironment(), CATALOG, member, pair);
+        process.execute(owner::startEpoch);
+        fixture.waitUntil(owner::isIdle);
+        process.execute(() -> owner.appendEntries(fixture.flow.createEntries(8000), 8000));
+        fixture.waitUntil(owner::isIdle);
+        owner.firstRetainedSequence = owner.outcomes.size() + 1L;
+        return pair;
+    }
+
+    private TestConnection subscribeToPair(PairDefinition pair) {
+        TestConnection subscriber = new TestConnection(fixture, FEED.getClientAddress(), ConnectionKind.CLIENT);
+        subscriber.sendMessage(new FeedLoginEncoder(), login -> login.apiKey(FeedFixture.PRIVILEGED_KEY));
+        subscriber.sendMessage(new SubscribeOutcomesEncoder(), request -> request.pairId(pair.pairId()).firstSequence(1));
+        return subscriber;
+    }
+}
