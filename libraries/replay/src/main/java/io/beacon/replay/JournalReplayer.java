@@ -187,7 +187,9 @@ public final class JournalReplayer {
 
     /** Leaves the outcomes after lastSequence queued. */
     public void emitOutcomes(OutcomeSink sink, long lastSequence) {
-        for (RecordQueue outcomes = findOutcomes(); outcomes != null && outcomes.getFirstSequence() <= lastSequence; outcomes = findOutcomes()) {
+        for (RecordQueue outcomes = findOutcomes();
+                outcomes != null && outcomes.getFirstSequence() <= lastSequence;
+                outcomes = findOutcomes()) {
             long sequence = outcomes.getFirstSequence();
             DirectBuffer buffer = outcomes.getBuffer(sequence);
             int offset = outcomes.getOffset(sequence);
@@ -195,7 +197,8 @@ public final class JournalReplayer {
                 partitionId = epochDecoder.partitionId();
                 epoch = epochDecoder.epoch();
             }
-            int maxCount = outcomes.getContiguousCount(sequence, Math.min(lastSequence, outcomes.getNextSequence() - 1));
+            int maxCount =
+                    outcomes.getContiguousCount(sequence, Math.min(lastSequence, outcomes.getNextSequence() - 1));
             int count = 1;
             while (count < maxCount && !isEpochStart(buffer, offset + count * OUTCOME_LENGTH)) {
                 count++;

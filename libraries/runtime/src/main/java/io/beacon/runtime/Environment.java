@@ -58,8 +58,11 @@ public interface Environment extends LatencyRecorder {
 
     Worker createWorker(String name);
 
-    /** Returns a worker that polls briefly before it sleeps, which saves a wake-up while tasks follow each other closely. */
-    default Worker createPollingWorker(String name) {
+    /**
+     * Returns a worker for tasks that usually block for under a millisecond. It saves the wake-ups of another thread, but each
+     * task delays this environment's events by its duration, up to 3 ms.
+     */
+    default Worker createInlineWorker(String name) {
         return createWorker(name);
     }
 

@@ -45,6 +45,8 @@ final class EventLoop {
 
     private volatile @Nullable Thread sleepingThread;
     private @Nullable Throwable failure;
+    private @Nullable InlineWorker inlineWorker;
+    private long idleStartNanos = System.nanoTime();
     private boolean running = true;
     private int runningStageCount;
     private boolean busy;
@@ -69,6 +71,15 @@ final class EventLoop {
         thread.setDaemon(true);
         netty.setOwningThread(thread);
         thread.start();
+    }
+
+    /** All callers share one worker. */
+    Worker getInlineWorker(BooleanSupplier round) {
+        requireOwnThread();
+        if (inlineWorker == null) {
+            inlineWorker = new InlineWorker(threadName + "-standby", this, netty, () -> runIteration(round));
+        }
+        return inlineWorker;
     }
 
     void stop() {
@@ -201,6 +212,9 @@ final class EventLoop {
             fail(e);
         }
         try {
+            if (inlineWorker != null) {
+                inlineWorker.close();
+            }
             closeChannels();
             onStop.run();
         } finally {
@@ -214,31 +228,51 @@ final class EventLoop {
     }
 
     private void runIterations(BooleanSupplier round) {
-        long idleStartNanos = System.nanoTime();
         while (running) {
-            boolean spinning = spinNanos > 0 && System.nanoTime() - idleStartNanos < spinNanos;
-            taskSubmitted = false;
-            long timeoutNanos = runningStageCount > 0 ? Stage.POLL_INTERVAL_NANOS : BLOCK_UNTIL_EVENT;
-            int eventCount = netty.run(busy || spinning ? DO_NOT_BLOCK : timeoutNanos, MAX_TASK_BATCH_NANOS);
-            if (failure == null && (busy || eventCount > 0 || runningStageCount > 0)) {
-                markBusy();
-                boolean hasMoreWork = round.getAsBoolean();
-                long nowNanos = System.nanoTime();
-                latencies.recordLatency(LatencyStage.EVENT_LOOP, nowNanos - iterationStartNanos, 1);
-                iterationStartNanos = nowNanos;
-                if (!hasMoreWork) {
-                    busy = false;
-                    idleStartNanos = nowNanos;
-                    busyNanos += idleStartNanos - busyStartNanos;
-                    sleepUntilNextBatch(idleStartNanos);
+            runIteration(round);
+            if (running && inlineWorker != null && inlineWorker.canRunTask()) {
+                runCallback(inlineWorker.runTask());
+                if (failure == null) {
+                    runRound(round);
                 }
             }
         }
     }
 
+    private void runIteration(BooleanSupplier round) {
+        boolean spinning = spinNanos > 0 && System.nanoTime() - idleStartNanos < spinNanos;
+        taskSubmitted = false;
+        long timeoutNanos = runningStageCount > 0 ? Stage.POLL_INTERVAL_NANOS : BLOCK_UNTIL_EVENT;
+        int eventCount =
+                netty.run(busy || spinning || hasInlineTask() ? DO_NOT_BLOCK : timeoutNanos, MAX_TASK_BATCH_NANOS);
+        if (failure == null && (busy || eventCount > 0 || runningStageCount > 0)) {
+            runRound(round);
+            if (!busy && !hasInlineTask()) {
+                sleepUntilNextBatch(idleStartNanos);
+            }
+        }
+    }
+
+    private void runRound(BooleanSupplier round) {
+        markBusy();
+        boolean hasMoreWork = round.getAsBoolean();
+        long nowNanos = System.nanoTime();
+        latencies.recordLatency(LatencyStage.EVENT_LOOP, nowNanos - iterationStartNanos, 1);
+        iterationStartNanos = nowNanos;
+        if (!hasMoreWork) {
+            busy = false;
+            idleStartNanos = nowNanos;
+            busyNanos += idleStartNanos - busyStartNanos;
+        }
+    }
+
+    private boolean hasInlineTask() {
+        return inlineWorker != null && inlineWorker.canRunTask();
+    }
+
     /**
      * Sleeps outside the selector, so that senders need not wake this thread and the next round has a larger batch. A task
-     * ends the sleep, so a journal acknowledges a sync at once.
+     * ends the sleep.
      */
     private void sleepUntilNextBatch(long nowNanos) {
         long sleepNanos = busyStartNanos + batchNanos - nowNanos - TIMER_SLACK_NANOS;

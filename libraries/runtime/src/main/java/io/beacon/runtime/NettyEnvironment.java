@@ -204,12 +204,9 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
         return startWorker(name);
     }
 
-    /** A thread that sleeps between rounds shares its core, so its workers do not poll either. */
     @Override
-    public Worker createPollingWorker(String name) {
-        ThreadWorker worker = startWorker(name);
-        worker.setPolling(loop.getBatchNanos() == 0);
-        return worker;
+    public Worker createInlineWorker(String name) {
+        return loop.getInlineWorker(this::runRound);
     }
 
     @Override

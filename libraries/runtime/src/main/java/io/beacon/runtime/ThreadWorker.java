@@ -12,16 +12,11 @@ import org.slf4j.LoggerFactory;
 final class ThreadWorker implements Worker {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadWorker.class);
     private static final long CLOSE_TIMEOUT_SECONDS = 10;
-    private static final long MAX_POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
     private final String threadName;
     private final EventLoop loop;
     private final ThreadPoolExecutor executor;
     private volatile boolean stopped;
-    private volatile boolean polling;
-
-    /** Used only on the worker's thread. */
-    private long taskEndNanos;
 
     ThreadWorker(String threadName, EventLoop loop) {
         this.threadName = threadName;
@@ -40,10 +35,6 @@ final class ThreadWorker implements Worker {
         return stopped;
     }
 
-    void setPolling(boolean polling) {
-        this.polling = polling;
-    }
-
     /** Discards queued tasks and waits for the running one. An interrupt would close the files that it uses. */
     void close() {
         stopped = true;
@@ -57,22 +48,13 @@ final class ThreadWorker implements Worker {
         }
     }
 
-    @SuppressWarnings("ThreadPriorityCheck") // The event loop may have been woken on this core.
     private void runTask(Task task, Completion completion) {
         if (stopped) {
             return;
         }
-        // The limit allows for the wake-up, which lengthens the interval after a sleep.
-        boolean expectsNextTask = polling && System.nanoTime() - taskEndNanos < 2 * MAX_POLL_NANOS;
         try {
             task.run();
             loop.execute(() -> completion.onComplete(null));
-            taskEndNanos = System.nanoTime();
-            while (expectsNextTask
-                    && executor.getQueue().isEmpty()
-                    && System.nanoTime() - taskEndNanos < MAX_POLL_NANOS) {
-                Thread.yield();
-            }
         } catch (IOException e) {
             loop.execute(() -> completion.onComplete(e));
         } catch (RuntimeException | Error e) {

@@ -1,6 +1,5 @@
 package io.beacon.feed;
 
-import io.beacon.runtime.RunClock;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
@@ -9,6 +8,7 @@ import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Metric;
 import io.beacon.runtime.MetricSink;
+import io.beacon.runtime.RunClock;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -26,9 +26,10 @@ public final class FeedNode {
     private static final Metric RECOVERY_READS =
             Metric.createGauge("feed_recovery_reads", "Open reads of missed outcomes for gateways.");
 
-    private static final Metric LAG = Metric.createGauge("feed_lag_seconds", "How far the slowest stream trails its pair.");
+    private static final Metric LAG =
+            Metric.createGauge("feed_lag_seconds", "How far the slowest stream trails its pair.");
 
-private final Environment environment;
+    private final Environment environment;
     private final Catalog initialCatalog;
     private final Member member;
     private final ApiKeys apiKeys;
@@ -90,8 +91,16 @@ private final Environment environment;
             chainRegenerator = new ChainRegenerator(environment, resources.replays, settings, store);
             RelaySender relay = new RelaySender(environment);
             RunClock clock = new RunClock(environment, 2 * RelaySender.HEARTBEAT_NANOS);
-environment.scheduleRepeating(RelaySender.HEARTBEAT_NANOS, clock::getNanos);
-StreamServices shared = new StreamServices(environment, clock, store, resources, regenerator, chainRegenerator, relay, this::disconnectReaders);
+            environment.scheduleRepeating(RelaySender.HEARTBEAT_NANOS, clock::getNanos);
+            StreamServices shared = new StreamServices(
+                    environment,
+                    clock,
+                    store,
+                    resources,
+                    regenerator,
+                    chainRegenerator,
+                    relay,
+                    this::disconnectReaders);
             streams = new PairStreams(environment, catalogSource.get(), member, shared);
             gateways = new RecoveryServer(streams);
             subscribers = new SubscriberServer(environment, streams, apiKeys, settings.maxSubscriberCount());
@@ -144,7 +153,7 @@ StreamServices shared = new StreamServices(environment, clock, store, resources,
         @Override
         public void collectMetrics(MetricSink sink) {
             sink.addValue(LAG, services == null ? 0 : services.streams.computeMaxDelayNanos() / 1e9);
-sink.addValue(RECOVERY_READS, getRecoveryReadCount());
+            sink.addValue(RECOVERY_READS, getRecoveryReadCount());
             sink.addValue(SUBSCRIBERS, services == null ? 0 : services.subscribers.getConnectionCount());
         }
 

@@ -1,11 +1,11 @@
 package io.beacon.feed;
 
-import io.beacon.runtime.PeerLiveness;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSubscription;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Records;
+import io.beacon.runtime.PeerLiveness;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
@@ -40,7 +40,7 @@ final class LiveSource implements PairSubscription.Listener {
     private final StreamServices services;
     private final PartitionLinks links;
     private final Listener listener;
-private final PeerLiveness owner;
+    private final PeerLiveness owner;
 
     /** null while the outcomes are relayed. */
     private @Nullable PairSubscription subscription;
@@ -66,8 +66,8 @@ private final PeerLiveness owner;
         this.cursor = cursor;
         this.lastEntry = lastEntry;
         this.listener = listener;
-owner = new PeerLiveness(services.clock());
-owner.recordResponse(); // The timeout starts now.
+        owner = new PeerLiveness(services.clock());
+        owner.recordResponse(); // The timeout starts now.
         subscription = subscribeToOwner(cursor);
     }
 
@@ -86,10 +86,13 @@ owner.recordResponse(); // The timeout starts now.
     }
 
     boolean isStale() {
-        return stalenessNanos > MAX_STALENESS_NANOS; }
+        return stalenessNanos > MAX_STALENESS_NANOS;
+    }
 
-/** Returns the age that the last batch had on arrival, or 0 if it was empty. It compares two clocks. */
-long getDeliveryNanos() { return deliveryNanos; }
+    /** Returns the age that the last batch had on arrival, or 0 if it was empty. It compares two clocks. */
+    long getDeliveryNanos() {
+        return deliveryNanos;
+    }
 
     void onTick() {
         if (owner.getSilenceNanos() > RELAY_TIMEOUT_NANOS) {
@@ -190,8 +193,10 @@ long getDeliveryNanos() { return deliveryNanos; }
     }
 
     private void deliverBatch(StreamBatch batch) {
-        deliveryNanos = batch.outcomeCount() == 0 ? 0 : Math.max(0, services.clock().getEpochNanos() - batch.entry().timestampNanos());
-cursor = Math.max(cursor, batch.cursor());
+        deliveryNanos = batch.outcomeCount() == 0
+                ? 0
+                : Math.max(0, services.clock().getEpochNanos() - batch.entry().timestampNanos());
+        cursor = Math.max(cursor, batch.cursor());
         lastEntry = batch.entry().sequence() > lastEntry.sequence() ? batch.entry() : lastEntry;
         listener.onBatch(batch);
     }

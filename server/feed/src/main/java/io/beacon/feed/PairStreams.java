@@ -60,10 +60,13 @@ final class PairStreams {
     }
 
     long computeMaxDelayNanos() {
-return streamsByPairId.values().stream().mapToLong(PairStream::getDelayNanos).max().orElse(0);
-}
+        return streamsByPairId.values().stream()
+                .mapToLong(PairStream::getDelayNanos)
+                .max()
+                .orElse(0);
+    }
 
-Catalog getCatalog() {
+    Catalog getCatalog() {
         return catalog;
     }
 

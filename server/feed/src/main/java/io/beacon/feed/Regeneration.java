@@ -24,8 +24,8 @@ final class Regeneration {
 
     private static final int SLICE_OUTCOME_COUNT = 1024;
 
-/** The worker stays about this far ahead of the readers. */
-private static final int PREFETCH_OUTCOME_COUNT = 4096;
+    /** The worker stays about this far ahead of the readers. */
+    private static final int PREFETCH_OUTCOME_COUNT = 4096;
 
     private final Environment environment;
     private final int pairId;
@@ -38,7 +38,7 @@ private static final int PREFETCH_OUTCOME_COUNT = 4096;
     private long checkpointSequence;
     private long appliedEntrySequence;
 
-/** The last outcome that has been stored or skipped. */
+    /** The last outcome that has been stored or skipped. */
     private long replayedSequence;
     /** Outcomes before this one are replayed but not stored. */
     private long firstStoredSequence = Long.MAX_VALUE;
@@ -179,7 +179,7 @@ private static final int PREFETCH_OUTCOME_COUNT = 4096;
             return false;
         }
         firstPinnedSequence = Math.max(lastSliceSequence, replayedSequence + 1 - 2 * SLICE_OUTCOME_COUNT);
-lastSliceSequence = previousSequence + 1;
+        lastSliceSequence = previousSequence + 1;
         if (isIdle() && !expectsRequest()) {
             appender.flushBlock();
         }
@@ -204,7 +204,7 @@ lastSliceSequence = previousSequence + 1;
     private void storeOutcomes(
             int partitionId, long epoch, long firstSequence, DirectBuffer buffer, int offset, int outcomeCount) {
         replayedSequence = firstSequence + outcomeCount - 1;
-long startSequence = Math.max(firstSequence, firstStoredSequence);
+        long startSequence = Math.max(firstSequence, firstStoredSequence);
         // Later outcomes arrive from the owner, with the partition and epoch that really emitted them.
         long endSequence = Math.min(firstSequence + outcomeCount, index.getLastSequence() + 1);
         if (startSequence < endSequence) {

@@ -24,10 +24,10 @@ final class Regenerator {
 
     private static final int MAX_SLICES_PER_POLL = 8;
 
-/** Bounds the buffers and pinned blocks, which the budget of the replays does not count. */
-private static final int MAX_TOTAL_COUNT = 128;
+    /** Bounds the buffers and pinned blocks, which the budget of the replays does not count. */
+    private static final int MAX_TOTAL_COUNT = 128;
 
-private record Backfill(PairDefinition pair, long sequence) {}
+    private record Backfill(PairDefinition pair, long sequence) {}
 
     private final Environment environment;
 
@@ -105,17 +105,22 @@ private record Backfill(PairDefinition pair, long sequence) {}
         hasNewRequest = false;
         // A slice must fit in the free half of the write queue, or its blocks would not be stored.
         long maxOutcomeCount = Math.max(1, (long) settings.blockOutcomeCount() * settings.maxPendingBlockCount() / 4);
-boolean reserved = false; int sliceCount = 0; for (int i = 0; i < regenerations.size() && sliceCount < MAX_SLICES_PER_POLL; i++) {
+        boolean reserved = false;
+        int sliceCount = 0;
+        for (int i = 0; i < regenerations.size() && sliceCount < MAX_SLICES_PER_POLL; i++) {
             nextIndex = (nextIndex + 1) % regenerations.size();
             Regeneration regeneration = regenerations.get(nextIndex);
             if (regeneration.hasFailed()) {
                 regenerations.remove(nextIndex).close();
                 return true;
             }
-            if (regeneration.replaySlice(maxOutcomeCount)) { sliceCount += store.getLog().isBacklogged() ? MAX_SLICES_PER_POLL : 1; }
+            if (regeneration.replaySlice(maxOutcomeCount)) {
+                sliceCount += store.getLog().isBacklogged() ? MAX_SLICES_PER_POLL : 1;
+            }
             reserved |= regeneration.isReserved();
         }
-        if (sliceCount > 0 || reserved || backfills.isEmpty() || store.getLog().isBacklogged()) { return sliceCount > 0;
+        if (sliceCount > 0 || reserved || backfills.isEmpty() || store.getLog().isBacklogged()) {
+            return sliceCount > 0;
         }
         Backfill backfill = backfills.removeFirst();
         if (store.getIndex(backfill.pair().pairId()).isMissing(backfill.sequence())) {
@@ -151,10 +156,10 @@ boolean reserved = false; int sliceCount = 0; for (int i = 0; i < regenerations.
         }
         int maxCount = settings.maxRegenerationCount() * (pattern.isUrgent() ? 2 : 1);
         // Pairs compete for slots only while memory is short.
-boolean shared = regenerations.size() >= MAX_TOTAL_COUNT || !resources.hasSpareMemory();
-List<Regeneration> competitors = new ArrayList<>(regenerations);
-competitors.removeIf(other -> !shared && other.getPairId() != pair.pairId());
-if (freeSlot(competitors, maxCount, false) || freeSlot(competitors, maxCount, true)) {
+        boolean shared = regenerations.size() >= MAX_TOTAL_COUNT || !resources.hasSpareMemory();
+        List<Regeneration> competitors = new ArrayList<>(regenerations);
+        competitors.removeIf(other -> !shared && other.getPairId() != pair.pairId());
+        if (freeSlot(competitors, maxCount, false) || freeSlot(competitors, maxCount, true)) {
 
             Regeneration regeneration =
                     new Regeneration(environment, store, pair.pairId(), settings.regenerationReadAheadCount());

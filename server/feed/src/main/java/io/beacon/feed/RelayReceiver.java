@@ -1,7 +1,5 @@
 package io.beacon.feed;
 
-import io.beacon.runtime.PeerLiveness;
-import io.beacon.runtime.RunClock;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
@@ -13,6 +11,8 @@ import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Link;
+import io.beacon.runtime.PeerLiveness;
+import io.beacon.runtime.RunClock;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -27,7 +27,8 @@ final class RelayReceiver implements ConnectionHandler {
     private final OutcomeCodec.Decoder payload = new OutcomeCodec.Decoder();
     private final PeerLiveness liveness;
 
-    RelayReceiver(Environment environment, RunClock clock, Member self, Member sender) { liveness = new PeerLiveness(clock);
+    RelayReceiver(Environment environment, RunClock clock, Member self, Member sender) {
+        liveness = new PeerLiveness(clock);
         ownFeedIndex = self.index();
         var unused = new Link(environment, sender.getInternalAddress(), this);
         environment.scheduleRepeating(RelaySender.HEARTBEAT_NANOS, () -> {

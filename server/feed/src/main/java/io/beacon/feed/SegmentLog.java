@@ -34,6 +34,7 @@ final class SegmentLog {
     static final long MAX_INDEX_BYTES = 128 << 20;
     private static final int BATCH_COUNT = 4;
     private static final int MAX_BATCH_BLOCK_COUNT = 16;
+    private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     /** After a failure nothing is written for this long. */
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -54,6 +55,7 @@ final class SegmentLog {
     private @Nullable SegmentWriter writer;
     private boolean suspended;
     private boolean overflowed;
+    private boolean submissionScheduled;
 
     SegmentLog(Environment environment, FeedSettings settings, Listener listener) {
         this.environment = environment;
@@ -101,10 +103,21 @@ final class SegmentLog {
         }
     }
 
-    /** Hands the queued blocks to the workers. */
+    /** Hands the queued blocks to the workers: full batches at once, and the rest after a delay, which saves wake-ups. */
     void submitBatches() {
+        submitBlocks(Math.max(1, Math.min(MAX_BATCH_BLOCK_COUNT, settings.maxPendingBlockCount() / 8)));
+        if (!queuedBlocks.isEmpty() && !submissionScheduled) {
+            submissionScheduled = true;
+            environment.schedule(BATCH_DELAY_NANOS, () -> {
+                submissionScheduled = false;
+                submitBlocks(1);
+            });
+        }
+    }
+
+    private void submitBlocks(int minBlockCount) {
         SegmentWriter segmentWriter = writer;
-        while (segmentWriter != null && !queuedBlocks.isEmpty() && !freeBatches.isEmpty()) {
+        while (segmentWriter != null && queuedBlocks.size() >= minBlockCount && !freeBatches.isEmpty()) {
             WriteBatch batch = freeBatches.pop();
             while (!queuedBlocks.isEmpty() && batch.blocks.size() < MAX_BATCH_BLOCK_COUNT) {
                 batch.blocks.add(queuedBlocks.removeFirst());

@@ -1,7 +1,7 @@
 package io.beacon.feed;
 
-import io.beacon.runtime.RunClock;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.RunClock;
 import java.util.function.IntConsumer;
 
 /**
@@ -10,7 +10,8 @@ import java.util.function.IntConsumer;
  * @param lossListener receives a pairId when outcomes that may have been served turn out to be lost
  */
 record StreamServices(
-        Environment environment, RunClock clock,
+        Environment environment,
+        RunClock clock,
         OutcomeStore store,
         FeedResources resources,
         Regenerator regenerator,

@@ -37,7 +37,7 @@ final class StreamVerifier {
     private final LossReporter losses;
     private final Listener listener;
     private State state = State.UNVERIFIED;
-private boolean repeating;
+    private boolean repeating;
     private Environment.Cancellable verification = () -> {};
     private EntryMark unverifiedEntry = EntryMark.NONE;
 
@@ -59,9 +59,14 @@ private boolean repeating;
     /** Compares a verified stream with the journal again. It continues meanwhile, but is not served. */
     void repeatVerification(EntryMark lastEntry) {
         if (state == State.VERIFIED) {
-            repeating = true; verifyEntry(lastEntry, false); } }
+            repeating = true;
+            verifyEntry(lastEntry, false);
+        }
+    }
 
-boolean isRepeating() { return repeating; }
+    boolean isRepeating() {
+        return repeating;
+    }
 
     /** Discards a verified stream whose loss an operator has already accepted. */
     void discardLostOutcomes() {
@@ -102,7 +107,8 @@ boolean isRepeating() { return repeating; }
         });
     }
 
-    private void resumeStream(EntryMark lastEntry) { repeating = false;
+    private void resumeStream(EntryMark lastEntry) {
+        repeating = false;
         if (state != State.VERIFIED) {
             state = State.VERIFIED;
             listener.onVerified(lastEntry);

@@ -39,7 +39,7 @@ final class SubscriberConnection implements ConnectionHandler {
     private static final int MAX_API_KEY_LENGTH = 256;
     private static final int LOGIN_TIMEOUT_SECONDS = 5;
     private static final int SILENCE_TIMEOUT_SECONDS = 30;
-private static final int WAIT_TIMEOUT_SECONDS = 3;
+    private static final int WAIT_TIMEOUT_SECONDS = 3;
     /** A pair that this feed does not know may be in a catalog that has not arrived yet. */
     private static final int UNKNOWN_PAIR_TIMEOUT_SECONDS = 2;
 
@@ -48,10 +48,10 @@ private static final int WAIT_TIMEOUT_SECONDS = 3;
         private long nextSequence;
         private @Nullable PairStream stream;
         private int unknownSeconds;
-private int waitSeconds;
+        private int waitSeconds;
 
-/** Whether the last attempt to send found the next outcome missing from memory. */
-private boolean awaitingBlock;
+        /** Whether the last attempt to send found the next outcome missing from memory. */
+        private boolean awaitingBlock;
 
         private Subscription(int pairId) {
             this.pairId = pairId;
@@ -156,17 +156,28 @@ private boolean awaitingBlock;
                 disconnect(
                         DisconnectReason.UNAVAILABLE,
                         true,
-                        "the feed hears no owner, so its stream may be stale: pairId=" + subscription.pairId); } else { checkWait(subscription, stream); } } }
+                        "the feed hears no owner, so its stream may be stale: pairId=" + subscription.pairId);
+            } else {
+                checkWait(subscription, stream);
+            }
+        }
+    }
 
-/** Silence means an idle pair, and another feed may have the outcomes. A regeneration continues without its reader. */
-private void checkWait(Subscription subscription, PairStream stream) {
-boolean verifying = stream.getVerifier().isRepeating();
-boolean regenerating = subscription.awaitingBlock && stream.isMissing(subscription.nextSequence) && server.streams.getCatalog().getFeeds(subscription.pairId).size() > 1;
-subscription.waitSeconds = verifying || regenerating ? subscription.waitSeconds + 1 : 0;
-if (subscription.waitSeconds >= WAIT_TIMEOUT_SECONDS) {
-disconnect(DisconnectReason.UNAVAILABLE, true, "the feed is " + (verifying ? "comparing its stream with the journal" : "regenerating outcomes") + ": pairId=" + subscription.pairId + ", sequence=" + subscription.nextSequence);
-}
-}
+    /** Silence means an idle pair, and another feed may have the outcomes. A regeneration continues without its reader. */
+    private void checkWait(Subscription subscription, PairStream stream) {
+        boolean verifying = stream.getVerifier().isRepeating();
+        boolean regenerating = subscription.awaitingBlock
+                && stream.isMissing(subscription.nextSequence)
+                && server.streams.getCatalog().getFeeds(subscription.pairId).size() > 1;
+        subscription.waitSeconds = verifying || regenerating ? subscription.waitSeconds + 1 : 0;
+        if (subscription.waitSeconds >= WAIT_TIMEOUT_SECONDS) {
+            disconnect(
+                    DisconnectReason.UNAVAILABLE,
+                    true,
+                    "the feed is " + (verifying ? "comparing its stream with the journal" : "regenerating outcomes")
+                            + ": pairId=" + subscription.pairId + ", sequence=" + subscription.nextSequence);
+        }
+    }
 
     /** The pair will reuse sequence numbers, so a subscriber must not continue from its position. */
     void disconnectAfterLoss(int pairId) {
@@ -268,8 +279,10 @@ disconnect(DisconnectReason.UNAVAILABLE, true, "the feed is " + (verifying ? "co
     private int sendBlock(Subscription subscription, PairStream stream) {
         Block block = stream.requestBlock(subscription.nextSequence, ReadPattern.SUBSCRIPTION);
         subscription.awaitingBlock = block == null;
-if (block == null) { return 0; }
-subscription.waitSeconds = 0;
+        if (block == null) {
+            return 0;
+        }
+        subscription.waitSeconds = 0;
         int outcomeCount = (int) (block.getEndSequence() - subscription.nextSequence);
         int length = outcomeCount * OUTCOME_LENGTH;
         // The elements of the group are the outcome records themselves, so they follow as the payload.

@@ -39,17 +39,20 @@ class SubscriberSilenceTest {
         fixture.world.getNetwork().setLatencyNanos(5_000_000, 5_000_000);
         fixture.startFeed(new Catalog(0, members, pairs, 1, List.of(), List.of()));
 
-        List<TestConnection> subscribers = pairs.stream().map(this::subscribeToPair).toList();
+        List<TestConnection> subscribers =
+                pairs.stream().map(this::subscribeToPair).toList();
         fixture.runMillis(200);
 
-        assertThat(subscribers).allMatch(subscriber -> !subscriber.getFrames(StreamOutcomesDecoder.TEMPLATE_ID).isEmpty());
+        assertThat(subscribers)
+                .allMatch(subscriber ->
+                        !subscriber.getFrames(StreamOutcomesDecoder.TEMPLATE_ID).isEmpty());
     }
 
     @Test
     void shouldSendSubscriberToOtherFeedDuringLongRegeneration() {
         fixture.addEntries(100);
         fixture.expireOwnerRetention();
-        fixture.journals.forEach(SimulatedProcess::pause);
+        CATALOG.getJournalGroup(0).forEach(replica -> fixture.world.getNetwork().cut(replica.host(), FEED.host()));
         members.add(new Member(Role.FEED, 1, "other-feed", 1000, false));
         fixture.world.getHost("other-feed");
         fixture.startFeed(CATALOG.withMembers(members).withFeeds(2, Map.of(PAIR.pairId(), List.of(0, 1))));
@@ -58,7 +61,7 @@ class SubscriberSilenceTest {
         fixture.runMillis(3100);
 
         assertRetryableDisconnect(subscriber, "regenerating");
-        fixture.journals.forEach(SimulatedProcess::resume);
+        fixture.world.getNetwork().healAll();
         fixture.assertServesFrom(1);
     }
 
@@ -87,7 +90,9 @@ class SubscriberSilenceTest {
         assertThat(subscriber.getFrames(StreamOutcomesDecoder.TEMPLATE_ID)).isEmpty();
         assertThat(subscriber.closed).isTrue();
         DisconnectDecoder disconnect = Messages.wrapMessage(
-                new DisconnectDecoder(), subscriber.getFrames(DisconnectDecoder.TEMPLATE_ID).get(0), 0);
+                new DisconnectDecoder(),
+                subscriber.getFrames(DisconnectDecoder.TEMPLATE_ID).get(0),
+                0);
         assertThat(disconnect.retryable()).isEqualTo(BooleanType.TRUE);
         assertThat(disconnect.text()).contains(expectedText);
     }
@@ -116,7 +121,8 @@ class SubscriberSilenceTest {
     private TestConnection subscribeToPair(PairDefinition pair) {
         TestConnection subscriber = new TestConnection(fixture, FEED.getClientAddress(), ConnectionKind.CLIENT);
         subscriber.sendMessage(new FeedLoginEncoder(), login -> login.apiKey(FeedFixture.PRIVILEGED_KEY));
-        subscriber.sendMessage(new SubscribeOutcomesEncoder(), request -> request.pairId(pair.pairId()).firstSequence(1));
+        subscriber.sendMessage(new SubscribeOutcomesEncoder(), request -> request.pairId(pair.pairId())
+                .firstSequence(1));
         return subscriber;
     }
 }

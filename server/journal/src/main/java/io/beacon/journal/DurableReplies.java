@@ -1,6 +1,5 @@
 package io.beacon.journal;
 
-import org.agrona.concurrent.UnsafeBuffer;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.JournalAckEncoder;
 import io.beacon.protocol.codec.JournalAcksEncoder;
@@ -8,6 +7,7 @@ import io.beacon.runtime.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Holds back each reply until every change that preceded it is durable. Replies join the open group; sealing moves them
@@ -70,12 +70,12 @@ final class DurableReplies {
     }
 
     void sendWhenDurable(Connection connection, MessageBuffer response) {
-UnsafeBuffer copy = new UnsafeBuffer(new byte[response.getLength()]);
-copy.putBytes(0, response.getBuffer(), 0, copy.capacity());
-runWhenDurable(() -> connection.send(copy, copy.capacity()));
-}
+        UnsafeBuffer copy = new UnsafeBuffer(new byte[response.getLength()]);
+        copy.putBytes(0, response.getBuffer(), 0, copy.capacity());
+        runWhenDurable(() -> connection.send(copy, copy.capacity()));
+    }
 
-/** The previous sealed group must have been released. */
+    /** The previous sealed group must have been released. */
     void sealReplies(long incarnationVector) {
         List<Outbox> outboxes = openOutboxes;
         openOutboxes = sealedOutboxes;

@@ -10,11 +10,10 @@ import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.replay.EntrySource;
 import io.beacon.replay.LogReader;
 import io.beacon.runtime.Environment;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.ArrayList;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 

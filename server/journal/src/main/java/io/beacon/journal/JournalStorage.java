@@ -94,7 +94,7 @@ final class JournalStorage {
         int reserveCount = settings.segmentBytes() / 2 / ENTRY_LENGTH;
         entryReserve = new QueueReserve(state.getPool(), environment.createWorker("memory-reserve"), 0, reserveCount);
         entryReserve.refill();
-        walWorker = environment.createWorker("journal-wal");
+        walWorker = environment.createInlineWorker("journal-wal");
         archiveJobs = new BackgroundJobs(environment, "journal-archive", settings, this::isNearLimit);
         preparer = new SegmentPreparer(
                 environment, files, settings, archiveRange.newestId() + 1, () -> segment == null || isNearLimit());

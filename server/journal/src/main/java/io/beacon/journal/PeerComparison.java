@@ -1,7 +1,5 @@
 package io.beacon.journal;
 
-import io.beacon.runtime.PeerLiveness;
-import io.beacon.runtime.RunClock;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.BooleanType;
@@ -10,7 +8,8 @@ import io.beacon.protocol.codec.JournalCompareEncoder;
 import io.beacon.protocol.codec.JournalComparisonDecoder;
 import io.beacon.protocol.codec.JournalComparisonEncoder;
 import io.beacon.runtime.Connection;
-
+import io.beacon.runtime.PeerLiveness;
+import io.beacon.runtime.RunClock;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,30 +46,36 @@ final class PeerComparison {
     private static final class Peer {
         private final Member member;
         private final PeerLiveness outgoing;
-private final PeerLiveness incoming;
-private long requestSentNanos = RunClock.NEVER;
-private int slowResponseMillis;
+        private final PeerLiveness incoming;
+        private long requestSentNanos = RunClock.NEVER;
+        private int slowResponseMillis;
         private boolean reachedByThirdReplica;
 
         /** When each writer was first reported as connected to this peer, but not to this replica. */
         private Map<Integer, Long> missingNanosByPartitionId = Map.of();
 
-        Peer(Member member, RunClock clock) { this.member = member; outgoing = new PeerLiveness(clock); incoming = new PeerLiveness(clock); }
+        Peer(Member member, RunClock clock) {
+            this.member = member;
+            outgoing = new PeerLiveness(clock);
+            incoming = new PeerLiveness(clock);
+        }
 
-boolean isSilent() { return incoming.getSilenceNanos() >= CONTACT_TIMEOUT_NANOS; }
+        boolean isSilent() {
+            return incoming.getSilenceNanos() >= CONTACT_TIMEOUT_NANOS;
+        }
     }
 
     private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-private static final long MIN_SLOW_RESPONSE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-private static final long SLOW_CONFIRMATION_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long MIN_SLOW_RESPONSE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+    private static final long SLOW_CONFIRMATION_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** No more logs are requested while this many lag. The peer keeps them marked for a later response. */
     private static final int MAX_LAG_COUNT = 4096;
 
     private final RunClock clock;
-private final DurableReplies replies;
+    private final DurableReplies replies;
     private final Member self;
     private final JournalStorage storage;
     private final ReplicaLinks links;
@@ -85,26 +90,26 @@ private final DurableReplies replies;
     /** When the last request was sent whose response left no changed log unreported. */
     private long comparedNanos = RunClock.NEVER;
 
-/** When at least one peer last did not find this replica slow. */
-private long fastNanos;
+    /** When at least one peer last did not find this replica slow. */
+    private long fastNanos;
 
     PeerComparison(
-            RunClock clock, DurableReplies replies,
+            RunClock clock,
+            DurableReplies replies,
             Member self,
             List<Member> peerMembers,
             JournalStorage storage,
             ReplicaLinks links,
             CatchUp catchUp,
             BooleanSupplier isRecovered) {
-        this.clock = clock; this.replies = replies;
+        this.clock = clock;
+        this.replies = replies;
         this.self = self;
         this.storage = storage;
         this.links = links;
         this.catchUp = catchUp;
         this.isRecovered = isRecovered;
-        peers = peerMembers.stream()
-                .map(member -> new Peer(member, clock))
-                .toList();
+        peers = peerMembers.stream().map(member -> new Peer(member, clock)).toList();
     }
 
     /** Returns why this replica could not stand in for a peer, or null. A stopped peer is no reason. */
@@ -127,8 +132,10 @@ private long fastNanos;
         if (missingEntryCount > 0) {
             return "it is behind its peers: missingEntryCount=" + missingEntryCount;
         }
-        if (hasElapsed(fastNanos, SLOW_CONFIRMATION_NANOS)) { return "it is slow: responseMillis=" + peers.get(0).slowResponseMillis; }
-return isComparisonOutdated() ? "it has not compared its logs with a peer's" : null;
+        if (hasElapsed(fastNanos, SLOW_CONFIRMATION_NANOS)) {
+            return "it is slow: responseMillis=" + peers.get(0).slowResponseMillis;
+        }
+        return isComparisonOutdated() ? "it has not compared its logs with a peer's" : null;
     }
 
     void onWriterHello(Connection connection, int partitionId) {
@@ -149,8 +156,10 @@ return isComparisonOutdated() ? "it has not compared its logs with a peer's" : n
     }
 
     void onTimer() {
-long nowNanos = clock.getNanos();
-if (peers.stream().anyMatch(peer -> peer.slowResponseMillis == 0 || peer.isSilent())) { fastNanos = nowNanos; }
+        long nowNanos = clock.getNanos();
+        if (peers.stream().anyMatch(peer -> peer.slowResponseMillis == 0 || peer.isSilent())) {
+            fastNanos = nowNanos;
+        }
         lagsByPairId.values().removeIf(this::advanceLag);
         for (int index = 0; index < peers.size(); index++) {
             if (isComparisonOutdated() || hasElapsed(peers.get(index).requestSentNanos, REQUEST_INTERVAL_NANOS)) {
@@ -163,7 +172,7 @@ if (peers.stream().anyMatch(peer -> peer.slowResponseMillis == 0 || peer.isSilen
         for (Peer peer : peers) {
             if (peer.member.index() == request.memberIndex()) {
                 peer.incoming.recordResponse();
-peer.slowResponseMillis = request.slowResponseMillis();
+                peer.slowResponseMillis = request.slowResponseMillis();
                 peer.reachedByThirdReplica = request.reachedByThirdReplica() == BooleanType.TRUE;
             }
         }
@@ -185,7 +194,7 @@ peer.slowResponseMillis = request.slowResponseMillis();
                     .committedEpoch(log.getEpochHistory().getEpoch(log.getCommittedSequence()));
         }
         // The response time then includes the disk, as that of an append does.
-replies.sendWhenDurable(connection, message);
+        replies.sendWhenDurable(connection, message);
     }
 
     void onResponse(int peerIndex, JournalComparisonDecoder response) {
@@ -253,8 +262,9 @@ replies.sendWhenDurable(connection, message);
             return thirdReplica.member.getName();
         }
         long silenceNanos = peer.outgoing.getSilenceNanos();
-return peer.missingNanosByPartitionId.entrySet().stream()
-                .filter(entry -> silenceNanos < CONTACT_TIMEOUT_NANOS && hasElapsed(entry.getValue(), CONTACT_TIMEOUT_NANOS + silenceNanos))
+        return peer.missingNanosByPartitionId.entrySet().stream()
+                .filter(entry -> silenceNanos < CONTACT_TIMEOUT_NANOS
+                        && hasElapsed(entry.getValue(), CONTACT_TIMEOUT_NANOS + silenceNanos))
                 .map(entry -> entry.getKey() >= 0 ? "partition-" + entry.getKey() : "a gateway or coordinator")
                 .findFirst()
                 .orElse(null);
@@ -266,13 +276,16 @@ return peer.missingNanosByPartitionId.entrySet().stream()
             return;
         }
         Peer thirdReplica = peers.get(1 - peerIndex);
-peer.outgoing.recordRequest();
+        peer.outgoing.recordRequest();
         peer.requestSentNanos = clock.getNanos();
         // Half of the timeout, so that a stopped replica is withdrawn here before the recipient misses it.
         boolean reached = thirdReplica.incoming.getSilenceNanos() < CONTACT_TIMEOUT_NANOS / 2;
-long slowNanos = peer.outgoing.isSlowerThan(thirdReplica.outgoing, MIN_SLOW_RESPONSE_NANOS) ? peer.outgoing.getResponseTimeNanos() : 0;
+        long slowNanos = peer.outgoing.isSlowerThan(thirdReplica.outgoing, MIN_SLOW_RESPONSE_NANOS)
+                ? peer.outgoing.getResponseTimeNanos()
+                : 0;
         message.beginMessage(new JournalCompareEncoder())
-                .memberIndex(self.index()).slowResponseMillis((int) TimeUnit.NANOSECONDS.toMillis(slowNanos))
+                .memberIndex(self.index())
+                .slowResponseMillis((int) TimeUnit.NANOSECONDS.toMillis(slowNanos))
                 .maxLogCount(isRecovered.getAsBoolean() ? Math.max(0, MAX_LAG_COUNT - lagsByPairId.size()) : 0)
                 .reachedByThirdReplica(reached ? BooleanType.TRUE : BooleanType.FALSE);
         links.sendMessage(peerIndex, message);

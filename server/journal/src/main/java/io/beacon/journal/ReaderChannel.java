@@ -34,12 +34,12 @@ final class ReaderChannel implements ReplicaLinks.Listener {
     private final Int2ObjectHashMap<CommittedLogReader> readersById = new Int2ObjectHashMap<>();
     private final List<Runnable> reconnectListeners = new ArrayList<>();
     private final int firstReplicaIndex;
-private int nextReaderId;
+    private int nextReaderId;
 
     ReaderChannel(Environment environment, List<Member> replicas, int readEntryCount) {
         this.environment = environment;
         this.readEntryCount = readEntryCount;
-firstReplicaIndex = environment.getRandom().nextInt(replicas.size());
+        firstReplicaIndex = environment.getRandom().nextInt(replicas.size());
         links = new ReplicaLinks(environment, replicas, this);
         environment.scheduleRepeating(TIMER_NANOS, () -> copyReaders().forEach(CommittedLogReader::onTimer));
     }

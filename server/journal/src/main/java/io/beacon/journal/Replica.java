@@ -1,6 +1,5 @@
 package io.beacon.journal;
 
-import io.beacon.runtime.RunClock;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
@@ -25,6 +24,7 @@ import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.MetricSink;
+import io.beacon.runtime.RunClock;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -74,7 +74,15 @@ final class Replica {
         readServer =
                 new ReadServer(environment, storage, settings, files, recovery::isRecovered, this::onDamagedArchive);
         repair = new ArchiveRepair(environment, files, settings, storage, group, peers, readServer::onArchiveReplaced);
-        comparison = new PeerComparison(new RunClock(environment, 2 * TIMER_NANOS), replies, self, peerMembers, storage, peers, catchUp, recovery::isRecovered);
+        comparison = new PeerComparison(
+                new RunClock(environment, 2 * TIMER_NANOS),
+                replies,
+                self,
+                peerMembers,
+                storage,
+                peers,
+                catchUp,
+                recovery::isRecovered);
         environment.addPoller(this::pollWork);
         environment.scheduleRepeating(TIMER_NANOS, this::onTimer);
         environment.listen(self.getInternalAddress(), ConnectionKind.INTERNAL, RequestHandler::new);

@@ -67,8 +67,8 @@ final class WriterChannel implements ReplicaLinks.Listener {
     private final List<EpochWriter> notifyingWriters = new ArrayList<>();
     private final boolean[] awaitingResponse = new boolean[Catalog.JOURNAL_GROUP_SIZE];
 
-/** Whether the process at each connection is known to vote, which it then does until it ends. */
-private final boolean[] voting = new boolean[Catalog.JOURNAL_GROUP_SIZE];
+    /** Whether the process at each connection is known to vote, which it then does until it ends. */
+    private final boolean[] voting = new boolean[Catalog.JOURNAL_GROUP_SIZE];
     /** For each replica, the pairs whose last append probe on the current connection it answered positively. */
     private final List<IntHashSet> acceptedPairIds = new ArrayList<>();
 
@@ -122,11 +122,15 @@ private final boolean[] voting = new boolean[Catalog.JOURNAL_GROUP_SIZE];
     }
 
     private void onTimer() {
-for (int index = 0; index < voting.length; index++) { if (!voting[index] && !awaitingResponse[index]) { probeLink(index); } }
-copyEndpoints().forEach(Endpoint::onTimer);
-}
+        for (int index = 0; index < voting.length; index++) {
+            if (!voting[index] && !awaitingResponse[index]) {
+                probeLink(index);
+            }
+        }
+        copyEndpoints().forEach(Endpoint::onTimer);
+    }
 
-private void probeLink(int index) {
+    private void probeLink(int index) {
         awaitingResponse[index] = true;
         message.beginMessage(new JournalReadEncoder())
                 .requestId(0)
@@ -241,7 +245,7 @@ private void probeLink(int index) {
         }
         acceptedPairIds.get(replicaIndex).clear();
         voting[replicaIndex] = false;
-relay.onLinkChange();
+        relay.onLinkChange();
         probeLink(replicaIndex); // The kernel accepts a connection even for a paused replica.
         copyEndpoints().forEach(endpoint -> endpoint.onLinkChange(replicaIndex));
     }
@@ -249,9 +253,14 @@ relay.onLinkChange();
     @Override
     public void onFrame(int replicaIndex, DirectBuffer buffer, int offset, int length) {
         int templateId = Messages.getTemplateId(buffer, offset);
-awaitingResponse[replicaIndex] = false;
-if (templateId == JournalReadResultDecoder.TEMPLATE_ID) { voting[replicaIndex] |= Messages.wrapMessage(new JournalReadResultDecoder(), buffer, offset).lastSequence() >= 0; }
-completePreVote(); switch (templateId) {
+        awaitingResponse[replicaIndex] = false;
+        if (templateId == JournalReadResultDecoder.TEMPLATE_ID) {
+            voting[replicaIndex] |= Messages.wrapMessage(new JournalReadResultDecoder(), buffer, offset)
+                            .lastSequence()
+                    >= 0;
+        }
+        completePreVote();
+        switch (templateId) {
             case JournalAcksDecoder.TEMPLATE_ID -> onAcks(replicaIndex, buffer, offset, length);
             case JournalAppendRefusedDecoder.TEMPLATE_ID -> {
                 var refusal = Messages.wrapMessage(new JournalAppendRefusedDecoder(), buffer, offset);
