@@ -125,6 +125,7 @@ final class LoadReports {
         long matchingNanos = 0;
         long offeredWorkCount = 0;
         long servedWorkCount = 0;
+double excessWorkCount = 0;
         partition.queueDelayNanos = 0;
         for (PairCopy copy : partition.copies) {
             copy.queueDelayNanos = copy.pendingQueueDelayNanos;
@@ -133,6 +134,7 @@ final class LoadReports {
                 matchingNanos += Math.max(0, copy.busyNanos - copy.sampledBusyNanos);
                 offeredWorkCount += copy.getOfferedWorkCount();
                 servedWorkCount += copy.getServedWorkCount();
+excessWorkCount += computeExcessWorkCount(copy, intervalNanos);
             }
         }
         boolean changed = partition.overload.addSample(new OverloadDetector.Sample(
@@ -155,7 +157,7 @@ final class LoadReports {
                     copy.commandCount - copy.sampledCommandCount,
                     copy.getOfferedWorkCount(),
                     2 * copy.getOfferedWorkCount() >= offeredWorkCount,
-                    partition.overload.isDelayed(),
+                    2 * computeExcessWorkCount(copy, intervalNanos) >= excessWorkCount ? partition.overload.getPressure() : OverloadDetector.Pressure.NONE,
                     partition.overload.isSaturated(),
                     marketBaselineRate));
             if (partition.member.spare() && copy.pair.surge.getState().isHot() && isOnlyHotPair(copy)) {
@@ -165,7 +167,13 @@ final class LoadReports {
         return changed;
     }
 
-    /** Returns the median recent delay of the other connected partitions. */
+    /** Returns the part of an owner's offered work that is above its baseline. */
+private static double computeExcessWorkCount(PairCopy copy, long intervalNanos) {
+double baselineCount = Math.max(0, copy.pair.surge.getBaselineRate()) * intervalNanos / 1e9;
+return copy.role == PairRole.OWNER ? Math.max(0, copy.getOfferedWorkCount() - baselineCount) : 0;
+}
+
+/** Returns the median recent delay of the other connected partitions. */
     private long computeBackgroundDelayNanos(PartitionView partition) {
         long[] delaysNanos = view.partitions.stream()
                 .filter(other -> other != partition && other.connection != null)

@@ -30,7 +30,7 @@ class AutomaticMigrationTest {
             assertThat(migration.automatic()).isTrue();
             assertThat(migration.isCompleted()).isTrue();
             assertThat(migration.getDetectionNanos()).isBetween(150_000_000L, 250_000_000L);
-            assertThat(migration.explanation()).contains("thresholdPerSecond=120");
+            assertThat(migration.explanation()).contains("its threshold 12,0");
         });
 
         cluster.getLog(1).commandsPerSecond = 3_000;

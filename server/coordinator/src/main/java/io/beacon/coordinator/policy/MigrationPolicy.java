@@ -15,6 +15,7 @@ public final class MigrationPolicy {
 
     private final PolicySettings settings;
     private final Map<Integer, PairHistory> histories = new HashMap<>();
+private final Explanations explanations = new Explanations();
 
     public MigrationPolicy(PolicySettings settings) {
         this.settings = settings;
@@ -22,7 +23,7 @@ public final class MigrationPolicy {
 
     /** Returns the migrations to start now. With automatic false, only those of drains. */
     public List<Decision> decideMigrations(long nowNanos, PlacementPlan plan, boolean automatic) {
-        return new MigrationRound(settings, plan, this::getHistory, nowNanos).decideMigrations(automatic);
+        return new MigrationRound(settings, plan, this::getHistory, explanations, nowNanos).decideMigrations(automatic);
     }
 
     /** Returns the target for an operator's request that names none, or -1: the best partition for a hot pair. */

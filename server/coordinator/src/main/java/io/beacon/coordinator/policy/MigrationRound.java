@@ -9,7 +9,7 @@ import io.beacon.coordinator.policy.SurgeDetector.State;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
+
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -23,11 +23,13 @@ final class MigrationRound {
     private final PolicySettings settings;
     private final PlacementPlan plan;
     private final IntFunction<PairHistory> histories;
-    private final long nowNanos;
+    private final Explanations explanations;
+private final long nowNanos;
     private final List<Decision> decisions = new ArrayList<>();
     private long remainingCount;
 
-    MigrationRound(PolicySettings settings, PlacementPlan plan, IntFunction<PairHistory> histories, long nowNanos) {
+    MigrationRound(PolicySettings settings, PlacementPlan plan, IntFunction<PairHistory> histories, Explanations explanations, long nowNanos) {
+this.explanations = explanations;
         this.settings = settings;
         this.plan = plan;
         this.histories = histories;
@@ -56,7 +58,7 @@ final class MigrationRound {
             Role role = Role.getOwnerRole(pair);
             PlannedPartition target = plan.findTarget(pair, role, createTargetFilter(pair, role, trigger));
             if (target != null && (urgent || target.arrivingCount == 0)) {
-                addDecision(pair, role, target, trigger);
+                addDecision(pair, target, trigger);
             } else if (target == null && trigger == Trigger.SURGE) {
                 displaceSmallerPair(pair);
             }
@@ -79,7 +81,7 @@ final class MigrationRound {
         if (pair.state() == State.SURGING) {
             return Trigger.SURGE;
         }
-        if (source.getThroughput().overloaded() && pair.state() == State.COOL && pair.demand() > 1) {
+        if (pair.state() == State.COOL && pair.demand() > 1 && isOverloadLasting(source)) {
             return Trigger.OVERLOAD;
         }
         boolean returns = pair.state() == State.COOL
@@ -89,7 +91,12 @@ final class MigrationRound {
         return returns ? Trigger.RETURN : null;
     }
 
-    /** Each further migration would slow those that end the saturation. A contention that remains is handled afterwards. */
+    /** A short saturation without a hot pair is usually a pause, or a checkpoint, and ends before any move would. */
+private boolean isOverloadLasting(PlannedPartition partition) {
+return partition.getThroughput().contended() || (partition.getThroughput().saturated() && partition.ownsHotPair);
+}
+
+/** Each further migration would slow those that end the saturation. A contention that remains is handled afterwards. */
     private boolean isSaturationEnding(PlannedPartition source) {
         return source.getThroughput().saturated()
                 && plan.costs.estimateUtilization(source) < settings.overloadUtilization();
@@ -133,8 +140,8 @@ final class MigrationRound {
                             candidate -> !getHistory(occupant).isExcluded(candidate.getId(), nowNanos)
                                     && (candidate == source || candidate.demand + occupant.demand() < pair.demand()));
                     if (target != null) {
-                        addDecision(occupant, Role.getOwnerRole(occupant), target, Trigger.OVERLOAD);
-                        addDecision(pair, Role.DEDICATED_OWNER, spare, Trigger.SURGE);
+                        addDecision(occupant, target, Trigger.OVERLOAD);
+                        addDecision(pair, spare, Trigger.SURGE);
                     }
                 });
     }
@@ -158,21 +165,8 @@ final class MigrationRound {
         return getHistory(pair).isSettled(nowNanos) ? interference : interference / 2;
     }
 
-    private void addDecision(PairLoad pair, Role role, PlannedPartition target, Trigger trigger) {
-        PlannedPartition source = getSource(pair);
-        String explanation = String.format(
-                Locale.ROOT,
-                "demandPerSecond=%d, thresholdPerSecond=%.0f, sourceDemandPerSecond=%d, sourceUtilization=%.2f,"
-                        + " sourceSaturated=%b, targetDemandPerSecond=%d, targetCopy=%s, sourceCost=%.3g, targetCost=%.3g",
-                pair.demand(),
-                pair.thresholdPerSecond(),
-                source.demand,
-                plan.costs.estimateUtilization(source),
-                source.getThroughput().saturated(),
-                target.demand,
-                pair.getCopyState(target),
-                plan.computeCost(pair, role, source),
-                plan.computeCost(pair, role, target));
+    private void addDecision(PairLoad pair, PlannedPartition target, Trigger trigger) {
+        String explanation = explanations.explainMigration(pair, trigger, getSource(pair), target);
         decisions.add(new Decision(pair.pairId(), target.getId(), trigger, explanation));
         plan.movePair(pair, target);
         remainingCount--;

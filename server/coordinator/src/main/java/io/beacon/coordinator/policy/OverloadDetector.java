@@ -26,7 +26,16 @@ public final class OverloadDetector {
             long queueDelayNanos,
             long backgroundDelayNanos) {}
 
-    /** The speed of a matcher whose time is not measurable, and the capacity of one that was never saturated. */
+    /** How close to saturation the last sample was. It may be the machine's fault, unless a pair's demand explains it. */
+public enum Pressure {
+NONE,
+/** The thread was busy for more than the contention utilization. */
+BUSY,
+/** Commands or the report also had the delay of an overload. */
+DELAYED
+}
+
+/** The speed of a matcher whose time is not measurable, and the capacity of one that was never saturated. */
     static final double MAX_SPEED = 1e9;
 
     /** Below this rate, the matching time is mostly that of cold caches. */
@@ -59,7 +68,9 @@ public final class OverloadDetector {
     private double saturatedSpeed = MAX_SPEED;
     private boolean saturated;
     private boolean delayed;
-    private long contendedNanos;
+private Pressure pressure = Pressure.NONE;
+    private long saturatedNanos;
+private long contendedNanos;
     private long standingQueueNanos;
 
     /** The totals of the consecutive samples in which the backlog has grown. */
@@ -87,6 +98,7 @@ public final class OverloadDetector {
         long delayNanos = Math.max(sample.queueDelayNanos(), intervalNanos - PARTITION_HEARTBEAT_INTERVAL_NANOS);
         recentDelayNanos.addPeakSample((double) delayNanos, intervalNanos);
         delayed = delayNanos >= getOverloadDelayNanos(sample);
+pressure = classifyPressure(busy, delayNanos);
         delayedFraction.addSample(delayed ? 1 : 0, Math.min(intervalNanos, SurgeDetector.MAX_SAMPLE_NANOS));
         busyFraction.addSample(busy, intervalNanos);
         matchingFraction.addSample((double) sample.matchingNanos() / intervalNanos, intervalNanos);
@@ -113,7 +125,8 @@ public final class OverloadDetector {
         } else {
             expireMeasurements(sample);
         }
-        contendedNanos = getUtilization() > settings.contentionUtilization()
+        saturatedNanos = saturated && wasSaturated ? saturatedNanos + Math.min(intervalNanos, PARTITION_HEARTBEAT_INTERVAL_NANOS) : 0;
+contendedNanos = getUtilization() > settings.contentionUtilization()
                 ? contendedNanos + Math.min(intervalNanos, SurgeDetector.MAX_SAMPLE_NANOS)
                 : 0;
         return saturated && !wasSaturated;
@@ -141,16 +154,20 @@ public final class OverloadDetector {
         return delayed;
     }
 
-    public PartitionLoad.Throughput getThroughput() {
-        boolean contended =
-                contendedNanos >= CONTENTION_CONFIRMATION_FACTOR * MILLISECONDS.toNanos(settings.confirmationMillis());
+    public Pressure getPressure() {
+return pressure;
+}
+
+public PartitionLoad.Throughput getThroughput() {
+        long confirmationNanos = MILLISECONDS.toNanos(settings.confirmationMillis());
+boolean contended = contendedNanos >= CONTENTION_CONFIRMATION_FACTOR * confirmationNanos || saturatedNanos >= confirmationNanos / 2;
         return new PartitionLoad.Throughput(
                 peakSpeed.getValue(),
                 saturatedSpeed,
                 saturatedCapacity,
                 delayedFraction.getValue(),
                 saturated,
-                saturated || contended);
+                contended);
     }
 
     /** Returns the longest recent queue delay or lateness of a report. An idle partition has the latter too. */
@@ -158,7 +175,14 @@ public final class OverloadDetector {
         return (long) recentDelayNanos.getValue();
     }
 
-    private void expireMeasurements(Sample sample) {
+    private Pressure classifyPressure(double busy, long delayNanos) {
+if (busy < settings.contentionUtilization()) {
+return delayed ? Pressure.DELAYED : Pressure.NONE;
+}
+return delayNanos >= MICROSECONDS.toNanos(settings.overloadQueueDelayMicros()) ? Pressure.DELAYED : Pressure.BUSY;
+}
+
+private void expireMeasurements(Sample sample) {
         long intervalNanos = sample.intervalNanos();
         double provenCapacity = sample.servedWorkCount() * 1e9 / Math.max(sample.busyNanos(), intervalNanos / 2);
         saturatedCapacity *= 1 + intervalNanos / capacityDecayNanos;

@@ -24,7 +24,7 @@ public record PartitionLoad(
      * @param saturatedSpeed the speed in the latest saturation
      * @param saturatedCapacity the work served per second in the latest saturation
      * @param delayedFraction the part of the last seconds in which it had the delay of an overload
-     * @param overloaded whether the partition is saturated, or has been above the contention utilization for some time
+     * @param contended whether the partition has been saturated, or above the contention utilization, for some time
      */
     public record Throughput(
             double peakSpeed,
@@ -32,5 +32,9 @@ public record PartitionLoad(
             double saturatedCapacity,
             double delayedFraction,
             boolean saturated,
-            boolean overloaded) {}
+            boolean contended) {
+public boolean overloaded() {
+return saturated || contended;
+}
+}
 }

@@ -15,6 +15,9 @@ final class PlannedPartition {
     int arrivingCount;
     int leavingCount;
 
+/** Also true while that pair is leaving. */
+boolean ownsHotPair;
+
     PlannedPartition(PartitionLoad reported) {
         this.reported = reported;
         availableBytes = reported.availableBytes();

@@ -24,7 +24,7 @@ public final class SurgeDetector {
      * @param commandCount the sequenced commands
      * @param offeredWorkCount the work that arrived at the gateways, including queued and refused commands
      * @param dominant whether the pair had at least half of the partition's offered work
-     * @param delayed see {@link OverloadDetector#isDelayed}
+     * @param pressure the partition's, if the pair had at least half of the work that exceeded its pairs' baselines
      * @param saturated see {@link OverloadDetector#isSaturated}
      * @param marketBaselineRate the median of all pairs' measured baselines, or -1
      */
@@ -34,7 +34,7 @@ public final class SurgeDetector {
             long commandCount,
             long offeredWorkCount,
             boolean dominant,
-            boolean delayed,
+            OverloadDetector.Pressure pressure,
             boolean saturated,
             double marketBaselineRate) {}
 
@@ -47,7 +47,8 @@ public final class SurgeDetector {
     private static final long FORECAST_MILLIS = 2_000;
     private static final long PEAK_DECAY_MILLIS = 2_000;
     private static final double DEFERRAL_DECAY_NANOS = 2e9;
-    private static final long SURGE_END_NANOS = MILLISECONDS.toNanos(1_000);
+    private static final int MAX_EVIDENCE_FACTOR = 3;
+private static final long SURGE_END_NANOS = MILLISECONDS.toNanos(1_000);
 
     private final PolicySettings settings;
     private final boolean canSurge;
@@ -89,9 +90,8 @@ public final class SurgeDetector {
         // A sample without any command during a high demand shows a stall, not the end of that demand.
         boolean stalled = sample.offeredWorkCount() == 0 && demand.getValue() >= getThresholdRate();
         if (!stalled) {
-            // While commands wait, two reports suffice.
-            long creditNanos = sample.delayed() && dominant ? Math.max(stepNanos, confirmationNanos / 2) : stepNanos;
-            aboveThresholdNanos += above ? creditNanos : -2 * stepNanos;
+            
+            aboveThresholdNanos += above ? computeEvidenceNanos(sample.pressure(), newWorkRate, stepNanos) : -2 * stepNanos;
             aboveThresholdNanos = Math.max(0, Math.min(aboveThresholdNanos, confirmationNanos));
         }
         if (hot) {
@@ -171,12 +171,21 @@ public final class SurgeDetector {
         return coolNanos;
     }
 
-    private void updateAverages(Sample sample, double sampleRate, double newWorkRate) {
+    /** Waiting costs more on a busy partition, so a steep surge counts faster there. While commands wait, two reports suffice. */
+private long computeEvidenceNanos(OverloadDetector.Pressure pressure, double rate, long stepNanos) {
+return switch (pressure) {
+case NONE -> stepNanos;
+case BUSY -> Math.max(stepNanos, Math.min((long) (stepNanos * Math.min(rate / getThresholdRate(), MAX_EVIDENCE_FACTOR)), confirmationNanos / 2));
+case DELAYED -> Math.max(stepNanos, confirmationNanos / 2);
+};
+}
+
+private void updateAverages(Sample sample, double sampleRate, double newWorkRate) {
         long intervalNanos = sample.intervalNanos();
         commandRate.addSample(sample.commandCount() * 1e9 / intervalNanos, intervalNanos);
         demand.addSample(sampleRate, intervalNanos);
-        if (sample.saturated()) {
-            demand.setValue(Math.max(demand.getValue(), newWorkRate));
+        if (sample.saturated() && (hot || newWorkRate >= getThresholdRate())) {
+demand.setValue(Math.max(demand.getValue(), newWorkRate));
         }
         laggingDemand.addSample(sampleRate, intervalNanos);
         if (hot) {

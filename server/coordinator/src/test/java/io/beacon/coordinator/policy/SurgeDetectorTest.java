@@ -1,5 +1,6 @@
 package io.beacon.coordinator.policy;
 
+import io.beacon.coordinator.policy.OverloadDetector.Pressure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.coordinator.policy.SurgeDetector.State;
@@ -13,7 +14,7 @@ class SurgeDetectorTest {
     private final SurgeDetector detector = new SurgeDetector(PolicySettings.createDefault(), true);
     private long nowMillis;
     private long firstHotMillis = -1;
-    private boolean delayed;
+    private Pressure pressure = Pressure.NONE;
     private boolean saturated;
     private double marketBaselineRate = -1;
     private long maxSequencedPerSecond = Long.MAX_VALUE;
@@ -85,7 +86,7 @@ class SurgeDetectorTest {
     @Test
     void shouldConfirmASurgeAfterTwoReportsWithADelay() {
         addSamples(3_000, 2_000);
-        delayed = true;
+        pressure = Pressure.DELAYED;
         for (int burst = 0; burst < 100; burst++) {
             addSamples(400_000, 25);
             addSamples(3_000, 75);
@@ -95,8 +96,20 @@ class SurgeDetectorTest {
         assertThat(firstHotMillis).isEqualTo(12_050);
     }
 
-    @Test
-    void shouldStayHotWhileFewOfTheOfferedCommandsAreSequenced() {
+    @ParameterizedTest
+@CsvSource({"200000, 75", "24000, 100", "12000, 175"})
+void shouldConfirmASteeperSurgeSoonerOnABusyPartition(int surgePerSecond, int expectedMillis) {
+pressure = Pressure.BUSY;
+addSamples(3_000, 2_000);
+addSamples(400_000, 50);
+addSamples(3_000, 950);
+addSamples(surgePerSecond, 1_000);
+
+assertThat(firstHotMillis).isEqualTo(3_000 + expectedMillis);
+}
+
+@Test
+void shouldStayHotWhileFewOfTheOfferedCommandsAreSequenced() {
         addSamples(3_000, 2_000);
         addSamples(50_000, 1_000);
         maxSequencedPerSecond = 400;
@@ -167,8 +180,7 @@ class SurgeDetectorTest {
                     INTERVAL_MILLIS * 1_000_000,
                     Math.min(commandsPerSecond, maxSequencedPerSecond) * INTERVAL_MILLIS / 1_000,
                     commandsPerSecond * INTERVAL_MILLIS / 1_000,
-                    dominant,
-                    delayed,
+                    dominant, pressure,
                     saturated,
                     marketBaselineRate));
             if (firstHotMillis < 0 && detector.getState().isHot()) {
