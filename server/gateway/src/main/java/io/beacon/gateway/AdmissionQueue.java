@@ -1,5 +1,7 @@
 package io.beacon.gateway;
 
+import org.jspecify.annotations.Nullable;
+
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -11,11 +13,15 @@ import java.util.function.Consumer;
 /**
  * The gateway's half of admission control, for one pair. Commands wait with their sessions, which get the owner's credits
  * in turn. Cancels have credits of their own, but never overtake an earlier command of their session. An order is refused
- * once it can no longer get its result within maxQueueDelayMillis. See docs/overload.md.
+ * if it cannot get its result within maxQueueDelayMillis: on arrival if its predicted wait shows that, and otherwise when it
+ * has waited that long. See docs/overload.md.
  */
 final class AdmissionQueue {
-    /** An overload that outlasts a migration is not a burst, and a long queue would only add delay. */
-    private static final long SUSTAINED_OVERLOAD_NANOS = MILLISECONDS.toNanos(250);
+    /** A standing queue only adds delay, so the permitted wait falls by 1 ms in this many milliseconds of refusals. */
+private static final int WAIT_REDUCTION_DIVISOR = 4;
+
+/** This part of maxQueueDelayMillis is left for the client's connection and for errors of the estimates. */
+private static final int MARGIN_DIVISOR = 5;
 
     /** An overload ends after this long without a refusal. */
     private static final long OVERLOAD_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
@@ -37,14 +43,23 @@ final class AdmissionQueue {
     private final Consumer<Slot> forwardEntry;
     private final Lane orders = new Lane(true);
     private final Lane cancels = new Lane(false);
-    private boolean overloaded;
     private long overloadStartNanos;
-    private long lastRefusalNanos;
+private long lastRefusalNanos;
+
+/** The one forwarded command whose result is being timed. */
+private @Nullable Slot timedSlot;
+
+private long timedForwardNanos;
+private long lastRoundTripNanos;
+
+/** The shorter of the last two round trips, so that one pause does not count. */
+private long roundTripNanos;
 
     AdmissionQueue(PairSubscription subscription, ShardResources resources, Consumer<Slot> forwardEntry) {
         this.subscription = subscription;
         this.resources = resources;
         this.forwardEntry = forwardEntry;
+lastRefusalNanos = resources.environment().getMonotonicNanos() - OVERLOAD_TIMEOUT_NANOS;
     }
 
     boolean hasWaitingSessions() {
@@ -55,34 +70,28 @@ final class AdmissionQueue {
         return orders.forwardedCount + orders.queuedCount;
     }
 
-    int getCancelCount() {
-        return cancels.forwardedCount + cancels.queuedCount;
-    }
+    /** Cancels that wait only for earlier orders cannot use credits, and must not take those of the orders. */
+int getCancelCount() {
+return cancels.forwardedCount + (cancels.sessions.isEmpty() ? 0 : cancels.queuedCount);
+}
 
-    /**
-     * Returns false if an order must be refused on arrival. In a sustained overload, that is one whose turn would come
-     * only after half of the credits have been used again.
-     */
-    boolean tryAdmitOrder(SessionPair sessionPair) {
-        int creditLimit = subscription.getOrderCreditLimit();
-        if (!overloaded) {
-            return creditLimit > 0;
-        }
+/** Returns false if an order must be refused on arrival, because it would probably expire in the queue. */
+boolean tryAdmitOrder(SessionPair sessionPair) {
+if (subscription.getOrderCreditLimit() == 0) {
+return false;
+}
+if (!hasWaitingSessions() || !isOverloaded() || !subscription.isActive() || 2 * predictWaitNanos(sessionPair) <= computeMaxWaitNanos()) {
+return true;
+}
+recordRefusal();
+return false;
+}
 
-        long precedingCount = (long) sessionPair.refusableCommands.getSlotCount() * orders.sessions.size();
-        if (isOverloadSustained() && 2 * precedingCount > creditLimit) {
-            lastRefusalNanos = resources.clock().getNanos();
-            return false;
-        }
-        return creditLimit > 0;
-    }
-
-    /** Returns true if the entry was forwarded at once. */
+/** Returns true if the entry was forwarded at once. */
     boolean addEntry(SessionPair sessionPair, Slot slot) {
         Lane lane = getLane(slot);
         if (lane.sessions.isEmpty() && hasCredit(lane) && !(hasWaitingSessions() && sessionPair.hasQueuedCommands())) {
-            lane.forwardedCount++;
-            forwardEntry.accept(slot);
+            forwardCommand(lane, slot);
             return true;
         }
         slot.state = Slot.State.QUEUED;
@@ -94,6 +103,12 @@ final class AdmissionQueue {
 
     void returnCredit(Slot forwarded) {
         getLane(forwarded).forwardedCount--;
+if (forwarded == timedSlot) {
+timedSlot = null;
+long sampleNanos = resources.clock().getNanos() - timedForwardNanos;
+roundTripNanos = Math.min(sampleNanos, lastRoundTripNanos);
+lastRoundTripNanos = sampleNanos;
+}
     }
 
     /** Discards the queued commands of a session that is closing. */
@@ -106,7 +121,10 @@ final class AdmissionQueue {
 
     /** A new owner has not shown yet whether it is overloaded. */
     void endOverload() {
-        overloaded = false;
+lastRefusalNanos = resources.clock().getNanos() - OVERLOAD_TIMEOUT_NANOS;
+timedSlot = null;
+lastRoundTripNanos = 0;
+roundTripNanos = 0;
     }
 
     /** Gives the free credits to waiting sessions. */
@@ -118,15 +136,7 @@ final class AdmissionQueue {
     }
 
     void expireOrders() {
-        // Twice the owner's estimate covers its error and the path to the client. A slow network leaves half of the
-        // time.
-        long maxDelayNanos = MILLISECONDS.toNanos(resources.settings().maxQueueDelayMillis());
-        long ownerDelayNanos = MICROSECONDS.toNanos(subscription.getExpectedDelayMicros());
-        long waitNanos = Math.max(maxDelayNanos - 2 * ownerDelayNanos, maxDelayNanos / 2);
-        if (isOverloadSustained() && ownerDelayNanos > 0) {
-            waitNanos = Math.min(waitNanos, ownerDelayNanos);
-        }
-        long latestArrivalNanos = resources.clock().getNanos() - waitNanos;
+        long latestArrivalNanos = resources.clock().getNanos() - computeMaxWaitNanos();
         expireOrders(orders, latestArrivalNanos);
         expireOrders(cancels, latestArrivalNanos);
     }
@@ -139,9 +149,7 @@ final class AdmissionQueue {
             for (Slot order = queue.peekFirst();
                     order != null && order.arrivalNanos <= latestArrivalNanos;
                     order = queue.peekFirst()) {
-                lastRefusalNanos = resources.clock().getNanos();
-                overloadStartNanos = overloaded ? overloadStartNanos : lastRefusalNanos;
-                overloaded = true;
+                recordRefusal();
                 orders.queuedCount--;
                 sessionPair.session.refuseCommand(queue.removeFirst(), reason);
             }
@@ -149,11 +157,50 @@ final class AdmissionQueue {
         }
     }
 
-    private boolean isOverloadSustained() {
-        long nowNanos = resources.clock().getNanos();
-        overloaded &= nowNanos - lastRefusalNanos < OVERLOAD_TIMEOUT_NANOS;
-        return overloaded && nowNanos - overloadStartNanos > SUSTAINED_OVERLOAD_NANOS && subscription.isActive();
-    }
+    /** Until an order has expired, the credits may reflect only a pause of the owner, and predict nothing. */
+private boolean isOverloaded() {
+return resources.clock().getNanos() - lastRefusalNanos < OVERLOAD_TIMEOUT_NANOS;
+}
+
+/** Sessions take turns, and every credit is used once in each {@link #getOwnerDelayNanos}. */
+private long predictWaitNanos(SessionPair sessionPair) {
+long turnCount = (long) sessionPair.refusableCommands.getSlotCount() * orders.sessions.size();
+return Math.min(turnCount, orders.queuedCount) * getOwnerDelayNanos() / subscription.getOrderCreditLimit();
+}
+
+private long computeMaxWaitNanos() {
+long waitNanos = MILLISECONDS.toNanos(resources.settings().maxQueueDelayMillis());
+long marginNanos = waitNanos / MARGIN_DIVISOR;
+if (subscription.getExpectedDelayMicros() > 0) {
+waitNanos -= marginNanos + getOwnerDelayNanos();
+}
+if (isOverloaded() && subscription.isActive()) {
+waitNanos -= (resources.clock().getNanos() - overloadStartNanos) / WAIT_REDUCTION_DIVISOR;
+}
+return Math.max(waitNanos, marginNanos);
+}
+
+/** Returns how long a forwarded command waits for its result. */
+private long getOwnerDelayNanos() {
+return Math.max(MICROSECONDS.toNanos(subscription.getExpectedDelayMicros()), roundTripNanos);
+}
+
+private void recordRefusal() {
+long nowNanos = resources.clock().getNanos();
+if (!isOverloaded()) {
+overloadStartNanos = nowNanos;
+}
+lastRefusalNanos = nowNanos;
+}
+
+private void forwardCommand(Lane lane, Slot slot) {
+lane.forwardedCount++;
+if (timedSlot == null) {
+timedSlot = slot;
+timedForwardNanos = resources.clock().getNanos();
+}
+forwardEntry.accept(slot);
+}
 
     private boolean serveNextSession(Lane lane) {
         if (lane.sessions.isEmpty() || !hasCredit(lane)) {
@@ -162,8 +209,7 @@ final class AdmissionQueue {
         SessionPair sessionPair = removeFirstSession(lane);
         if (sessionPair.hasQueuedCommands() && sessionPair.peekOldestCommand().refusable == lane.refusable) {
             lane.queuedCount--;
-            lane.forwardedCount++;
-            forwardEntry.accept(sessionPair.removeOldestCommand());
+            forwardCommand(lane, sessionPair.removeOldestCommand());
         }
         scheduleSession(sessionPair);
         return true;

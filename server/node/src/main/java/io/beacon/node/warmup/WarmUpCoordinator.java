@@ -1,5 +1,6 @@
 package io.beacon.node.warmup;
 
+import io.beacon.protocol.codec.FollowPairEncoder;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
@@ -17,7 +18,10 @@ final class WarmUpCoordinator implements ConnectionHandler {
     private static final int MOVED_PAIR_ID = 1;
     private static final long MIGRATION_INTERVAL_NANOS = 10_000_000;
 
-    private final Environment environment;
+    /** The source of every third migration keeps its copy, so that the next one is a handoff to a standby. */
+private static final int STANDBY_INTERVAL_COUNT = 3;
+
+private final Environment environment;
     private final MessageBuffer message = new MessageBuffer();
     private final PartitionLoadDecoder load = new PartitionLoadDecoder();
     private final boolean[] assigned = new boolean[2];
@@ -55,7 +59,11 @@ final class WarmUpCoordinator implements ConnectionHandler {
                         .pairId(MOVED_PAIR_ID)
                         .epoch(pair.epoch())
                         .targetPartitionId(1 - partitionId);
-                connection.send(message.getBuffer(), message.getLength());
+connection.send(message.getBuffer(), message.getLength());
+if (migrationCount % STANDBY_INTERVAL_COUNT == 0) {
+message.beginMessage(new FollowPairEncoder()).pairId(MOVED_PAIR_ID);
+connection.send(message.getBuffer(), message.getLength());
+}
             }
         }
     }

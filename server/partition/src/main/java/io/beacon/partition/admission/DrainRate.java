@@ -1,8 +1,8 @@
 package io.beacon.partition.admission;
 
 /**
- * Measures how many entries per second a pair can get from its partition. Only a saturated pair shows that rate: one
- * whose matcher or event loop had no idle moment in a period. At any other time the estimate grows without limit.
+ * Measures how much work per second a partition can do. Only a saturated partition shows that rate: one whose matcher or
+ * event loop had no idle moment in a period. At any other time the estimate grows without limit.
  */
 final class DrainRate {
     private static final long PERIOD_NANOS = 5_000_000;
@@ -15,72 +15,69 @@ final class DrainRate {
     /** A round reads all input, so a busy event loop with shorter rounds has no queue, and gains from larger batches. */
     private static final long SATURATED_ROUND_NANOS = 2_000_000;
 
-    /** The time constant of the average during saturation, and of the growth after it. */
+    /** The time constant of the averages, and of the growth after a saturation. */
     private static final double ADAPTATION_NANOS = 20_000_000;
 
-    private static final double THROUGHPUT_AVERAGE_NANOS = 50_000_000;
-
     private long periodStartNanos;
-    private long periodStartSequence;
     private long periodStartBusyNanos;
     private long periodRoundCount;
+    private long periodWork;
     private long lastIdleNanos;
-    private long lastIdleSequence;
+    private long workSinceIdle;
 
     /** Decaying sums over the current run of saturated periods. */
-    private double saturatedEntryCount;
+    private double saturatedWork;
 
     private double saturatedNanos;
     private double capacityPerSecond = Double.POSITIVE_INFINITY;
     private double throughputPerSecond;
 
-    DrainRate(long nowNanos, long appliedSequence, long loopBusyNanos) {
+    DrainRate(long nowNanos, long loopBusyNanos) {
         periodStartNanos = nowNanos;
-        periodStartSequence = appliedSequence;
         periodStartBusyNanos = loopBusyNanos;
         lastIdleNanos = nowNanos;
-        lastIdleSequence = appliedSequence;
     }
 
-    /** Returns true if the round ended a period. */
-    boolean recordRound(long nowNanos, long appliedSequence, boolean matcherIdle, long loopBusyNanos) {
+    /** Returns the duration of the period that this round has ended, or 0. */
+    long recordRound(long nowNanos, long work, boolean matcherIdle, long loopBusyNanos) {
         periodRoundCount++;
+        periodWork += work;
+        workSinceIdle += work;
         if (matcherIdle) {
             lastIdleNanos = nowNanos;
-            lastIdleSequence = appliedSequence;
+            workSinceIdle = 0;
         }
         boolean onset = !isSaturated() && nowNanos - lastIdleNanos >= ONSET_NANOS;
         long periodNanos = nowNanos - periodStartNanos;
         if (periodNanos < (onset ? 1 : PERIOD_NANOS)) {
-            return false;
+            return 0;
         }
-        long entryCount = appliedSequence - periodStartSequence;
+
         double decay = StrictMath.exp(-periodNanos / ADAPTATION_NANOS);
+        double periodRate = periodWork * 1e9 / periodNanos;
+        throughputPerSecond = throughputPerSecond * decay + periodRate * (1 - decay);
         boolean loopSaturated = periodNanos >= periodRoundCount * SATURATED_ROUND_NANOS
                 && (double) (loopBusyNanos - periodStartBusyNanos) >= SATURATED_UTILIZATION * periodNanos;
         if (onset) {
-            saturatedEntryCount = (double) (appliedSequence - lastIdleSequence);
+            saturatedWork = (double) workSinceIdle;
             saturatedNanos = (double) (nowNanos - lastIdleNanos);
         } else if (lastIdleNanos < periodStartNanos || loopSaturated) {
-            saturatedEntryCount = saturatedEntryCount * decay + entryCount;
+            saturatedWork = saturatedWork * decay + periodWork;
             saturatedNanos = saturatedNanos * decay + periodNanos;
-
         } else {
-            saturatedEntryCount = 0;
+            saturatedWork = 0;
             saturatedNanos = 0;
-            capacityPerSecond = Math.max(capacityPerSecond, entryCount * 1e9 / periodNanos) / decay;
+            capacityPerSecond = Math.max(capacityPerSecond, periodRate) / decay;
         }
         if (isSaturated()) {
-            capacityPerSecond = Math.max(1, saturatedEntryCount) * 1e9 / saturatedNanos;
+            // A saturation that starts with a pause has measured only that pause.
+            capacityPerSecond = Math.max(throughputPerSecond, Math.max(1, saturatedWork) * 1e9 / saturatedNanos);
         }
-        throughputPerSecond += (entryCount * 1e9 / periodNanos - throughputPerSecond)
-                * Math.min(1, periodNanos / THROUGHPUT_AVERAGE_NANOS);
         periodStartNanos = nowNanos;
-        periodStartSequence = appliedSequence;
         periodStartBusyNanos = loopBusyNanos;
-
         periodRoundCount = 0;
-        return true;
+        periodWork = 0;
+        return periodNanos;
     }
 
     boolean isSaturated() {
@@ -89,9 +86,5 @@ final class DrainRate {
 
     double getCapacityPerSecond() {
         return capacityPerSecond;
-    }
-
-    double getThroughputPerSecond() {
-        return throughputPerSecond;
     }
 }

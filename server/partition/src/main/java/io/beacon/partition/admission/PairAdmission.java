@@ -3,31 +3,31 @@ package io.beacon.partition.admission;
 import static io.beacon.protocol.Records.MAX_CREDIT_LIMIT;
 
 import java.util.ArrayList;
-import java.util.Arrays;
+
 import java.util.List;
-import java.util.function.ToIntFunction;
+import java.util.function.ToDoubleFunction;
 
 /**
- * The owner's half of admission control. A forwarded command can be neither refused nor overtaken, so all shards together
- * get only the credits that the pair drains in the target delay and a round trip. Cancels are served first, and orders
- * share the rest. Has no I/O; used on the event loop. See docs/overload.md and journal/admission.md.
+ * Converts the work that {@link PartitionAdmission} grants a pair to its gateway shards' credits. Cancels are served first,
+ * and orders share the rest. Has no I/O; used on the event loop.
  */
 public final class PairAdmission {
-    private static final long TARGET_DELAY_NANOS = 8_000_000;
 
     /** A shard that has sent nothing for this long has no demand. */
     private static final long DEMAND_TIMEOUT_NANOS = 50_000_000;
 
-    /** Lets the measured rate recover after one long command. */
-    private static final int MIN_TOTAL_CREDIT_COUNT = 256;
+    
 
     /** Cancels cannot take this share of the credits, so that a flood of them does not stop all orders. Cancels queue once they need more than the rest. */
     private static final double MIN_ORDER_SHARE = 0.05;
 
-    private final DrainRate drainRate;
+    private final WorkMeter workMeter = new WorkMeter();
+private final FairShare fairShare = new FairShare();
     private final List<ShardDemand> shards = new ArrayList<>();
-    private int[] sortedDemands = new int[0];
-    private long roundTripNanos;
+    private double grantedWork = Double.POSITIVE_INFINITY;
+private long windowNanos;
+private boolean saturated;
+private long commitLatencyNanos;
     private long offeredCommandCount;
     private long limitPerSecond;
 
@@ -40,9 +40,16 @@ public final class PairAdmission {
     private long expectedDelayNanos;
     private boolean refusingOrders;
 
-    public PairAdmission(long nowNanos, long appliedSequence, long loopBusyNanos) {
-        drainRate = new DrainRate(nowNanos, appliedSequence, loopBusyNanos);
-    }
+    public WorkMeter getWorkMeter() {
+return workMeter;
+}
+
+/** Forgets the limits and the latency of an epoch that has ended. */
+public void endEpoch() {
+commitLatencyNanos = 0;
+refusingOrders = false;
+setLimitPerSecond(0);
+}
 
     /** offeredCount is the number of commands that reached the shard since its last report. */
     public void recordDemand(long nowNanos, ShardDemand shard, int orderCount, int cancelCount, int offeredCount) {
@@ -56,23 +63,9 @@ public final class PairAdmission {
         }
     }
 
-    /** matcherIdle is whether every committed entry of the pair has been applied. loopBusyNanos is cumulative. */
-    public void recordRound(
-            long nowNanos, long appliedSequence, boolean matcherIdle, long loopBusyNanos, long commitLatencyNanos) {
-        if (!drainRate.recordRound(nowNanos, appliedSequence, matcherIdle, loopBusyNanos)) {
-            return;
-        }
-        // A gateway is assumed to be as far away as the journal. Saturation would add its own queue to the latency.
-        if (!drainRate.isSaturated() || roundTripNanos == 0) {
-            roundTripNanos = 2 * commitLatencyNanos;
-        }
-        for (int index = shards.size() - 1; index >= 0; index--) {
-            if (nowNanos - shards.get(index).reportNanos > DEMAND_TIMEOUT_NANOS + roundTripNanos) {
-                shards.remove(index).listed = false;
-            }
-        }
-        updateCredits();
-    }
+    public void setCommitLatencyNanos(long latencyNanos) {
+commitLatencyNanos = latencyNanos;
+}
 
     /** Drains the pair no faster than this, so that a migration's target catches up. 0 removes the limit. */
     public void setLimitPerSecond(long entriesPerSecond) {
@@ -122,15 +115,45 @@ public final class PairAdmission {
     }
 
     public long getThroughputPerSecond() {
-        return (long) drainRate.getThroughputPerSecond();
-    }
+        return (long) workMeter.getEntriesPerSecond();
+}
+
+long getCommitLatencyNanos() {
+return commitLatencyNanos;
+}
+
+void endPeriod(long nowNanos, long periodNanos) {
+workMeter.endPeriod(periodNanos);
+for (int index = shards.size() - 1; index >= 0; index--) {
+if (nowNanos - shards.get(index).reportNanos > DEMAND_TIMEOUT_NANOS + windowNanos) {
+shards.remove(index).listed = false;
+}
+}
+}
+
+/** Returns the work that waits now, or that the pair is being served in durationNanos if that is more. */
+double computeDemandWork(long durationNanos) {
+long commandCount = 0;
+for (int index = 0; index < shards.size(); index++) {
+commandCount += (long) shards.get(index).orderCount + shards.get(index).cancelCount;
+}
+return Math.max(commandCount * workMeter.getWorkPerEntry(), workMeter.getWorkPerSecond() * durationNanos / 1e9);
+}
+
+/** Grants the work that the pair can be served in durationNanos. */
+void grantWork(double work, long durationNanos, boolean partitionSaturated) {
+grantedWork = work;
+windowNanos = durationNanos;
+saturated = partitionSaturated;
+updateCredits();
+}
 
     private double getWindowSeconds() {
-        return (TARGET_DELAY_NANOS + roundTripNanos) / 1e9;
+        return windowNanos / 1e9;
     }
 
     private void updateCredits() {
-        double totalCount = Math.max(MIN_TOTAL_CREDIT_COUNT, drainRate.getCapacityPerSecond() * getWindowSeconds());
+        double totalCount = grantedWork / workMeter.getWorkPerEntry();
         cancelCreditLimit = computeFairLimit(totalCount, shard -> shard.cancelCount);
         if (limitPerSecond > 0) {
             totalCount = Math.min(totalCount, limitPerSecond * getWindowSeconds());
@@ -141,34 +164,15 @@ public final class PairAdmission {
         }
         orderCreditLimit =
                 computeFairLimit(Math.max(orderCount, MIN_ORDER_SHARE * totalCount), shard -> shard.orderCount);
-        expectedDelayNanos = drainRate.isSaturated() || orderCreditLimit < MAX_CREDIT_LIMIT
-                ? TARGET_DELAY_NANOS + roundTripNanos
+        expectedDelayNanos = saturated || orderCreditLimit < MAX_CREDIT_LIMIT ? windowNanos
                 : 0;
     }
 
-    /** Returns the max-min fair limit per shard: what one shard does not demand, the others share equally. */
-    private int computeFairLimit(double totalCount, ToIntFunction<ShardDemand> getDemand) {
-        int shardCount = shards.size();
-        if (totalCount >= (double) MAX_CREDIT_LIMIT * Math.max(1, shardCount)) {
-            return MAX_CREDIT_LIMIT;
-        }
-        if (sortedDemands.length < shardCount) {
-            sortedDemands = new int[shardCount];
-        }
-        for (int index = 0; index < shardCount; index++) {
-            sortedDemands[index] = getDemand.applyAsInt(shards.get(index));
-        }
-        Arrays.sort(sortedDemands, 0, shardCount);
-        double remainingCount = totalCount;
-        double limit = totalCount;
-        for (int index = 0; index < shardCount; index++) {
-            limit = remainingCount / (shardCount - index);
-            if (sortedDemands[index] > limit) {
-                break;
-            }
-            remainingCount -= sortedDemands[index];
-            limit = sortedDemands[index] + remainingCount / shardCount;
-        }
-        return (int) Math.min(Math.max(1, Math.ceil(limit)), MAX_CREDIT_LIMIT);
+    private int computeFairLimit(double totalCount, ToDoubleFunction<ShardDemand> getDemand) {
+if (totalCount >= (double) MAX_CREDIT_LIMIT * Math.max(1, shards.size())) {
+return MAX_CREDIT_LIMIT;
+}
+double limit = fairShare.computeLimit(totalCount, shards, getDemand, shards.size());
+return (int) Math.min(Math.max(1, Math.ceil(limit)), MAX_CREDIT_LIMIT);
     }
 }

@@ -72,10 +72,11 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
     private boolean sealed;
     private boolean retainsCopy;
 
-    OwnedPair(PairServices services, Transitions transitions, CheckpointSchedule checkpoints, EpochStart start) {
+    OwnedPair(PairServices services, Transitions transitions, CheckpointSchedule checkpoints, PairAdmission admission, EpochStart start) {
         this.services = services;
         this.transitions = transitions;
         this.checkpoints = checkpoints;
+this.admission = admission;
         context = services.context();
         replica = start.replica();
         writer = start.writer();
@@ -84,8 +85,7 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
         WriterEvents events = start.events();
         epoch = events.getEpoch();
         epochStartSequence = events.getEpochStartSequence();
-        credits = new CreditUpdater(context, replica);
-        admission = credits.getAdmission();
+        credits = new CreditUpdater(admission, replica);
         sequencer = new Sequencer(context, replica, writer, admission);
         scanContinuation = new ScanContinuation(replica, sequencer);
         publisher = new Publisher(context, services.publishing(), getPairId(), replica.getOutcomes(), epoch, admission);

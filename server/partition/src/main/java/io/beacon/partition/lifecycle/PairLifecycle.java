@@ -1,5 +1,6 @@
 package io.beacon.partition.lifecycle;
 
+import io.beacon.partition.admission.PairAdmission;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.partition.checkpoint.CheckpointSchedule;
 import io.beacon.partition.matcher.PairReplica;
@@ -36,7 +37,8 @@ public final class PairLifecycle {
     private final Listener listener;
     private final PairDefinition definition;
     private final CheckpointSchedule checkpoints;
-    private final Transitions transitions = new Transitions();
+    private final PairAdmission admission;
+private final Transitions transitions = new Transitions();
     private HostedPair state;
     private PairRole role = PairRole.LOADING;
 
@@ -45,8 +47,9 @@ public final class PairLifecycle {
         this.listener = listener;
         this.definition = definition;
         checkpoints = new CheckpointSchedule(services.context(), services.finalCheckpoints());
-        state = new FollowedPair(services, transitions, checkpoints, definition);
-    }
+        admission = services.admission().addPair();
+state = new FollowedPair(services, transitions, checkpoints, definition);
+}
 
     /** A pair may be released in any role. */
     static boolean isTransitionAllowed(PairRole from, PairRole to) {
@@ -131,7 +134,17 @@ public final class PairLifecycle {
         return state.getChargedBytes();
     }
 
-    boolean finishRound() {
+void recordWork() {
+PairReplica replica = state.getReplica();
+if (replica == null) {
+admission.getWorkMeter().recordMissingCopy();
+} else {
+long totalWork = replica.getWorkUnitCount() + replica.getOutcomes().getNextSequence();
+admission.getWorkMeter().recordRound(replica.getAppliedSequence(), replica.getCommittedSequence(), totalWork, replica.hasQueuedScans());
+}
+}
+
+boolean finishRound() {
         PairReplica replica = state.getReplica();
         RuntimeException failure = replica == null ? null : replica.getFailure();
         if (failure == null) {
@@ -165,6 +178,7 @@ public final class PairLifecycle {
     void release() {
         checkpoints.cancelStore();
         state.release();
+services.admission().removePair(admission);
         listener.removePair(definition.pairId());
     }
 
@@ -176,6 +190,7 @@ public final class PairLifecycle {
 
     private FollowedPair becomeFollower(OwnedPair owner) {
         owner.stop();
+admission.endEpoch();
         PairReplica replica = owner.getReplica();
         replica.discardUncommittedEntries();
         FollowedPair follower = new FollowedPair(services, transitions, checkpoints, definition);
@@ -203,7 +218,7 @@ public final class PairLifecycle {
 
         @Override
         public void becomeOwner(EpochStart start) {
-            OwnedPair owner = new OwnedPair(services, this, checkpoints, start);
+            OwnedPair owner = new OwnedPair(services, this, checkpoints, admission, start);
             enterState(owner);
             owner.start();
         }

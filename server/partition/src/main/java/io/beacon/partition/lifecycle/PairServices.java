@@ -1,5 +1,6 @@
 package io.beacon.partition.lifecycle;
 
+import io.beacon.partition.admission.PartitionAdmission;
 import io.beacon.partition.checkpoint.FinalCheckpoints;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.MatcherStage;
@@ -11,6 +12,7 @@ import io.beacon.runtime.Worker;
 record PairServices(
         PartitionContext context,
         MatcherStage matcher,
+PartitionAdmission admission,
         PublisherResources publishing,
         FinalCheckpoints finalCheckpoints,
         MemoryReserve memory,

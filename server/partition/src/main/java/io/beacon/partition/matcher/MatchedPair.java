@@ -48,7 +48,8 @@ final class MatchedPair {
     private final Consumer<TurnResult> entriesHandler;
     private final ArrayDeque<EntryRange> ranges = new ArrayDeque<>();
     private final ArrayDeque<Consumer<TurnResult>> responses = new ArrayDeque<>();
-    private long probeSequence = NO_PROBE;
+    private final HashHistory hashHistory = new HashHistory();
+private long probeSequence = NO_PROBE;
     private @Nullable ObjLongConsumer<Snapshot> snapshotHandler;
     private boolean stopped;
 
@@ -70,8 +71,11 @@ final class MatchedPair {
     void setProbe(long sequence, Runnable onSet) {
         long startedSequence = state.getAppliedSequence() + (state.isBetweenEntries() ? 0 : 1);
         probeSequence = sequence >= startedSequence && !stopped ? sequence : NO_PROBE;
-        checkProbe();
-        responses.add(result -> onSet.run());
+        if (probeSequence == NO_PROBE && hashHistory.hasHash(sequence)) {
+reportProbe(sequence, hashHistory.getHash(sequence));
+}
+checkProbe();
+responses.add(result -> onSet.run());
     }
 
     /** Freezes the state now, or at the end of the current entry. */
@@ -120,9 +124,10 @@ final class MatchedPair {
     private void applySlice(int workUnits, TurnResult result) {
         long startNanos = clock.getAsLong();
         EntryRange range = ranges.getFirst();
-        int entryCount = snapshotHandler != null
+        long hashSequence = HashHistory.getNextSequence(state.getAppliedSequence());
+int entryCount = snapshotHandler != null
                 ? 1
-                : (int) Math.min(range.entryCount, probeSequence - state.getAppliedSequence());
+                : (int) Math.min(range.entryCount, Math.min(probeSequence, hashSequence) - state.getAppliedSequence());
         result.outcomes.reset(state.getOutcomeSequence() + 1);
         int completedCount = state.applyEntries(range.chunk, range.offset, entryCount, workUnits, result.outcomes);
         range.offset += completedCount * Records.ENTRY_LENGTH;
@@ -130,8 +135,11 @@ final class MatchedPair {
         if (range.entryCount == 0) {
             ranges.removeFirst();
         }
-        checkProbe();
-        freezeIfRequested();
+        if (state.getAppliedSequence() == hashSequence) {
+hashHistory.addHash(hashSequence, state.getStateHash());
+}
+checkProbe();
+freezeIfRequested();
         result.progress.copyFromState(state);
         result.workUnitCount = completedCount < entryCount ? workUnits : completedCount;
         result.elapsedNanos = clock.getAsLong() - startNanos;
@@ -139,11 +147,15 @@ final class MatchedPair {
 
     private void checkProbe() {
         if (state.getAppliedSequence() == probeSequence) {
-            Probe probe = new Probe(probeSequence, state.getStateHash(), clock.getAsLong());
-            probeSequence = NO_PROBE;
-            responses.add(result -> listener.onProbeReached(probe));
-        }
-    }
+            reportProbe(probeSequence, state.getStateHash());
+probeSequence = NO_PROBE;
+}
+}
+
+private void reportProbe(long sequence, long stateHash) {
+Probe probe = new Probe(sequence, stateHash, clock.getAsLong());
+responses.add(result -> listener.onProbeReached(probe));
+}
 
     private void freezeIfRequested() {
         ObjLongConsumer<Snapshot> handler = snapshotHandler;

@@ -1,5 +1,8 @@
 package io.beacon.partition.migration;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.beacon.partition.matcher.HashHistory;
 import io.beacon.partition.admission.CatchUpRate;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
@@ -12,8 +15,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The source's view of the catch-up phase. It names its last sequenced entry as a probe; both sides hash their state
- * after that entry. Equal hashes verify the target, and the time by which the target's answer trails the source is the
+ * after that entry. Equal hashes verify the target, and the time by which the target's response trails the source is the
  * time that traders would wait for it at a cutover. Probes repeat until that time is within the budget.
+ *
+ * <p>The first probe accompanies the offer. A source with a backlog names an entry that it has already applied, and cuts
+ * over at once if the target trails it by less than that backlog.
  */
 final class CatchUp {
     enum Verdict {
@@ -43,43 +49,47 @@ final class CatchUp {
     private final MigrationSource pair;
     private final MigrationReport report;
     private final Connection connection;
-    private final CatchUpRate throttle;
+    
     private final MigrationProbeEncoder probeEncoder = new MigrationProbeEncoder();
-    private long targetSequence;
+    private @Nullable CatchUpRate throttle;
+private long targetSequence;
     private long transitCount;
     private long targetStepCount;
     private long targetEntryStartNanos;
     private long probeSequence;
     private long probeSentNanos;
-    private long answerNanos;
-    private boolean answered;
-    private boolean answerHasHash;
-    private boolean answerHasBacklog;
-    private long answerHash;
+private boolean probeHistorical;
+    private long responseNanos;
+    private boolean responded;
+    private boolean responseHasHash;
+    private boolean responseHasBacklog;
+    private long responseHash;
     private long smallestLag = Long.MAX_VALUE;
     private long progressNanos;
 
-    CatchUp(
-            PartitionContext context,
-            MigrationSource pair,
-            MigrationReport report,
-            Connection connection,
-            long targetSequence) {
-        this.context = context;
-        this.pair = pair;
-        this.report = report;
-        this.connection = connection;
-        this.targetSequence = targetSequence;
-        progressNanos = context.getNanos();
-        targetEntryStartNanos = progressNanos;
-        throttle = new CatchUpRate(
-                progressNanos,
-                UNTHROTTLED_TIME_FACTOR
-                        * TimeUnit.MILLISECONDS.toNanos(context.getSettings().catchUpMillis()),
-                pair.getSequencer().getLastSequence(),
-                targetSequence);
-        sendProbe();
-    }
+    /** Sends the first probe, which a target without a copy ignores. */
+CatchUp(PartitionContext context, MigrationSource pair, MigrationReport report, Connection connection) {
+this.context = context;
+this.pair = pair;
+this.report = report;
+this.connection = connection;
+targetSequence = pair.getReplica().getAppliedSequence();
+long historySequence = HashHistory.getPreviousSequence(targetSequence);
+boolean historical = historySequence > 0 && getSourceBacklogCount() >= HashHistory.INTERVAL_ENTRY_COUNT;
+sendProbe(historical ? historySequence : pair.getSequencer().getLastSequence());
+probeHistorical = historical;
+}
+
+/** Starts the phase, once the target has a copy that has applied appliedSequence. */
+void start(long appliedSequence, boolean afterSnapshot) {
+targetSequence = appliedSequence;
+progressNanos = context.getNanos();
+targetEntryStartNanos = progressNanos;
+throttle = new CatchUpRate(progressNanos, UNTHROTTLED_TIME_FACTOR * TimeUnit.MILLISECONDS.toNanos(context.getSettings().catchUpMillis()), pair.getSequencer().getLastSequence(), targetSequence);
+if (afterSnapshot) {
+sendProbe(pair.getSequencer().getLastSequence());
+}
+}
 
     void onProgress(MigrationProgressDecoder progress) {
         long nowNanos = context.getNanos();
@@ -92,12 +102,12 @@ final class CatchUp {
         targetSequence = progress.appliedSequence();
         long committedSequence = progress.committedSequence();
         transitCount = committedSequence < 0 ? 0 : pair.getSequencer().getLastSequence() - committedSequence;
-        if (!answered && targetSequence >= probeSequence) {
-            answerHasBacklog = committedSequence > targetSequence;
-            answered = true;
-            answerNanos = nowNanos;
-            answerHasHash = progress.probeSequence() == probeSequence;
-            answerHash = progress.probeHash();
+        if (!responded && targetSequence >= probeSequence) {
+            responseHasBacklog = committedSequence > targetSequence;
+            responded = true;
+            responseNanos = nowNanos;
+            responseHasHash = progress.probeSequence() == probeSequence;
+            responseHash = progress.probeHash();
         }
     }
 
@@ -116,43 +126,47 @@ final class CatchUp {
         long nowNanos = context.getNanos();
         adjustThrottle(nowNanos);
         PairReplica replica = pair.getReplica();
-        if (!answered || replica.getReachedProbe().sequence() != probeSequence) {
-            return Verdict.CONTINUE;
-        }
-        if (answerHasHash && answerHash != replica.getReachedProbe().stateHash()) {
+        if (!responded || replica.isProbePending() || replica.getAppliedSequence() < probeSequence) {
+return Verdict.CONTINUE;
+}
+// A copy that was loaded recently lacks the hash of a historical probe.
+responseHasHash &= replica.getReachedProbe().sequence() == probeSequence;
+        if (responseHasHash && responseHash != replica.getReachedProbe().stateHash()) {
             return Verdict.HASH_MISMATCH;
         }
-        long drainNanos = answerNanos - Math.max(replica.getReachedProbe().reachedNanos(), probeSentNanos);
+        long drainNanos = responseNanos - Math.max(replica.getReachedProbe().reachedNanos(), probeSentNanos);
         long firstTailSequence = getFirstTailSequence();
         boolean tailAvailable = firstTailSequence <= targetSequence + 1
                 && firstTailSequence >= replica.getEntries().getFirstSequence();
-        if (answerHasHash && drainNanos <= computeBudgetNanos(nowNanos) && tailAvailable) {
-            return Verdict.CUT_OVER;
-        }
-        sendProbe();
+        boolean caughtUp = probeHistorical ? replica.getAppliedSequence() - targetSequence <= getSourceBacklogCount() : drainNanos <= computeBudgetNanos(nowNanos);
+if (responseHasHash && caughtUp && tailAvailable) {
+return Verdict.CUT_OVER;
+}
+sendProbe(pair.getSequencer().getLastSequence());
         return Verdict.CONTINUE;
     }
 
     /**
-     * The target applies a backlog of one commit latency while its first append commits. Without a backlog, its answer
+     * The target applies a backlog of one commit latency while its first append commits. Without a backlog, its response
      * trails only by the transit time, which a cutover does not wait for: the handoff carries those entries.
      */
     private long computeBudgetNanos(long nowNanos) {
         return TimeUnit.MICROSECONDS.toNanos(context.getSettings().cutoverBudgetMicros())
-                + (answerHasBacklog ? 1 : TRANSIT_ROUND_TRIP_COUNT)
+                + (responseHasBacklog ? 1 : TRANSIT_ROUND_TRIP_COUNT)
                         * pair.getSequencer().getCommitLatency().getAverageNanos()
                 + Math.min((nowNanos - report.getPhaseStartNanos()) / BUDGET_GROWTH_DIVISOR, MAX_BUDGET_NANOS);
     }
 
     private void adjustThrottle(long nowNanos) {
+CatchUpRate rate = Objects.requireNonNull(throttle);
         long sourceSequence = pair.getSequencer().getLastSequence();
         report.lagEntryCount = Math.max(sourceSequence - targetSequence, 0);
         if (report.lagEntryCount < smallestLag) {
             smallestLag = report.lagEntryCount;
             progressNanos = nowNanos;
         }
-        long limitPerSecond = throttle.updateLimit(nowNanos, sourceSequence, targetSequence, transitCount);
-        report.replayPerSecond = throttle.getReplayPerSecond();
+        long limitPerSecond = rate.updateLimit(nowNanos, sourceSequence, targetSequence, transitCount);
+        report.replayPerSecond = rate.getReplayPerSecond();
         if (limitPerSecond != report.throttlePerSecond) {
             if (report.throttlePerSecond == 0 || limitPerSecond == 0) {
                 LOG.info(
@@ -161,7 +175,7 @@ final class CatchUp {
                         report.pairId,
                         report.migrationId,
                         limitPerSecond,
-                        throttle.getDemandPerSecond(),
+                        rate.getDemandPerSecond(),
                         report.replayPerSecond,
                         report.lagEntryCount);
             }
@@ -174,10 +188,15 @@ final class CatchUp {
         }
     }
 
-    private void sendProbe() {
-        probeSequence = pair.getSequencer().getLastSequence();
+    private long getSourceBacklogCount() {
+return pair.getSequencer().getLastSequence() - pair.getReplica().getAppliedSequence();
+}
+
+private void sendProbe(long sequence) {
+probeSequence = sequence;
+probeHistorical = false;
         probeSentNanos = context.getNanos();
-        answered = false;
+        responded = false;
         pair.getReplica().setProbe(probeSequence);
         context.beginMessage(probeEncoder).sequence(probeSequence);
         context.sendMessage(connection);

@@ -1,5 +1,6 @@
 package io.beacon.partition.migration;
 
+import java.util.Objects;
 import io.beacon.matching.Snapshot;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.protocol.Epochs;
@@ -18,7 +19,7 @@ import io.beacon.protocol.codec.TargetTakeoverDecoder;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
-import io.beacon.runtime.ConnectionKind;
+
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.TransportTimeouts;
 import io.beacon.runtime.Worker;
@@ -69,7 +70,7 @@ public final class SourceMigration implements ConnectionHandler {
         enterPhase(MigrationPhase.PREPARE);
 
         timer = context.getEnvironment().scheduleRepeating(TIMER_INTERVAL_NANOS, this::checkTimeout);
-        context.getEnvironment().connect(targetAddress, ConnectionKind.INTERNAL, this);
+        context.getSpareConnections().connect(targetAddress, this);
     }
 
     public long getMigrationId() {
@@ -78,7 +79,8 @@ public final class SourceMigration implements ConnectionHandler {
 
     /** Returns the first entry that must stay in memory for the handoff. */
     public long getFirstRequiredSequence() {
-        return catchUp == null ? Long.MAX_VALUE : catchUp.getFirstTailSequence();
+        boolean copying = needsSnapshot && report.getPhase() == MigrationPhase.SNAPSHOT;
+return catchUp == null || copying ? Long.MAX_VALUE : catchUp.getFirstTailSequence();
     }
 
     @Override
@@ -95,6 +97,8 @@ public final class SourceMigration implements ConnectionHandler {
                 .sizeBytes(pair.getReplica().getSizeBytes())
                 .checkpointSequence(pair.planFinalCheckpoint());
         context.sendMessage(opened);
+catchUp = new CatchUp(context, pair, report, opened);
+opened.flush(); // A standby then responds before this round ends.
     }
 
     @Override
@@ -103,7 +107,7 @@ public final class SourceMigration implements ConnectionHandler {
             case MigrationAcceptedDecoder.TEMPLATE_ID ->
                 onAccepted(Messages.wrapMessage(new MigrationAcceptedDecoder(), buffer, offset));
             case MigrationProgressDecoder.TEMPLATE_ID ->
-                onProgress(source, Messages.wrapMessage(progressDecoder, buffer, offset));
+                onProgress( Messages.wrapMessage(progressDecoder, buffer, offset));
             case HandoffConfirmedDecoder.TEMPLATE_ID -> {
                 report.enterPhase(MigrationPhase.COMPLETED);
                 close();
@@ -133,7 +137,7 @@ public final class SourceMigration implements ConnectionHandler {
         fail(report.getPhase() == MigrationPhase.PREPARE ? AbortReason.TARGET_REFUSED : AbortReason.TARGET_UNREACHABLE);
     }
 
-    /** Runs in each round, after matching and publishing. */
+    /** Runs in each round, after matching and publishing, and after each report of the target. */
     public void advance() {
         if (connection == null) {
             return;
@@ -196,14 +200,15 @@ public final class SourceMigration implements ConnectionHandler {
                 () -> {});
     }
 
-    private void onProgress(Connection target, MigrationProgressDecoder progress) {
-        if (catchUp != null) {
-            catchUp.onProgress(progress);
-        } else if (report.getPhase() == MigrationPhase.SNAPSHOT && progress.appliedSequence() >= 0) {
+    private void onProgress( MigrationProgressDecoder progress) {
+        if (report.getPhase() == MigrationPhase.CATCH_UP) {
+Objects.requireNonNull(catchUp).onProgress(progress);
+advance();
+} else if (report.getPhase() == MigrationPhase.SNAPSHOT && progress.appliedSequence() >= 0) {
             closeSender();
             enterPhase(MigrationPhase.CATCH_UP);
-            catchUp = new CatchUp(context, pair, report, target, progress.appliedSequence());
-        } else if (progress.stepCount() != targetStepCount) {
+            Objects.requireNonNull(catchUp).start(progress.appliedSequence(), needsSnapshot);
+} else if (report.getPhase() != MigrationPhase.CUTOVER && progress.stepCount() != targetStepCount) {
             targetStepCount = progress.stepCount();
             progressNanos = context.getNanos();
         }

@@ -42,7 +42,7 @@ public final class Publisher {
 
     /** Creates a publisher of past outcomes, whose credits no gateway uses. */
     Publisher(PartitionContext context, PublisherResources resources, int pairId, RecordQueue outcomes, long epoch) {
-        this(context, resources, pairId, outcomes, epoch, new PairAdmission(0, 0, 0));
+        this(context, resources, pairId, outcomes, epoch, new PairAdmission());
     }
 
     public Publisher(

@@ -1,5 +1,6 @@
 package io.beacon.partition.admission;
 
+import java.util.Arrays;
 import static io.beacon.protocol.Records.MAX_CREDIT_LIMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,11 +9,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Commits take 1 ms, so the credits are those of 10 ms. */
+/** Commits take 1 ms, so the credits are those of 14 ms. */
 class PairAdmissionTest {
     private static final long MILLISECOND = 1_000_000;
 
-    private final PairAdmission admission = new PairAdmission(0, 0, 0);
+    private final PartitionAdmission partition = new PartitionAdmission(0, 0);
+private final PairAdmission admission = partition.addPair();
+private final PairAdmission neighbor = partition.addPair();
+private int workPerEntry = WorkMeter.ORDINARY_ENTRY_WORK;
+private int neighborEntriesPerRound;
+private long neighborSequence;
+private long totalWork;
     private final List<ShardDemand> shards = List.of(new ShardDemand(), new ShardDemand(), new ShardDemand());
     private final int[] orderCounts = {5000, 5000, 100};
     private int cancelCount;
@@ -35,20 +42,20 @@ class PairAdmissionTest {
     void shouldShareDrainRateOfSaturatedMatcherOrEventLoop(boolean matcherIdle, double utilization, int roundMillis) {
         roundNanos = roundMillis * MILLISECOND;
 
-        runRounds(15, 100 * roundMillis, matcherIdle, utilization);
+        runRounds(150, 100 * roundMillis, matcherIdle, utilization);
 
-        assertThat(admission.getOrderCreditLimit()).isBetween(450, 451);
-        assertThat(admission.getExpectedDelayMicros()).isEqualTo(10_000);
+        assertThat(admission.getOrderCreditLimit()).isBetween(650, 651);
+        assertThat(admission.getExpectedDelayMicros()).isEqualTo(14_000);
     }
 
     @ParameterizedTest
-    @CsvSource({"200, 150", "5000, 17"})
+    @CsvSource({"200, 350", "5000, 24"})
     void shouldServeCancelsFirstWithoutStoppingOrders(int shardCancelCount, int expectedOrderLimit) {
         cancelCount = shardCancelCount;
 
         runRounds(15, 100, false, 0.5);
 
-        assertThat(admission.getCancelCreditLimit()).isEqualTo(334);
+        assertThat(admission.getCancelCreditLimit()).isEqualTo(467);
         assertThat(admission.getOrderCreditLimit()).isBetween(expectedOrderLimit, expectedOrderLimit + 1);
     }
 
@@ -57,7 +64,7 @@ class PairAdmissionTest {
         runRounds(303, 0, false, 0.5); // The onset and 60 whole periods.
         assertThat(admission.getOrderCreditLimit()).isLessThan(100);
 
-        runRounds(5, 200, true, 0.5);
+        runRounds(10, 200, true, 0.5); // The first period still starts with a backlog.
         assertThat(admission.getOrderCreditLimit()).isGreaterThan(1000);
         runRounds(60, 200, true, 0.5);
         assertThat(admission.getOrderCreditLimit()).isEqualTo(MAX_CREDIT_LIMIT);
@@ -67,15 +74,41 @@ class PairAdmissionTest {
     void shouldPaceSequencingButHoldNoMoreThanCredits() {
         runRounds(10, 100, true, 0.5);
         admission.setLimitPerSecond(10_000);
-        long lastSequence = admission.paceSequence(nowNanos, 0, 150);
+        long lastSequence = admission.paceSequence(nowNanos, 0, 190);
 
-        assertThat(admission.paceSequence(nowNanos + MILLISECOND, lastSequence, 150))
+        assertThat(admission.paceSequence(nowNanos + MILLISECOND, lastSequence, 190))
                 .isEqualTo(lastSequence + 10);
         assertThat(admission.paceSequence(nowNanos + MILLISECOND, lastSequence, 1000))
-                .isEqualTo(900);
+                .isEqualTo(860);
     }
 
-    private void runRounds(int roundCount, int entriesPerRound, boolean matcherIdle, double utilization) {
+    @Test
+void shouldGrantOnlyTheExpensiveCommandsThatFitTheTargetDelay() {
+workPerEntry = 2000;
+runRounds(80, 3, false, 0.5);
+
+assertThat(admission.getOrderCreditLimit()).isBetween(14, 15);
+}
+
+@Test
+void shouldLimitOnlyThePairThatSaturatesTheEventLoop() {
+roundNanos = 3 * MILLISECOND;
+neighborEntriesPerRound = 90;
+runRounds(150, 300, true, 1);
+
+assertThat(admission.getOrderCreditLimit()).isBetween(650, 652);
+assertThat(neighbor.getOrderCreditLimit()).isGreaterThanOrEqualTo(1400);
+}
+
+@Test
+void shouldLimitANewOwnerToTheDrainRateOfASlowReplay() {
+Arrays.fill(orderCounts, 0);
+runRounds(15, 100, false, 0.5);
+
+assertThat(admission.getOrderCreditLimit()).isBetween(467, 468);
+}
+
+private void runRounds(int roundCount, int entriesPerRound, boolean matcherIdle, double utilization) {
         for (int round = 0; round < roundCount; round++) {
             nowNanos += roundNanos;
             busyNanos += (long) (utilization * roundNanos);
@@ -83,7 +116,13 @@ class PairAdmissionTest {
             for (int index = 0; index < shards.size(); index++) {
                 admission.recordDemand(nowNanos, shards.get(index), orderCounts[index], cancelCount, 1);
             }
-            admission.recordRound(nowNanos, appliedSequence, matcherIdle, busyNanos, MILLISECOND);
+            totalWork += (long) entriesPerRound * workPerEntry;
+neighborSequence += neighborEntriesPerRound;
+admission.setCommitLatencyNanos(MILLISECOND);
+long backlogCount = matcherIdle ? 0 : entriesPerRound + 1;
+admission.getWorkMeter().recordRound(appliedSequence, appliedSequence + backlogCount, totalWork, false);
+neighbor.getWorkMeter().recordRound(neighborSequence, neighborSequence, 2 * neighborSequence, false);
+partition.recordRound(nowNanos, busyNanos);
         }
     }
 }
