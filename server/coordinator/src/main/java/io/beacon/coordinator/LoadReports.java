@@ -125,7 +125,7 @@ final class LoadReports {
         long matchingNanos = 0;
         long offeredWorkCount = 0;
         long servedWorkCount = 0;
-double excessWorkCount = 0;
+        double excessWorkCount = 0;
         partition.queueDelayNanos = 0;
         for (PairCopy copy : partition.copies) {
             copy.queueDelayNanos = copy.pendingQueueDelayNanos;
@@ -134,7 +134,7 @@ double excessWorkCount = 0;
                 matchingNanos += Math.max(0, copy.busyNanos - copy.sampledBusyNanos);
                 offeredWorkCount += copy.getOfferedWorkCount();
                 servedWorkCount += copy.getServedWorkCount();
-excessWorkCount += computeExcessWorkCount(copy, intervalNanos);
+                excessWorkCount += computeExcessWorkCount(copy, intervalNanos);
             }
         }
         boolean changed = partition.overload.addSample(new OverloadDetector.Sample(
@@ -157,7 +157,9 @@ excessWorkCount += computeExcessWorkCount(copy, intervalNanos);
                     copy.commandCount - copy.sampledCommandCount,
                     copy.getOfferedWorkCount(),
                     2 * copy.getOfferedWorkCount() >= offeredWorkCount,
-                    2 * computeExcessWorkCount(copy, intervalNanos) >= excessWorkCount ? partition.overload.getPressure() : OverloadDetector.Pressure.NONE,
+                    2 * computeExcessWorkCount(copy, intervalNanos) >= excessWorkCount
+                            ? partition.overload.getPressure()
+                            : OverloadDetector.Pressure.NONE,
                     partition.overload.isSaturated(),
                     marketBaselineRate));
             if (partition.member.spare() && copy.pair.surge.getState().isHot() && isOnlyHotPair(copy)) {
@@ -168,12 +170,12 @@ excessWorkCount += computeExcessWorkCount(copy, intervalNanos);
     }
 
     /** Returns the part of an owner's offered work that is above its baseline. */
-private static double computeExcessWorkCount(PairCopy copy, long intervalNanos) {
-double baselineCount = Math.max(0, copy.pair.surge.getBaselineRate()) * intervalNanos / 1e9;
-return copy.role == PairRole.OWNER ? Math.max(0, copy.getOfferedWorkCount() - baselineCount) : 0;
-}
+    private static double computeExcessWorkCount(PairCopy copy, long intervalNanos) {
+        double baselineCount = Math.max(0, copy.pair.surge.getBaselineRate()) * intervalNanos / 1e9;
+        return copy.role == PairRole.OWNER ? Math.max(0, copy.getOfferedWorkCount() - baselineCount) : 0;
+    }
 
-/** Returns the median recent delay of the other connected partitions. */
+    /** Returns the median recent delay of the other connected partitions. */
     private long computeBackgroundDelayNanos(PartitionView partition) {
         long[] delaysNanos = view.partitions.stream()
                 .filter(other -> other != partition && other.connection != null)

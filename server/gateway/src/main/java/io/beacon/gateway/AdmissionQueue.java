@@ -1,7 +1,5 @@
 package io.beacon.gateway;
 
-import org.jspecify.annotations.Nullable;
-
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -9,6 +7,7 @@ import io.beacon.cluster.PairSubscription;
 import io.beacon.protocol.codec.RefusalReason;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The gateway's half of admission control, for one pair. Commands wait with their sessions, which get the owner's credits
@@ -18,10 +17,10 @@ import java.util.function.Consumer;
  */
 final class AdmissionQueue {
     /** A standing queue only adds delay, so the permitted wait falls by 1 ms in this many milliseconds of refusals. */
-private static final int WAIT_REDUCTION_DIVISOR = 4;
+    private static final int WAIT_REDUCTION_DIVISOR = 4;
 
-/** This part of maxQueueDelayMillis is left for the client's connection and for errors of the estimates. */
-private static final int MARGIN_DIVISOR = 5;
+    /** This part of maxQueueDelayMillis is left for the client's connection and for errors of the estimates. */
+    private static final int MARGIN_DIVISOR = 5;
 
     /** An overload ends after this long without a refusal. */
     private static final long OVERLOAD_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
@@ -44,22 +43,22 @@ private static final int MARGIN_DIVISOR = 5;
     private final Lane orders = new Lane(true);
     private final Lane cancels = new Lane(false);
     private long overloadStartNanos;
-private long lastRefusalNanos;
+    private long lastRefusalNanos;
 
-/** The one forwarded command whose result is being timed. */
-private @Nullable Slot timedSlot;
+    /** The one forwarded command whose result is being timed. */
+    private @Nullable Slot timedSlot;
 
-private long timedForwardNanos;
-private long lastRoundTripNanos;
+    private long timedForwardNanos;
+    private long lastRoundTripNanos;
 
-/** The shorter of the last two round trips, so that one pause does not count. */
-private long roundTripNanos;
+    /** The shorter of the last two round trips, so that one pause does not count. */
+    private long roundTripNanos;
 
     AdmissionQueue(PairSubscription subscription, ShardResources resources, Consumer<Slot> forwardEntry) {
         this.subscription = subscription;
         this.resources = resources;
         this.forwardEntry = forwardEntry;
-lastRefusalNanos = resources.environment().getMonotonicNanos() - OVERLOAD_TIMEOUT_NANOS;
+        lastRefusalNanos = resources.environment().getMonotonicNanos() - OVERLOAD_TIMEOUT_NANOS;
     }
 
     boolean hasWaitingSessions() {
@@ -71,23 +70,26 @@ lastRefusalNanos = resources.environment().getMonotonicNanos() - OVERLOAD_TIMEOU
     }
 
     /** Cancels that wait only for earlier orders cannot use credits, and must not take those of the orders. */
-int getCancelCount() {
-return cancels.forwardedCount + (cancels.sessions.isEmpty() ? 0 : cancels.queuedCount);
-}
+    int getCancelCount() {
+        return cancels.forwardedCount + (cancels.sessions.isEmpty() ? 0 : cancels.queuedCount);
+    }
 
-/** Returns false if an order must be refused on arrival, because it would probably expire in the queue. */
-boolean tryAdmitOrder(SessionPair sessionPair) {
-if (subscription.getOrderCreditLimit() == 0) {
-return false;
-}
-if (!hasWaitingSessions() || !isOverloaded() || !subscription.isActive() || 2 * predictWaitNanos(sessionPair) <= computeMaxWaitNanos()) {
-return true;
-}
-recordRefusal();
-return false;
-}
+    /** Returns false if an order must be refused on arrival, because it would probably expire in the queue. */
+    boolean tryAdmitOrder(SessionPair sessionPair) {
+        if (subscription.getOrderCreditLimit() == 0) {
+            return false;
+        }
+        if (!hasWaitingSessions()
+                || !isOverloaded()
+                || !subscription.isActive()
+                || 2 * predictWaitNanos(sessionPair) <= computeMaxWaitNanos()) {
+            return true;
+        }
+        recordRefusal();
+        return false;
+    }
 
-/** Returns true if the entry was forwarded at once. */
+    /** Returns true if the entry was forwarded at once. */
     boolean addEntry(SessionPair sessionPair, Slot slot) {
         Lane lane = getLane(slot);
         if (lane.sessions.isEmpty() && hasCredit(lane) && !(hasWaitingSessions() && sessionPair.hasQueuedCommands())) {
@@ -103,12 +105,12 @@ return false;
 
     void returnCredit(Slot forwarded) {
         getLane(forwarded).forwardedCount--;
-if (forwarded == timedSlot) {
-timedSlot = null;
-long sampleNanos = resources.clock().getNanos() - timedForwardNanos;
-roundTripNanos = Math.min(sampleNanos, lastRoundTripNanos);
-lastRoundTripNanos = sampleNanos;
-}
+        if (forwarded == timedSlot) {
+            timedSlot = null;
+            long sampleNanos = resources.clock().getNanos() - timedForwardNanos;
+            roundTripNanos = Math.min(sampleNanos, lastRoundTripNanos);
+            lastRoundTripNanos = sampleNanos;
+        }
     }
 
     /** Discards the queued commands of a session that is closing. */
@@ -121,10 +123,10 @@ lastRoundTripNanos = sampleNanos;
 
     /** A new owner has not shown yet whether it is overloaded. */
     void endOverload() {
-lastRefusalNanos = resources.clock().getNanos() - OVERLOAD_TIMEOUT_NANOS;
-timedSlot = null;
-lastRoundTripNanos = 0;
-roundTripNanos = 0;
+        lastRefusalNanos = resources.clock().getNanos() - OVERLOAD_TIMEOUT_NANOS;
+        timedSlot = null;
+        lastRoundTripNanos = 0;
+        roundTripNanos = 0;
     }
 
     /** Gives the free credits to waiting sessions. */
@@ -158,49 +160,49 @@ roundTripNanos = 0;
     }
 
     /** Until an order has expired, the credits may reflect only a pause of the owner, and predict nothing. */
-private boolean isOverloaded() {
-return resources.clock().getNanos() - lastRefusalNanos < OVERLOAD_TIMEOUT_NANOS;
-}
+    private boolean isOverloaded() {
+        return resources.clock().getNanos() - lastRefusalNanos < OVERLOAD_TIMEOUT_NANOS;
+    }
 
-/** Sessions take turns, and every credit is used once in each {@link #getOwnerDelayNanos}. */
-private long predictWaitNanos(SessionPair sessionPair) {
-long turnCount = (long) sessionPair.refusableCommands.getSlotCount() * orders.sessions.size();
-return Math.min(turnCount, orders.queuedCount) * getOwnerDelayNanos() / subscription.getOrderCreditLimit();
-}
+    /** Sessions take turns, and every credit is used once in each {@link #getOwnerDelayNanos}. */
+    private long predictWaitNanos(SessionPair sessionPair) {
+        long turnCount = (long) sessionPair.refusableCommands.getSlotCount() * orders.sessions.size();
+        return Math.min(turnCount, orders.queuedCount) * getOwnerDelayNanos() / subscription.getOrderCreditLimit();
+    }
 
-private long computeMaxWaitNanos() {
-long waitNanos = MILLISECONDS.toNanos(resources.settings().maxQueueDelayMillis());
-long marginNanos = waitNanos / MARGIN_DIVISOR;
-if (subscription.getExpectedDelayMicros() > 0) {
-waitNanos -= marginNanos + getOwnerDelayNanos();
-}
-if (isOverloaded() && subscription.isActive()) {
-waitNanos -= (resources.clock().getNanos() - overloadStartNanos) / WAIT_REDUCTION_DIVISOR;
-}
-return Math.max(waitNanos, marginNanos);
-}
+    private long computeMaxWaitNanos() {
+        long waitNanos = MILLISECONDS.toNanos(resources.settings().maxQueueDelayMillis());
+        long marginNanos = waitNanos / MARGIN_DIVISOR;
+        if (subscription.getExpectedDelayMicros() > 0) {
+            waitNanos -= marginNanos + getOwnerDelayNanos();
+        }
+        if (isOverloaded() && subscription.isActive()) {
+            waitNanos -= (resources.clock().getNanos() - overloadStartNanos) / WAIT_REDUCTION_DIVISOR;
+        }
+        return Math.max(waitNanos, marginNanos);
+    }
 
-/** Returns how long a forwarded command waits for its result. */
-private long getOwnerDelayNanos() {
-return Math.max(MICROSECONDS.toNanos(subscription.getExpectedDelayMicros()), roundTripNanos);
-}
+    /** Returns how long a forwarded command waits for its result. */
+    private long getOwnerDelayNanos() {
+        return Math.max(MICROSECONDS.toNanos(subscription.getExpectedDelayMicros()), roundTripNanos);
+    }
 
-private void recordRefusal() {
-long nowNanos = resources.clock().getNanos();
-if (!isOverloaded()) {
-overloadStartNanos = nowNanos;
-}
-lastRefusalNanos = nowNanos;
-}
+    private void recordRefusal() {
+        long nowNanos = resources.clock().getNanos();
+        if (!isOverloaded()) {
+            overloadStartNanos = nowNanos;
+        }
+        lastRefusalNanos = nowNanos;
+    }
 
-private void forwardCommand(Lane lane, Slot slot) {
-lane.forwardedCount++;
-if (timedSlot == null) {
-timedSlot = slot;
-timedForwardNanos = resources.clock().getNanos();
-}
-forwardEntry.accept(slot);
-}
+    private void forwardCommand(Lane lane, Slot slot) {
+        lane.forwardedCount++;
+        if (timedSlot == null) {
+            timedSlot = slot;
+            timedForwardNanos = resources.clock().getNanos();
+        }
+        forwardEntry.accept(slot);
+    }
 
     private boolean serveNextSession(Lane lane) {
         if (lane.sessions.isEmpty() || !hasCredit(lane)) {

@@ -100,7 +100,7 @@ class AdmissionTest {
         assertThat(client.waitForResults()).hasSize(35_000).anyMatch(event -> event.startsWith("OVERLOADED"));
         assertThat(pair.getChain(1).size()).as("goodput").isGreaterThan(6000);
         assertThat(unresolvedCounts.get(60)).isBetween(50 * 45, 50 * 60);
-assertThat(unresolvedCounts.get(200)).isLessThan(50 * 45);
+        assertThat(unresolvedCounts.get(200)).isLessThan(50 * 45);
         assertThat(unresolvedCounts.subList(400, 700)).allMatch(count -> count < 50 * 10);
     }
 

@@ -27,7 +27,8 @@ class ReliefTest {
         MigrationRecord migration = run.waitUntilFinished(run.startMigration());
 
         assertThat(migration.isCompleted()).isTrue();
-        assertThat(migration.progress().cutoverEpochNanos() - migration.progress().prepareEpochNanos())
+        assertThat(migration.progress().cutoverEpochNanos()
+                        - migration.progress().prepareEpochNanos())
                 .isLessThan(4 * MILLISECOND);
         run.verifyRecovery();
     }

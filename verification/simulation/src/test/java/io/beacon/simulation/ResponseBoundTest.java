@@ -22,7 +22,7 @@ class ResponseBoundTest {
     @CsvSource({"80, 0, 0", "60, 40, 0", "60, 40, 80", "70, 50, 90", "200, 10, 95"})
     void shouldRespondWithinBound(int commandsPerMillisecond, int cancelPercent, int dominantPercent) {
         for (long seed = 1; seed <= 6; seed++) {
-verifyResponseTimes(seed, commandsPerMillisecond, cancelPercent, dominantPercent);
+            verifyResponseTimes(seed, commandsPerMillisecond, cancelPercent, dominantPercent);
         }
     }
 
@@ -57,7 +57,7 @@ verifyResponseTimes(seed, commandsPerMillisecond, cancelPercent, dominantPercent
         assertThat(run.cluster.findOwner(ScriptedRun.PAIR_ID)).isEqualTo(run.target);
         assertThat(run.waitUntilFinished(migrationId).isCompleted()).isTrue();
         run.world.runFor(100 * MILLISECOND);
-assertThat(traders.stream().mapToLong(Trader::getRefusalCount).sum()).isPositive();
+        assertThat(traders.stream().mapToLong(Trader::getRefusalCount).sum()).isPositive();
         assertThat(traders.stream().mapToLong(Trader::getAckCount).sum())
                 .as("goodput")
                 .isGreaterThan(600 * 30);

@@ -15,7 +15,7 @@ public final class MigrationPolicy {
 
     private final PolicySettings settings;
     private final Map<Integer, PairHistory> histories = new HashMap<>();
-private final Explanations explanations = new Explanations();
+    private final Explanations explanations = new Explanations();
 
     public MigrationPolicy(PolicySettings settings) {
         this.settings = settings;

@@ -9,7 +9,6 @@ import io.beacon.coordinator.policy.SurgeDetector.State;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -24,12 +23,17 @@ final class MigrationRound {
     private final PlacementPlan plan;
     private final IntFunction<PairHistory> histories;
     private final Explanations explanations;
-private final long nowNanos;
+    private final long nowNanos;
     private final List<Decision> decisions = new ArrayList<>();
     private long remainingCount;
 
-    MigrationRound(PolicySettings settings, PlacementPlan plan, IntFunction<PairHistory> histories, Explanations explanations, long nowNanos) {
-this.explanations = explanations;
+    MigrationRound(
+            PolicySettings settings,
+            PlacementPlan plan,
+            IntFunction<PairHistory> histories,
+            Explanations explanations,
+            long nowNanos) {
+        this.explanations = explanations;
         this.settings = settings;
         this.plan = plan;
         this.histories = histories;
@@ -92,11 +96,12 @@ this.explanations = explanations;
     }
 
     /** A short saturation without a hot pair is usually a pause, or a checkpoint, and ends before any move would. */
-private boolean isOverloadLasting(PlannedPartition partition) {
-return partition.getThroughput().contended() || (partition.getThroughput().saturated() && partition.ownsHotPair);
-}
+    private boolean isOverloadLasting(PlannedPartition partition) {
+        return partition.getThroughput().contended()
+                || (partition.getThroughput().saturated() && partition.ownsHotPair);
+    }
 
-/** Each further migration would slow those that end the saturation. A contention that remains is handled afterwards. */
+    /** Each further migration would slow those that end the saturation. A contention that remains is handled afterwards. */
     private boolean isSaturationEnding(PlannedPartition source) {
         return source.getThroughput().saturated()
                 && plan.costs.estimateUtilization(source) < settings.overloadUtilization();

@@ -27,15 +27,15 @@ public final class OverloadDetector {
             long backgroundDelayNanos) {}
 
     /** How close to saturation the last sample was. It may be the machine's fault, unless a pair's demand explains it. */
-public enum Pressure {
-NONE,
-/** The thread was busy for more than the contention utilization. */
-BUSY,
-/** Commands or the report also had the delay of an overload. */
-DELAYED
-}
+    public enum Pressure {
+        NONE,
+        /** The thread was busy for more than the contention utilization. */
+        BUSY,
+        /** Commands or the report also had the delay of an overload. */
+        DELAYED
+    }
 
-/** The speed of a matcher whose time is not measurable, and the capacity of one that was never saturated. */
+    /** The speed of a matcher whose time is not measurable, and the capacity of one that was never saturated. */
     static final double MAX_SPEED = 1e9;
 
     /** Below this rate, the matching time is mostly that of cold caches. */
@@ -68,9 +68,9 @@ DELAYED
     private double saturatedSpeed = MAX_SPEED;
     private boolean saturated;
     private boolean delayed;
-private Pressure pressure = Pressure.NONE;
+    private Pressure pressure = Pressure.NONE;
     private long saturatedNanos;
-private long contendedNanos;
+    private long contendedNanos;
     private long standingQueueNanos;
 
     /** The totals of the consecutive samples in which the backlog has grown. */
@@ -98,7 +98,7 @@ private long contendedNanos;
         long delayNanos = Math.max(sample.queueDelayNanos(), intervalNanos - PARTITION_HEARTBEAT_INTERVAL_NANOS);
         recentDelayNanos.addPeakSample((double) delayNanos, intervalNanos);
         delayed = delayNanos >= getOverloadDelayNanos(sample);
-pressure = classifyPressure(busy, delayNanos);
+        pressure = classifyPressure(busy, delayNanos);
         delayedFraction.addSample(delayed ? 1 : 0, Math.min(intervalNanos, SurgeDetector.MAX_SAMPLE_NANOS));
         busyFraction.addSample(busy, intervalNanos);
         matchingFraction.addSample((double) sample.matchingNanos() / intervalNanos, intervalNanos);
@@ -125,8 +125,10 @@ pressure = classifyPressure(busy, delayNanos);
         } else {
             expireMeasurements(sample);
         }
-        saturatedNanos = saturated && wasSaturated ? saturatedNanos + Math.min(intervalNanos, PARTITION_HEARTBEAT_INTERVAL_NANOS) : 0;
-contendedNanos = getUtilization() > settings.contentionUtilization()
+        saturatedNanos = saturated && wasSaturated
+                ? saturatedNanos + Math.min(intervalNanos, PARTITION_HEARTBEAT_INTERVAL_NANOS)
+                : 0;
+        contendedNanos = getUtilization() > settings.contentionUtilization()
                 ? contendedNanos + Math.min(intervalNanos, SurgeDetector.MAX_SAMPLE_NANOS)
                 : 0;
         return saturated && !wasSaturated;
@@ -155,12 +157,13 @@ contendedNanos = getUtilization() > settings.contentionUtilization()
     }
 
     public Pressure getPressure() {
-return pressure;
-}
+        return pressure;
+    }
 
-public PartitionLoad.Throughput getThroughput() {
+    public PartitionLoad.Throughput getThroughput() {
         long confirmationNanos = MILLISECONDS.toNanos(settings.confirmationMillis());
-boolean contended = contendedNanos >= CONTENTION_CONFIRMATION_FACTOR * confirmationNanos || saturatedNanos >= confirmationNanos / 2;
+        boolean contended = contendedNanos >= CONTENTION_CONFIRMATION_FACTOR * confirmationNanos
+                || saturatedNanos >= confirmationNanos / 2;
         return new PartitionLoad.Throughput(
                 peakSpeed.getValue(),
                 saturatedSpeed,
@@ -176,13 +179,15 @@ boolean contended = contendedNanos >= CONTENTION_CONFIRMATION_FACTOR * confirmat
     }
 
     private Pressure classifyPressure(double busy, long delayNanos) {
-if (busy < settings.contentionUtilization()) {
-return delayed ? Pressure.DELAYED : Pressure.NONE;
-}
-return delayNanos >= MICROSECONDS.toNanos(settings.overloadQueueDelayMicros()) ? Pressure.DELAYED : Pressure.BUSY;
-}
+        if (busy < settings.contentionUtilization()) {
+            return delayed ? Pressure.DELAYED : Pressure.NONE;
+        }
+        return delayNanos >= MICROSECONDS.toNanos(settings.overloadQueueDelayMicros())
+                ? Pressure.DELAYED
+                : Pressure.BUSY;
+    }
 
-private void expireMeasurements(Sample sample) {
+    private void expireMeasurements(Sample sample) {
         long intervalNanos = sample.intervalNanos();
         double provenCapacity = sample.servedWorkCount() * 1e9 / Math.max(sample.busyNanos(), intervalNanos / 2);
         saturatedCapacity *= 1 + intervalNanos / capacityDecayNanos;

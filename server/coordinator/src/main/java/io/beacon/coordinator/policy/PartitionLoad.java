@@ -33,8 +33,8 @@ public record PartitionLoad(
             double delayedFraction,
             boolean saturated,
             boolean contended) {
-public boolean overloaded() {
-return saturated || contended;
-}
-}
+        public boolean overloaded() {
+            return saturated || contended;
+        }
+    }
 }

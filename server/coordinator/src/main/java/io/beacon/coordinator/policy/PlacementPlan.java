@@ -34,7 +34,7 @@ public final class PlacementPlan {
             PlannedPartition target = partitions.get(pair.targetPartitionId());
             if (owner != null) {
                 owner.addPair(pair);
-owner.ownsHotPair |= pair.state().isHot();
+                owner.ownsHotPair |= pair.state().isHot();
             }
             if (target != null && target != owner) {
                 movePair(pair, target);

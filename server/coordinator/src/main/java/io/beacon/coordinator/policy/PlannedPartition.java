@@ -15,8 +15,8 @@ final class PlannedPartition {
     int arrivingCount;
     int leavingCount;
 
-/** Also true while that pair is leaving. */
-boolean ownsHotPair;
+    /** Also true while that pair is leaving. */
+    boolean ownsHotPair;
 
     PlannedPartition(PartitionLoad reported) {
         this.reported = reported;

@@ -48,7 +48,7 @@ public final class SurgeDetector {
     private static final long PEAK_DECAY_MILLIS = 2_000;
     private static final double DEFERRAL_DECAY_NANOS = 2e9;
     private static final int MAX_EVIDENCE_FACTOR = 3;
-private static final long SURGE_END_NANOS = MILLISECONDS.toNanos(1_000);
+    private static final long SURGE_END_NANOS = MILLISECONDS.toNanos(1_000);
 
     private final PolicySettings settings;
     private final boolean canSurge;
@@ -90,8 +90,9 @@ private static final long SURGE_END_NANOS = MILLISECONDS.toNanos(1_000);
         // A sample without any command during a high demand shows a stall, not the end of that demand.
         boolean stalled = sample.offeredWorkCount() == 0 && demand.getValue() >= getThresholdRate();
         if (!stalled) {
-            
-            aboveThresholdNanos += above ? computeEvidenceNanos(sample.pressure(), newWorkRate, stepNanos) : -2 * stepNanos;
+
+            aboveThresholdNanos +=
+                    above ? computeEvidenceNanos(sample.pressure(), newWorkRate, stepNanos) : -2 * stepNanos;
             aboveThresholdNanos = Math.max(0, Math.min(aboveThresholdNanos, confirmationNanos));
         }
         if (hot) {
@@ -172,20 +173,25 @@ private static final long SURGE_END_NANOS = MILLISECONDS.toNanos(1_000);
     }
 
     /** Waiting costs more on a busy partition, so a steep surge counts faster there. While commands wait, two reports suffice. */
-private long computeEvidenceNanos(OverloadDetector.Pressure pressure, double rate, long stepNanos) {
-return switch (pressure) {
-case NONE -> stepNanos;
-case BUSY -> Math.max(stepNanos, Math.min((long) (stepNanos * Math.min(rate / getThresholdRate(), MAX_EVIDENCE_FACTOR)), confirmationNanos / 2));
-case DELAYED -> Math.max(stepNanos, confirmationNanos / 2);
-};
-}
+    private long computeEvidenceNanos(OverloadDetector.Pressure pressure, double rate, long stepNanos) {
+        return switch (pressure) {
+            case NONE -> stepNanos;
+            case BUSY ->
+                Math.max(
+                        stepNanos,
+                        Math.min(
+                                (long) (stepNanos * Math.min(rate / getThresholdRate(), MAX_EVIDENCE_FACTOR)),
+                                confirmationNanos / 2));
+            case DELAYED -> Math.max(stepNanos, confirmationNanos / 2);
+        };
+    }
 
-private void updateAverages(Sample sample, double sampleRate, double newWorkRate) {
+    private void updateAverages(Sample sample, double sampleRate, double newWorkRate) {
         long intervalNanos = sample.intervalNanos();
         commandRate.addSample(sample.commandCount() * 1e9 / intervalNanos, intervalNanos);
         demand.addSample(sampleRate, intervalNanos);
         if (sample.saturated() && (hot || newWorkRate >= getThresholdRate())) {
-demand.setValue(Math.max(demand.getValue(), newWorkRate));
+            demand.setValue(Math.max(demand.getValue(), newWorkRate));
         }
         laggingDemand.addSample(sampleRate, intervalNanos);
         if (hot) {

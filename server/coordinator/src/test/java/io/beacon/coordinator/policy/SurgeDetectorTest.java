@@ -1,8 +1,8 @@
 package io.beacon.coordinator.policy;
 
-import io.beacon.coordinator.policy.OverloadDetector.Pressure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.coordinator.policy.OverloadDetector.Pressure;
 import io.beacon.coordinator.policy.SurgeDetector.State;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,19 +97,19 @@ class SurgeDetectorTest {
     }
 
     @ParameterizedTest
-@CsvSource({"200000, 75", "24000, 100", "12000, 175"})
-void shouldConfirmASteeperSurgeSoonerOnABusyPartition(int surgePerSecond, int expectedMillis) {
-pressure = Pressure.BUSY;
-addSamples(3_000, 2_000);
-addSamples(400_000, 50);
-addSamples(3_000, 950);
-addSamples(surgePerSecond, 1_000);
+    @CsvSource({"200000, 75", "24000, 100", "12000, 175"})
+    void shouldConfirmASteeperSurgeSoonerOnABusyPartition(int surgePerSecond, int expectedMillis) {
+        pressure = Pressure.BUSY;
+        addSamples(3_000, 2_000);
+        addSamples(400_000, 50);
+        addSamples(3_000, 950);
+        addSamples(surgePerSecond, 1_000);
 
-assertThat(firstHotMillis).isEqualTo(3_000 + expectedMillis);
-}
+        assertThat(firstHotMillis).isEqualTo(3_000 + expectedMillis);
+    }
 
-@Test
-void shouldStayHotWhileFewOfTheOfferedCommandsAreSequenced() {
+    @Test
+    void shouldStayHotWhileFewOfTheOfferedCommandsAreSequenced() {
         addSamples(3_000, 2_000);
         addSamples(50_000, 1_000);
         maxSequencedPerSecond = 400;
@@ -180,7 +180,8 @@ void shouldStayHotWhileFewOfTheOfferedCommandsAreSequenced() {
                     INTERVAL_MILLIS * 1_000_000,
                     Math.min(commandsPerSecond, maxSequencedPerSecond) * INTERVAL_MILLIS / 1_000,
                     commandsPerSecond * INTERVAL_MILLIS / 1_000,
-                    dominant, pressure,
+                    dominant,
+                    pressure,
                     saturated,
                     marketBaselineRate));
             if (firstHotMillis < 0 && detector.getState().isHot()) {

@@ -1,9 +1,9 @@
 package io.beacon.node.warmup;
 
-import io.beacon.protocol.codec.FollowPairEncoder;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.FollowPairEncoder;
 import io.beacon.protocol.codec.MigratePairEncoder;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
@@ -19,9 +19,9 @@ final class WarmUpCoordinator implements ConnectionHandler {
     private static final long MIGRATION_INTERVAL_NANOS = 10_000_000;
 
     /** The source of every third migration keeps its copy, so that the next one is a handoff to a standby. */
-private static final int STANDBY_INTERVAL_COUNT = 3;
+    private static final int STANDBY_INTERVAL_COUNT = 3;
 
-private final Environment environment;
+    private final Environment environment;
     private final MessageBuffer message = new MessageBuffer();
     private final PartitionLoadDecoder load = new PartitionLoadDecoder();
     private final boolean[] assigned = new boolean[2];
@@ -59,11 +59,11 @@ private final Environment environment;
                         .pairId(MOVED_PAIR_ID)
                         .epoch(pair.epoch())
                         .targetPartitionId(1 - partitionId);
-connection.send(message.getBuffer(), message.getLength());
-if (migrationCount % STANDBY_INTERVAL_COUNT == 0) {
-message.beginMessage(new FollowPairEncoder()).pairId(MOVED_PAIR_ID);
-connection.send(message.getBuffer(), message.getLength());
-}
+                connection.send(message.getBuffer(), message.getLength());
+                if (migrationCount % STANDBY_INTERVAL_COUNT == 0) {
+                    message.beginMessage(new FollowPairEncoder()).pairId(MOVED_PAIR_ID);
+                    connection.send(message.getBuffer(), message.getLength());
+                }
             }
         }
     }

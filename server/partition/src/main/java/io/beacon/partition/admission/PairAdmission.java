@@ -3,7 +3,6 @@ package io.beacon.partition.admission;
 import static io.beacon.protocol.Records.MAX_CREDIT_LIMIT;
 
 import java.util.ArrayList;
-
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 
@@ -16,18 +15,16 @@ public final class PairAdmission {
     /** A shard that has sent nothing for this long has no demand. */
     private static final long DEMAND_TIMEOUT_NANOS = 50_000_000;
 
-    
-
     /** Cancels cannot take this share of the credits, so that a flood of them does not stop all orders. Cancels queue once they need more than the rest. */
     private static final double MIN_ORDER_SHARE = 0.05;
 
     private final WorkMeter workMeter = new WorkMeter();
-private final FairShare fairShare = new FairShare();
+    private final FairShare fairShare = new FairShare();
     private final List<ShardDemand> shards = new ArrayList<>();
     private double grantedWork = Double.POSITIVE_INFINITY;
-private long windowNanos;
-private boolean saturated;
-private long commitLatencyNanos;
+    private long windowNanos;
+    private boolean saturated;
+    private long commitLatencyNanos;
     private long offeredCommandCount;
     private long limitPerSecond;
 
@@ -41,15 +38,15 @@ private long commitLatencyNanos;
     private boolean refusingOrders;
 
     public WorkMeter getWorkMeter() {
-return workMeter;
-}
+        return workMeter;
+    }
 
-/** Forgets the limits and the latency of an epoch that has ended. */
-public void endEpoch() {
-commitLatencyNanos = 0;
-refusingOrders = false;
-setLimitPerSecond(0);
-}
+    /** Forgets the limits and the latency of an epoch that has ended. */
+    public void endEpoch() {
+        commitLatencyNanos = 0;
+        refusingOrders = false;
+        setLimitPerSecond(0);
+    }
 
     /** offeredCount is the number of commands that reached the shard since its last report. */
     public void recordDemand(long nowNanos, ShardDemand shard, int orderCount, int cancelCount, int offeredCount) {
@@ -64,8 +61,8 @@ setLimitPerSecond(0);
     }
 
     public void setCommitLatencyNanos(long latencyNanos) {
-commitLatencyNanos = latencyNanos;
-}
+        commitLatencyNanos = latencyNanos;
+    }
 
     /** Drains the pair no faster than this, so that a migration's target catches up. 0 removes the limit. */
     public void setLimitPerSecond(long entriesPerSecond) {
@@ -116,37 +113,37 @@ commitLatencyNanos = latencyNanos;
 
     public long getThroughputPerSecond() {
         return (long) workMeter.getEntriesPerSecond();
-}
+    }
 
-long getCommitLatencyNanos() {
-return commitLatencyNanos;
-}
+    long getCommitLatencyNanos() {
+        return commitLatencyNanos;
+    }
 
-void endPeriod(long nowNanos, long periodNanos) {
-workMeter.endPeriod(periodNanos);
-for (int index = shards.size() - 1; index >= 0; index--) {
-if (nowNanos - shards.get(index).reportNanos > DEMAND_TIMEOUT_NANOS + windowNanos) {
-shards.remove(index).listed = false;
-}
-}
-}
+    void endPeriod(long nowNanos, long periodNanos) {
+        workMeter.endPeriod(periodNanos);
+        for (int index = shards.size() - 1; index >= 0; index--) {
+            if (nowNanos - shards.get(index).reportNanos > DEMAND_TIMEOUT_NANOS + windowNanos) {
+                shards.remove(index).listed = false;
+            }
+        }
+    }
 
-/** Returns the work that waits now, or that the pair is being served in durationNanos if that is more. */
-double computeDemandWork(long durationNanos) {
-long commandCount = 0;
-for (int index = 0; index < shards.size(); index++) {
-commandCount += (long) shards.get(index).orderCount + shards.get(index).cancelCount;
-}
-return Math.max(commandCount * workMeter.getWorkPerEntry(), workMeter.getWorkPerSecond() * durationNanos / 1e9);
-}
+    /** Returns the work that waits now, or that the pair is being served in durationNanos if that is more. */
+    double computeDemandWork(long durationNanos) {
+        long commandCount = 0;
+        for (int index = 0; index < shards.size(); index++) {
+            commandCount += (long) shards.get(index).orderCount + shards.get(index).cancelCount;
+        }
+        return Math.max(commandCount * workMeter.getWorkPerEntry(), workMeter.getWorkPerSecond() * durationNanos / 1e9);
+    }
 
-/** Grants the work that the pair can be served in durationNanos. */
-void grantWork(double work, long durationNanos, boolean partitionSaturated) {
-grantedWork = work;
-windowNanos = durationNanos;
-saturated = partitionSaturated;
-updateCredits();
-}
+    /** Grants the work that the pair can be served in durationNanos. */
+    void grantWork(double work, long durationNanos, boolean partitionSaturated) {
+        grantedWork = work;
+        windowNanos = durationNanos;
+        saturated = partitionSaturated;
+        updateCredits();
+    }
 
     private double getWindowSeconds() {
         return windowNanos / 1e9;
@@ -164,15 +161,14 @@ updateCredits();
         }
         orderCreditLimit =
                 computeFairLimit(Math.max(orderCount, MIN_ORDER_SHARE * totalCount), shard -> shard.orderCount);
-        expectedDelayNanos = saturated || orderCreditLimit < MAX_CREDIT_LIMIT ? windowNanos
-                : 0;
+        expectedDelayNanos = saturated || orderCreditLimit < MAX_CREDIT_LIMIT ? windowNanos : 0;
     }
 
     private int computeFairLimit(double totalCount, ToDoubleFunction<ShardDemand> getDemand) {
-if (totalCount >= (double) MAX_CREDIT_LIMIT * Math.max(1, shards.size())) {
-return MAX_CREDIT_LIMIT;
-}
-double limit = fairShare.computeLimit(totalCount, shards, getDemand, shards.size());
-return (int) Math.min(Math.max(1, Math.ceil(limit)), MAX_CREDIT_LIMIT);
+        if (totalCount >= (double) MAX_CREDIT_LIMIT * Math.max(1, shards.size())) {
+            return MAX_CREDIT_LIMIT;
+        }
+        double limit = fairShare.computeLimit(totalCount, shards, getDemand, shards.size());
+        return (int) Math.min(Math.max(1, Math.ceil(limit)), MAX_CREDIT_LIMIT);
     }
 }

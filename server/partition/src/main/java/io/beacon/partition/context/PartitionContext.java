@@ -43,7 +43,7 @@ public final class PartitionContext {
     private final CoordinatorClient coordinators;
     private final CheckpointClient checkpoints;
     private final LossReporter losses;
-private final SpareConnections spareConnections;
+    private final SpareConnections spareConnections;
     private final List<JournalClient> journals = new ArrayList<>();
     private final ReachabilityReporter reachability = new ReachabilityReporter();
     private final List<JournalProbe> journalProbes = new ArrayList<>();
@@ -70,13 +70,13 @@ private final SpareConnections spareConnections;
         coordinators = new CoordinatorClient(environment, catalog, member, incarnation, coordinatorListener);
         checkpoints = new CheckpointClient(environment, coordinators::getCatalog, allocator);
         losses = new LossReporter(environment, catalog, member);
-spareConnections = new SpareConnections(environment, partitionId);
+        spareConnections = new SpareConnections(environment, partitionId);
         applyCatalog(catalog);
     }
 
     /** Adopts the revocations of catalog, and opens links to its new journal groups. */
     public void applyCatalog(Catalog catalog) {
-spareConnections.applyCatalog(catalog);
+        spareConnections.applyCatalog(catalog);
         revocations = AccessLists.copyFromCatalog(catalog).createRevocationPredicate();
         for (int group = journals.size(); group < catalog.getJournalGroupCount(); group++) {
             journals.add(new JournalClient(environment, catalog, group, journalSettings));
@@ -168,10 +168,10 @@ spareConnections.applyCatalog(catalog);
     }
 
     public SpareConnections getSpareConnections() {
-return spareConnections;
-}
+        return spareConnections;
+    }
 
-public LossReporter getLosses() {
+    public LossReporter getLosses() {
         return losses;
     }
 }

@@ -1,27 +1,24 @@
 package io.beacon.partition.lifecycle;
 
 import io.beacon.partition.admission.PairAdmission;
-
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.partition.memory.GrowthLimit;
 
 /** Feeds an owned pair's commit latency and size to its admission controller, which derives the gateways' credits. */
 final class CreditUpdater {
-    
+
     private final PairReplica replica;
     private final PairAdmission admission;
     private final GrowthLimit growthLimit;
-    
+
     private long sizeLimitBytes = Long.MAX_VALUE;
 
     CreditUpdater(PairAdmission admission, PairReplica replica) {
-this.admission = admission;
+        this.admission = admission;
         this.replica = replica;
-        
+
         growthLimit = new GrowthLimit(replica.getPairId(), replica.getSizeBytes());
     }
-
-    
 
     void setSizeLimitBytes(long limitBytes) {
         sizeLimitBytes = limitBytes;

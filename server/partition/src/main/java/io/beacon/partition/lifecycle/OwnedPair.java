@@ -72,11 +72,16 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
     private boolean sealed;
     private boolean retainsCopy;
 
-    OwnedPair(PairServices services, Transitions transitions, CheckpointSchedule checkpoints, PairAdmission admission, EpochStart start) {
+    OwnedPair(
+            PairServices services,
+            Transitions transitions,
+            CheckpointSchedule checkpoints,
+            PairAdmission admission,
+            EpochStart start) {
         this.services = services;
         this.transitions = transitions;
         this.checkpoints = checkpoints;
-this.admission = admission;
+        this.admission = admission;
         context = services.context();
         replica = start.replica();
         writer = start.writer();

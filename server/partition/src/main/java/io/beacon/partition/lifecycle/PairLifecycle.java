@@ -1,7 +1,7 @@
 package io.beacon.partition.lifecycle;
 
-import io.beacon.partition.admission.PairAdmission;
 import io.beacon.cluster.PairDefinition;
+import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.checkpoint.CheckpointSchedule;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.partition.migration.MigrationReport;
@@ -38,7 +38,7 @@ public final class PairLifecycle {
     private final PairDefinition definition;
     private final CheckpointSchedule checkpoints;
     private final PairAdmission admission;
-private final Transitions transitions = new Transitions();
+    private final Transitions transitions = new Transitions();
     private HostedPair state;
     private PairRole role = PairRole.LOADING;
 
@@ -48,8 +48,8 @@ private final Transitions transitions = new Transitions();
         this.definition = definition;
         checkpoints = new CheckpointSchedule(services.context(), services.finalCheckpoints());
         admission = services.admission().addPair();
-state = new FollowedPair(services, transitions, checkpoints, definition);
-}
+        state = new FollowedPair(services, transitions, checkpoints, definition);
+    }
 
     /** A pair may be released in any role. */
     static boolean isTransitionAllowed(PairRole from, PairRole to) {
@@ -134,17 +134,23 @@ state = new FollowedPair(services, transitions, checkpoints, definition);
         return state.getChargedBytes();
     }
 
-void recordWork() {
-PairReplica replica = state.getReplica();
-if (replica == null) {
-admission.getWorkMeter().recordMissingCopy();
-} else {
-long totalWork = replica.getWorkUnitCount() + replica.getOutcomes().getNextSequence();
-admission.getWorkMeter().recordRound(replica.getAppliedSequence(), replica.getCommittedSequence(), totalWork, replica.hasQueuedScans());
-}
-}
+    void recordWork() {
+        PairReplica replica = state.getReplica();
+        if (replica == null) {
+            admission.getWorkMeter().recordMissingCopy();
+        } else {
+            long totalWork = replica.getWorkUnitCount() + replica.getOutcomes().getNextSequence();
+            admission
+                    .getWorkMeter()
+                    .recordRound(
+                            replica.getAppliedSequence(),
+                            replica.getCommittedSequence(),
+                            totalWork,
+                            replica.hasQueuedScans());
+        }
+    }
 
-boolean finishRound() {
+    boolean finishRound() {
         PairReplica replica = state.getReplica();
         RuntimeException failure = replica == null ? null : replica.getFailure();
         if (failure == null) {
@@ -178,7 +184,7 @@ boolean finishRound() {
     void release() {
         checkpoints.cancelStore();
         state.release();
-services.admission().removePair(admission);
+        services.admission().removePair(admission);
         listener.removePair(definition.pairId());
     }
 
@@ -190,7 +196,7 @@ services.admission().removePair(admission);
 
     private FollowedPair becomeFollower(OwnedPair owner) {
         owner.stop();
-admission.endEpoch();
+        admission.endEpoch();
         PairReplica replica = owner.getReplica();
         replica.discardUncommittedEntries();
         FollowedPair follower = new FollowedPair(services, transitions, checkpoints, definition);

@@ -12,7 +12,7 @@ import io.beacon.runtime.Worker;
 record PairServices(
         PartitionContext context,
         MatcherStage matcher,
-PartitionAdmission admission,
+        PartitionAdmission admission,
         PublisherResources publishing,
         FinalCheckpoints finalCheckpoints,
         MemoryReserve memory,

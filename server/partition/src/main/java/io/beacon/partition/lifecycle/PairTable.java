@@ -1,7 +1,7 @@
 package io.beacon.partition.lifecycle;
 
-import io.beacon.partition.admission.PartitionAdmission;
 import io.beacon.cluster.PairDefinition;
+import io.beacon.partition.admission.PartitionAdmission;
 import io.beacon.partition.checkpoint.FinalCheckpoints;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.MatcherStage;
@@ -36,8 +36,9 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
         services = new PairServices(
                 context,
                 matcher,
-                new PartitionAdmission(context.getNanos(), context.getEnvironment().getBusyNanos()),
-new PublisherResources(context, routes),
+                new PartitionAdmission(
+                        context.getNanos(), context.getEnvironment().getBusyNanos()),
+                new PublisherResources(context, routes),
                 new FinalCheckpoints(context.getCheckpoints()),
                 memory,
                 context.getEnvironment().createWorker("migration-snapshot"));
@@ -99,11 +100,12 @@ new PublisherResources(context, routes),
             }
         }
         services.matcher().exchangeWork();
-for (PairLifecycle pair : pairs) {
-pair.recordWork();
-}
-PartitionContext context = services.context();
-services.admission().recordRound(context.getNanos(), context.getEnvironment().getBusyNanos());
+        for (PairLifecycle pair : pairs) {
+            pair.recordWork();
+        }
+        PartitionContext context = services.context();
+        services.admission()
+                .recordRound(context.getNanos(), context.getEnvironment().getBusyNanos());
         boolean hasWork = false;
         for (PairLifecycle pair : pairs) {
             hasWork |= pair.finishRound();

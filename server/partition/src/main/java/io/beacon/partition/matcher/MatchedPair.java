@@ -49,7 +49,7 @@ final class MatchedPair {
     private final ArrayDeque<EntryRange> ranges = new ArrayDeque<>();
     private final ArrayDeque<Consumer<TurnResult>> responses = new ArrayDeque<>();
     private final HashHistory hashHistory = new HashHistory();
-private long probeSequence = NO_PROBE;
+    private long probeSequence = NO_PROBE;
     private @Nullable ObjLongConsumer<Snapshot> snapshotHandler;
     private boolean stopped;
 
@@ -72,10 +72,10 @@ private long probeSequence = NO_PROBE;
         long startedSequence = state.getAppliedSequence() + (state.isBetweenEntries() ? 0 : 1);
         probeSequence = sequence >= startedSequence && !stopped ? sequence : NO_PROBE;
         if (probeSequence == NO_PROBE && hashHistory.hasHash(sequence)) {
-reportProbe(sequence, hashHistory.getHash(sequence));
-}
-checkProbe();
-responses.add(result -> onSet.run());
+            reportProbe(sequence, hashHistory.getHash(sequence));
+        }
+        checkProbe();
+        responses.add(result -> onSet.run());
     }
 
     /** Freezes the state now, or at the end of the current entry. */
@@ -125,7 +125,7 @@ responses.add(result -> onSet.run());
         long startNanos = clock.getAsLong();
         EntryRange range = ranges.getFirst();
         long hashSequence = HashHistory.getNextSequence(state.getAppliedSequence());
-int entryCount = snapshotHandler != null
+        int entryCount = snapshotHandler != null
                 ? 1
                 : (int) Math.min(range.entryCount, Math.min(probeSequence, hashSequence) - state.getAppliedSequence());
         result.outcomes.reset(state.getOutcomeSequence() + 1);
@@ -136,10 +136,10 @@ int entryCount = snapshotHandler != null
             ranges.removeFirst();
         }
         if (state.getAppliedSequence() == hashSequence) {
-hashHistory.addHash(hashSequence, state.getStateHash());
-}
-checkProbe();
-freezeIfRequested();
+            hashHistory.addHash(hashSequence, state.getStateHash());
+        }
+        checkProbe();
+        freezeIfRequested();
         result.progress.copyFromState(state);
         result.workUnitCount = completedCount < entryCount ? workUnits : completedCount;
         result.elapsedNanos = clock.getAsLong() - startNanos;
@@ -148,14 +148,14 @@ freezeIfRequested();
     private void checkProbe() {
         if (state.getAppliedSequence() == probeSequence) {
             reportProbe(probeSequence, state.getStateHash());
-probeSequence = NO_PROBE;
-}
-}
+            probeSequence = NO_PROBE;
+        }
+    }
 
-private void reportProbe(long sequence, long stateHash) {
-Probe probe = new Probe(sequence, stateHash, clock.getAsLong());
-responses.add(result -> listener.onProbeReached(probe));
-}
+    private void reportProbe(long sequence, long stateHash) {
+        Probe probe = new Probe(sequence, stateHash, clock.getAsLong());
+        responses.add(result -> listener.onProbeReached(probe));
+    }
 
     private void freezeIfRequested() {
         ObjLongConsumer<Snapshot> handler = snapshotHandler;

@@ -1,15 +1,15 @@
 package io.beacon.partition.migration;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.beacon.partition.matcher.HashHistory;
 import io.beacon.partition.admission.CatchUpRate;
 import io.beacon.partition.context.PartitionContext;
+import io.beacon.partition.matcher.HashHistory;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.protocol.codec.MigrationProbeEncoder;
 import io.beacon.protocol.codec.MigrationProgressDecoder;
 import io.beacon.runtime.Connection;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,16 +49,16 @@ final class CatchUp {
     private final MigrationSource pair;
     private final MigrationReport report;
     private final Connection connection;
-    
+
     private final MigrationProbeEncoder probeEncoder = new MigrationProbeEncoder();
     private @Nullable CatchUpRate throttle;
-private long targetSequence;
+    private long targetSequence;
     private long transitCount;
     private long targetStepCount;
     private long targetEntryStartNanos;
     private long probeSequence;
     private long probeSentNanos;
-private boolean probeHistorical;
+    private boolean probeHistorical;
     private long responseNanos;
     private boolean responded;
     private boolean responseHasHash;
@@ -68,28 +68,33 @@ private boolean probeHistorical;
     private long progressNanos;
 
     /** Sends the first probe, which a target without a copy ignores. */
-CatchUp(PartitionContext context, MigrationSource pair, MigrationReport report, Connection connection) {
-this.context = context;
-this.pair = pair;
-this.report = report;
-this.connection = connection;
-targetSequence = pair.getReplica().getAppliedSequence();
-long historySequence = HashHistory.getPreviousSequence(targetSequence);
-boolean historical = historySequence > 0 && getSourceBacklogCount() >= HashHistory.INTERVAL_ENTRY_COUNT;
-sendProbe(historical ? historySequence : pair.getSequencer().getLastSequence());
-probeHistorical = historical;
-}
+    CatchUp(PartitionContext context, MigrationSource pair, MigrationReport report, Connection connection) {
+        this.context = context;
+        this.pair = pair;
+        this.report = report;
+        this.connection = connection;
+        targetSequence = pair.getReplica().getAppliedSequence();
+        long historySequence = HashHistory.getPreviousSequence(targetSequence);
+        boolean historical = historySequence > 0 && getSourceBacklogCount() >= HashHistory.INTERVAL_ENTRY_COUNT;
+        sendProbe(historical ? historySequence : pair.getSequencer().getLastSequence());
+        probeHistorical = historical;
+    }
 
-/** Starts the phase, once the target has a copy that has applied appliedSequence. */
-void start(long appliedSequence, boolean afterSnapshot) {
-targetSequence = appliedSequence;
-progressNanos = context.getNanos();
-targetEntryStartNanos = progressNanos;
-throttle = new CatchUpRate(progressNanos, UNTHROTTLED_TIME_FACTOR * TimeUnit.MILLISECONDS.toNanos(context.getSettings().catchUpMillis()), pair.getSequencer().getLastSequence(), targetSequence);
-if (afterSnapshot) {
-sendProbe(pair.getSequencer().getLastSequence());
-}
-}
+    /** Starts the phase, once the target has a copy that has applied appliedSequence. */
+    void start(long appliedSequence, boolean afterSnapshot) {
+        targetSequence = appliedSequence;
+        progressNanos = context.getNanos();
+        targetEntryStartNanos = progressNanos;
+        throttle = new CatchUpRate(
+                progressNanos,
+                UNTHROTTLED_TIME_FACTOR
+                        * TimeUnit.MILLISECONDS.toNanos(context.getSettings().catchUpMillis()),
+                pair.getSequencer().getLastSequence(),
+                targetSequence);
+        if (afterSnapshot) {
+            sendProbe(pair.getSequencer().getLastSequence());
+        }
+    }
 
     void onProgress(MigrationProgressDecoder progress) {
         long nowNanos = context.getNanos();
@@ -127,10 +132,10 @@ sendProbe(pair.getSequencer().getLastSequence());
         adjustThrottle(nowNanos);
         PairReplica replica = pair.getReplica();
         if (!responded || replica.isProbePending() || replica.getAppliedSequence() < probeSequence) {
-return Verdict.CONTINUE;
-}
-// A copy that was loaded recently lacks the hash of a historical probe.
-responseHasHash &= replica.getReachedProbe().sequence() == probeSequence;
+            return Verdict.CONTINUE;
+        }
+        // A copy that was loaded recently lacks the hash of a historical probe.
+        responseHasHash &= replica.getReachedProbe().sequence() == probeSequence;
         if (responseHasHash && responseHash != replica.getReachedProbe().stateHash()) {
             return Verdict.HASH_MISMATCH;
         }
@@ -138,11 +143,13 @@ responseHasHash &= replica.getReachedProbe().sequence() == probeSequence;
         long firstTailSequence = getFirstTailSequence();
         boolean tailAvailable = firstTailSequence <= targetSequence + 1
                 && firstTailSequence >= replica.getEntries().getFirstSequence();
-        boolean caughtUp = probeHistorical ? replica.getAppliedSequence() - targetSequence <= getSourceBacklogCount() : drainNanos <= computeBudgetNanos(nowNanos);
-if (responseHasHash && caughtUp && tailAvailable) {
-return Verdict.CUT_OVER;
-}
-sendProbe(pair.getSequencer().getLastSequence());
+        boolean caughtUp = probeHistorical
+                ? replica.getAppliedSequence() - targetSequence <= getSourceBacklogCount()
+                : drainNanos <= computeBudgetNanos(nowNanos);
+        if (responseHasHash && caughtUp && tailAvailable) {
+            return Verdict.CUT_OVER;
+        }
+        sendProbe(pair.getSequencer().getLastSequence());
         return Verdict.CONTINUE;
     }
 
@@ -158,7 +165,7 @@ sendProbe(pair.getSequencer().getLastSequence());
     }
 
     private void adjustThrottle(long nowNanos) {
-CatchUpRate rate = Objects.requireNonNull(throttle);
+        CatchUpRate rate = Objects.requireNonNull(throttle);
         long sourceSequence = pair.getSequencer().getLastSequence();
         report.lagEntryCount = Math.max(sourceSequence - targetSequence, 0);
         if (report.lagEntryCount < smallestLag) {
@@ -189,12 +196,12 @@ CatchUpRate rate = Objects.requireNonNull(throttle);
     }
 
     private long getSourceBacklogCount() {
-return pair.getSequencer().getLastSequence() - pair.getReplica().getAppliedSequence();
-}
+        return pair.getSequencer().getLastSequence() - pair.getReplica().getAppliedSequence();
+    }
 
-private void sendProbe(long sequence) {
-probeSequence = sequence;
-probeHistorical = false;
+    private void sendProbe(long sequence) {
+        probeSequence = sequence;
+        probeHistorical = false;
         probeSentNanos = context.getNanos();
         responded = false;
         pair.getReplica().setProbe(probeSequence);

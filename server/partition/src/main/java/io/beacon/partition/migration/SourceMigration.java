@@ -1,6 +1,5 @@
 package io.beacon.partition.migration;
 
-import java.util.Objects;
 import io.beacon.matching.Snapshot;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.protocol.Epochs;
@@ -19,11 +18,11 @@ import io.beacon.protocol.codec.TargetTakeoverDecoder;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
-
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.TransportTimeouts;
 import io.beacon.runtime.Worker;
 import io.beacon.snapshot.SnapshotSender;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -80,7 +79,7 @@ public final class SourceMigration implements ConnectionHandler {
     /** Returns the first entry that must stay in memory for the handoff. */
     public long getFirstRequiredSequence() {
         boolean copying = needsSnapshot && report.getPhase() == MigrationPhase.SNAPSHOT;
-return catchUp == null || copying ? Long.MAX_VALUE : catchUp.getFirstTailSequence();
+        return catchUp == null || copying ? Long.MAX_VALUE : catchUp.getFirstTailSequence();
     }
 
     @Override
@@ -97,8 +96,8 @@ return catchUp == null || copying ? Long.MAX_VALUE : catchUp.getFirstTailSequenc
                 .sizeBytes(pair.getReplica().getSizeBytes())
                 .checkpointSequence(pair.planFinalCheckpoint());
         context.sendMessage(opened);
-catchUp = new CatchUp(context, pair, report, opened);
-opened.flush(); // A standby then responds before this round ends.
+        catchUp = new CatchUp(context, pair, report, opened);
+        opened.flush(); // A standby then responds before this round ends.
     }
 
     @Override
@@ -107,7 +106,7 @@ opened.flush(); // A standby then responds before this round ends.
             case MigrationAcceptedDecoder.TEMPLATE_ID ->
                 onAccepted(Messages.wrapMessage(new MigrationAcceptedDecoder(), buffer, offset));
             case MigrationProgressDecoder.TEMPLATE_ID ->
-                onProgress( Messages.wrapMessage(progressDecoder, buffer, offset));
+                onProgress(Messages.wrapMessage(progressDecoder, buffer, offset));
             case HandoffConfirmedDecoder.TEMPLATE_ID -> {
                 report.enterPhase(MigrationPhase.COMPLETED);
                 close();
@@ -200,15 +199,15 @@ opened.flush(); // A standby then responds before this round ends.
                 () -> {});
     }
 
-    private void onProgress( MigrationProgressDecoder progress) {
+    private void onProgress(MigrationProgressDecoder progress) {
         if (report.getPhase() == MigrationPhase.CATCH_UP) {
-Objects.requireNonNull(catchUp).onProgress(progress);
-advance();
-} else if (report.getPhase() == MigrationPhase.SNAPSHOT && progress.appliedSequence() >= 0) {
+            Objects.requireNonNull(catchUp).onProgress(progress);
+            advance();
+        } else if (report.getPhase() == MigrationPhase.SNAPSHOT && progress.appliedSequence() >= 0) {
             closeSender();
             enterPhase(MigrationPhase.CATCH_UP);
             Objects.requireNonNull(catchUp).start(progress.appliedSequence(), needsSnapshot);
-} else if (report.getPhase() != MigrationPhase.CUTOVER && progress.stepCount() != targetStepCount) {
+        } else if (report.getPhase() != MigrationPhase.CUTOVER && progress.stepCount() != targetStepCount) {
             targetStepCount = progress.stepCount();
             progressNanos = context.getNanos();
         }

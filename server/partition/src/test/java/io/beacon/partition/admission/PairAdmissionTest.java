@@ -1,9 +1,9 @@
 package io.beacon.partition.admission;
 
-import java.util.Arrays;
 import static io.beacon.protocol.Records.MAX_CREDIT_LIMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,12 +14,12 @@ class PairAdmissionTest {
     private static final long MILLISECOND = 1_000_000;
 
     private final PartitionAdmission partition = new PartitionAdmission(0, 0);
-private final PairAdmission admission = partition.addPair();
-private final PairAdmission neighbor = partition.addPair();
-private int workPerEntry = WorkMeter.ORDINARY_ENTRY_WORK;
-private int neighborEntriesPerRound;
-private long neighborSequence;
-private long totalWork;
+    private final PairAdmission admission = partition.addPair();
+    private final PairAdmission neighbor = partition.addPair();
+    private int workPerEntry = WorkMeter.ORDINARY_ENTRY_WORK;
+    private int neighborEntriesPerRound;
+    private long neighborSequence;
+    private long totalWork;
     private final List<ShardDemand> shards = List.of(new ShardDemand(), new ShardDemand(), new ShardDemand());
     private final int[] orderCounts = {5000, 5000, 100};
     private int cancelCount;
@@ -83,32 +83,32 @@ private long totalWork;
     }
 
     @Test
-void shouldGrantOnlyTheExpensiveCommandsThatFitTheTargetDelay() {
-workPerEntry = 2000;
-runRounds(80, 3, false, 0.5);
+    void shouldGrantOnlyTheExpensiveCommandsThatFitTheTargetDelay() {
+        workPerEntry = 2000;
+        runRounds(80, 3, false, 0.5);
 
-assertThat(admission.getOrderCreditLimit()).isBetween(14, 15);
-}
+        assertThat(admission.getOrderCreditLimit()).isBetween(14, 15);
+    }
 
-@Test
-void shouldLimitOnlyThePairThatSaturatesTheEventLoop() {
-roundNanos = 3 * MILLISECOND;
-neighborEntriesPerRound = 90;
-runRounds(150, 300, true, 1);
+    @Test
+    void shouldLimitOnlyThePairThatSaturatesTheEventLoop() {
+        roundNanos = 3 * MILLISECOND;
+        neighborEntriesPerRound = 90;
+        runRounds(150, 300, true, 1);
 
-assertThat(admission.getOrderCreditLimit()).isBetween(650, 652);
-assertThat(neighbor.getOrderCreditLimit()).isGreaterThanOrEqualTo(1400);
-}
+        assertThat(admission.getOrderCreditLimit()).isBetween(650, 652);
+        assertThat(neighbor.getOrderCreditLimit()).isGreaterThanOrEqualTo(1400);
+    }
 
-@Test
-void shouldLimitANewOwnerToTheDrainRateOfASlowReplay() {
-Arrays.fill(orderCounts, 0);
-runRounds(15, 100, false, 0.5);
+    @Test
+    void shouldLimitANewOwnerToTheDrainRateOfASlowReplay() {
+        Arrays.fill(orderCounts, 0);
+        runRounds(15, 100, false, 0.5);
 
-assertThat(admission.getOrderCreditLimit()).isBetween(467, 468);
-}
+        assertThat(admission.getOrderCreditLimit()).isBetween(467, 468);
+    }
 
-private void runRounds(int roundCount, int entriesPerRound, boolean matcherIdle, double utilization) {
+    private void runRounds(int roundCount, int entriesPerRound, boolean matcherIdle, double utilization) {
         for (int round = 0; round < roundCount; round++) {
             nowNanos += roundNanos;
             busyNanos += (long) (utilization * roundNanos);
@@ -117,12 +117,12 @@ private void runRounds(int roundCount, int entriesPerRound, boolean matcherIdle,
                 admission.recordDemand(nowNanos, shards.get(index), orderCounts[index], cancelCount, 1);
             }
             totalWork += (long) entriesPerRound * workPerEntry;
-neighborSequence += neighborEntriesPerRound;
-admission.setCommitLatencyNanos(MILLISECOND);
-long backlogCount = matcherIdle ? 0 : entriesPerRound + 1;
-admission.getWorkMeter().recordRound(appliedSequence, appliedSequence + backlogCount, totalWork, false);
-neighbor.getWorkMeter().recordRound(neighborSequence, neighborSequence, 2 * neighborSequence, false);
-partition.recordRound(nowNanos, busyNanos);
+            neighborSequence += neighborEntriesPerRound;
+            admission.setCommitLatencyNanos(MILLISECOND);
+            long backlogCount = matcherIdle ? 0 : entriesPerRound + 1;
+            admission.getWorkMeter().recordRound(appliedSequence, appliedSequence + backlogCount, totalWork, false);
+            neighbor.getWorkMeter().recordRound(neighborSequence, neighborSequence, 2 * neighborSequence, false);
+            partition.recordRound(nowNanos, busyNanos);
         }
     }
 }
