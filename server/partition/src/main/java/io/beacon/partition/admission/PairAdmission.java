@@ -128,13 +128,13 @@ public final class PairAdmission {
         }
     }
 
-    /** Returns the work that waits now, or that the pair is being served in durationNanos if that is more. */
-    double computeDemandWork(long durationNanos) {
+    /** Returns the work that waits now, or that the pair is being served in one window if that is more. */
+    double computeDemandWork() {
         long commandCount = 0;
         for (int index = 0; index < shards.size(); index++) {
             commandCount += (long) shards.get(index).orderCount + shards.get(index).cancelCount;
         }
-        return Math.max(commandCount * workMeter.getWorkPerEntry(), workMeter.getWorkPerSecond() * durationNanos / 1e9);
+        return Math.max(commandCount * workMeter.getWorkPerEntry(), workMeter.getWorkPerSecond() * getWindowSeconds());
     }
 
     /** Grants the work that the pair can be served in durationNanos. */

@@ -2,7 +2,6 @@ package io.beacon.partition.admission;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
 
 /**
  * A partition's admission controller. A forwarded command can be neither refused nor overtaken, so all pairs together get
@@ -18,7 +17,7 @@ public final class PartitionAdmission {
 
     private final List<PairAdmission> pairs = new ArrayList<>();
     private final FairShare fairShare = new FairShare();
-    private final ToDoubleFunction<PairAdmission> getDemand = pair -> pair.computeDemandWork(getWindowNanos());
+
     private final DrainRate drainRate;
     private long roundTripNanos;
 
@@ -63,7 +62,8 @@ public final class PartitionAdmission {
             roundTripNanos = 2 * commitLatencyNanos;
         }
         double totalWork = drainRate.getCapacityPerSecond() * getWindowNanos() / 1e9;
-        double pairWork = Math.max(MIN_PAIR_WORK, fairShare.computeLimit(totalWork, pairs, getDemand, 1));
+        double pairWork =
+                Math.max(MIN_PAIR_WORK, fairShare.computeLimit(totalWork, pairs, PairAdmission::computeDemandWork, 1));
         for (int index = 0; index < pairs.size(); index++) {
             pairs.get(index).grantWork(pairWork, getWindowNanos(), drainRate.isSaturated());
         }
