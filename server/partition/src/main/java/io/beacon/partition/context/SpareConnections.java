@@ -21,17 +21,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SpareConnections {
     /** Passes one connection's events to the migration that uses it. The link then opens the next. */
-    private static final class SpareLink implements ConnectionHandler {
+    private final class SpareLink implements ConnectionHandler {
+        private final Address address;
         private final Link link;
         private @Nullable ConnectionHandler user;
+        private boolean responded;
 
-        SpareLink(Environment environment, Address address) {
+        SpareLink(Address address) {
+            this.address = address;
             link = new Link(environment, address, this);
         }
 
         @Override
         public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
             if (user != null) {
+                responded = true;
                 user.onFrame(connection, buffer, offset, length);
             }
         }
@@ -40,8 +44,11 @@ public final class SpareConnections {
         public void onClose(Connection connection) {
             ConnectionHandler previousUser = user;
             user = null;
-            if (previousUser != null) {
+            if (previousUser != null && responded) {
                 previousUser.onClose(connection);
+            } else if (previousUser != null) {
+                // The connection may have been half-open, which says nothing about the spare.
+                environment.connect(address, ConnectionKind.INTERNAL, previousUser);
             }
         }
     }
@@ -67,10 +74,11 @@ public final class SpareConnections {
             }
             return removed;
         });
-        addresses.forEach(address -> linksByAddress.computeIfAbsent(address, key -> new SpareLink(environment, key)));
+        addresses.forEach(address -> linksByAddress.computeIfAbsent(address, SpareLink::new));
     }
 
-    /** Gives handler a connection of its own to a partition. With an idle one, onOpen runs before this method returns. */
+    /** Gives handler a connection of its own to a partition. With an idle one, onOpen runs before this method returns,
+     * and runs again for a new connection if that one closes without a response. */
     public void connect(Address address, ConnectionHandler handler) {
         SpareLink spare = linksByAddress.get(address);
         Connection connection = spare == null || spare.user != null ? null : spare.link.getConnection();
@@ -78,6 +86,7 @@ public final class SpareConnections {
             environment.connect(address, ConnectionKind.INTERNAL, handler);
         } else {
             spare.user = handler;
+            spare.responded = false;
             handler.onOpen(connection);
         }
     }
