@@ -183,7 +183,8 @@ final class CommittedLogReader implements LogReader {
         if (requestNumber == outstandingRequestNumber) {
             comparing &= !hasPredecessor;
             outstandingRequestNumber = NO_REQUEST;
-            timeoutTicks = MIN_TIMEOUT_TICKS;
+            // With a fixed timeout below the round trip, every replica would be asked for every batch.
+            timeoutTicks = Math.min(Math.max(MIN_TIMEOUT_TICKS, 3 * waitedTicks), MAX_TIMEOUT_TICKS);
             failureCount = 0;
             requestEntries();
         }
