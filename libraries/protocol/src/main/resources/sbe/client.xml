@@ -261,6 +261,10 @@
   <sbe:message name="Heartbeat" id="4">
   </sbe:message>
 
+  <!-- Client to gateway, at any time. A gateway that reaches every pair's owner responds with the same message. -->
+  <sbe:message name="ReadinessCheck" id="9">
+  </sbe:message>
+
   <!-- Client to gateway, after login. -->
   <sbe:message name="ListPairs" id="5">
   </sbe:message>

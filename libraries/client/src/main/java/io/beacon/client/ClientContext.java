@@ -13,8 +13,12 @@ import io.beacon.runtime.Address;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +42,11 @@ public final class ClientContext {
     final Environment environment;
     final ClientSettings settings;
     final Connector connector;
+    final RunClock clock;
+
+    /** False with a connector to another protocol, which has no ReadinessCheck. */
+    final boolean supportsProbes;
+
     final MessageBuffer message = new MessageBuffer();
     final NewOrderEncoder newOrder = new NewOrderEncoder();
     final CancelOrderEncoder cancelOrder = new CancelOrderEncoder();
@@ -52,6 +61,8 @@ public final class ClientContext {
     volatile @Nullable String lastHandshakeFailure;
 
     private final List<FailoverLink> links = new ArrayList<>();
+    private final Map<Address, GatewayProbe> probesByAddress = new LinkedHashMap<>();
+    private final Map<Address, Long> minRoundTripNanosByAddress = new HashMap<>();
     private final Runnable sliceTask = this::runSlice;
     private int nextLinkIndex;
     private boolean hasClosedLink;
@@ -59,13 +70,42 @@ public final class ClientContext {
     private long sliceScheduledNanos;
 
     public ClientContext(Environment environment, ClientSettings settings) {
-        this(environment, settings, (address, handler) -> environment.connect(address, ConnectionKind.CLIENT, handler));
+        this(
+                environment,
+                settings,
+                (address, handler) -> environment.connect(address, ConnectionKind.CLIENT, handler),
+                true);
     }
 
     public ClientContext(Environment environment, ClientSettings settings, Connector connector) {
+        this(environment, settings, connector, false);
+    }
+
+    private ClientContext(
+            Environment environment, ClientSettings settings, Connector connector, boolean supportsProbes) {
+        this.supportsProbes = supportsProbes;
         this.connector = connector;
         this.environment = environment;
         this.settings = settings;
+        clock = new RunClock(environment, 2 * TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS));
+    }
+
+    /** Returns the recent probe of a gateway, or starts one. */
+    GatewayProbe getProbe(Address address) {
+        return probesByAddress.computeIfAbsent(address, key -> {
+            GatewayProbe probe = new GatewayProbe(this);
+            connector.connect(key, probe);
+            return probe;
+        });
+    }
+
+    void recordRoundTrip(Address address, long roundTripNanos) {
+        minRoundTripNanosByAddress.merge(address, roundTripNanos, Math::min);
+    }
+
+    /** Returns an estimate of the network's part of a server's response time. */
+    long getMinRoundTripNanos(Address address) {
+        return minRoundTripNanosByAddress.getOrDefault(address, 0L);
     }
 
     void addLink(FailoverLink link) {
@@ -90,6 +130,10 @@ public final class ClientContext {
      * handshakes, would delay heartbeats until the server closes the sessions.
      */
     private void runSlice() {
+        long nowNanos = clock.getNanos();
+        if (!probesByAddress.isEmpty()) {
+            probesByAddress.values().removeIf(probe -> probe.checkExpiry(nowNanos));
+        }
         int sliceCount = getSliceCount();
         long elapsedNanos = environment.getMonotonicNanos() - sliceScheduledNanos;
         long elapsedSliceCount = Math.max(1, elapsedNanos * sliceCount / TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS));
@@ -108,7 +152,7 @@ public final class ClientContext {
             nextLinkIndex = 0;
         }
         timerScheduled = false;
-        if (!links.isEmpty()) {
+        if (!links.isEmpty() || !probesByAddress.isEmpty()) {
             scheduleSlice();
         }
     }

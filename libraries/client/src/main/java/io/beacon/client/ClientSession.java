@@ -38,6 +38,7 @@ public final class ClientSession {
     private final boolean cancelOnDisconnect;
     private final SessionListener listener;
     private final FailoverLink link;
+    private final GatewaySelector selector;
     private final UnresolvedCommands unresolved = new UnresolvedCommands();
     private final Long2LongHashMap cursorByPairId = new Long2LongHashMap(NO_CURSOR);
     private int generation;
@@ -47,7 +48,7 @@ public final class ClientSession {
     /** Logins that were sent and not answered. A slow gateway can still complete one, which supersedes a later one. */
     private int abandonedLoginCount;
 
-    /** gateways has client addresses, tried in order and cyclically */
+    /** gateways has client addresses, tried in order and cyclically; the session prefers the first */
     public ClientSession(
             ClientContext context,
             List<Address> gateways,
@@ -59,6 +60,7 @@ public final class ClientSession {
         this.cancelOnDisconnect = cancelOnDisconnect;
         this.listener = listener;
         this.link = new FailoverLink(context, gateways, context.settings.idleHeartbeatMillis(), new LinkEvents());
+        selector = new GatewaySelector(context, link, unresolved, !cancelOnDisconnect);
     }
 
     public void start() {
@@ -180,6 +182,7 @@ public final class ClientSession {
     /** Closes the current connection and resumes on the next gateway. Has no effect between connections. */
     public void reconnect() {
         link.failOver("reconnect requested");
+        selector.preferCurrentGateway();
     }
 
     /** Stops or resumes reading from the current connection. The gateway disconnects a session that falls far behind. */
@@ -235,6 +238,7 @@ public final class ClientSession {
         abandonedLoginCount--;
         loggedIn = true;
         link.recordProgress();
+        selector.onLogin();
         listener.onLogin(login.sbeRewind());
     }
 
@@ -323,6 +327,13 @@ public final class ClientSession {
         public void onConnectionLost(String cause) {
             loggedIn = false;
             listener.onConnectionLost(cause);
+        }
+
+        @Override
+        public void onTick() {
+            if (loggedIn) {
+                selector.onTick();
+            }
         }
 
         @Override

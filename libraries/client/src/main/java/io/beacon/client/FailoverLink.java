@@ -7,6 +7,7 @@ import io.beacon.protocol.codec.HeartbeatDecoder;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
+import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +34,9 @@ final class FailoverLink {
 
         /** Returns whether the server owes the owner a message. */
         boolean isWaiting();
+
+        /** Runs every {@link ClientContext#TICK_MILLIS} unless reading is paused. */
+        default void onTick() {}
     }
 
     private static final long MIN_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -48,6 +52,11 @@ final class FailoverLink {
     private @Nullable Connection connection;
     private int addressIndex;
     private long reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
+
+    /** When the attempt began, and later when the oldest heartbeat without a response was sent. */
+    private long requestNanos = RunClock.NEVER;
+
+    private long lastRoundTripNanos;
     private int silentMillis;
     private int millisSinceSend;
     private int stalledMillis;
@@ -82,6 +91,41 @@ final class FailoverLink {
 
     Address getAddress() {
         return addresses.get(addressIndex);
+    }
+
+    Address getAddress(int index) {
+        return addresses.get(index);
+    }
+
+    int getAddressIndex() {
+        return addressIndex;
+    }
+
+    int getAddressCount() {
+        return addresses.size();
+    }
+
+    /** Sends a heartbeat unless one has no response yet. */
+    void measureRoundTrip() {
+        if (!isMeasuringRoundTrip()) {
+            sendHeartbeat();
+        }
+    }
+
+    boolean isMeasuringRoundTrip() {
+        return requestNanos != RunClock.NEVER;
+    }
+
+    long getLastRoundTripNanos() {
+        return lastRoundTripNanos;
+    }
+
+    /** Ends the open connection, and connects to the server with that index at once. */
+    void moveTo(int index, String cause) {
+        abandonAttempt();
+        addressIndex = index;
+        connect();
+        owner.onConnectionLost(cause);
     }
 
     boolean isClosed() {
@@ -138,6 +182,7 @@ final class FailoverLink {
         }
         if (!readPaused) {
             checkServer();
+            owner.onTick();
         }
         // The server disconnects a client that only receives.
         millisSinceSend += ClientContext.TICK_MILLIS;
@@ -167,7 +212,18 @@ final class FailoverLink {
         }
     }
 
+    private void recordRoundTrip() {
+        if (isMeasuringRoundTrip()) {
+            lastRoundTripNanos = context.clock.getNanos() - requestNanos;
+            requestNanos = RunClock.NEVER;
+            context.recordRoundTrip(getAddress(), lastRoundTripNanos);
+        }
+    }
+
     private void sendHeartbeat() {
+        if (!isMeasuringRoundTrip()) {
+            requestNanos = context.clock.getNanos();
+        }
         context.message.beginMessage(context.heartbeat);
         sendMessage();
     }
@@ -185,6 +241,7 @@ final class FailoverLink {
     private void connect() {
         if (!closed) {
             attempt = new Attempt();
+            requestNanos = context.clock.getNanos();
             silentMillis = 0;
             stalledMillis = 0;
             awaitAnswer();
@@ -213,6 +270,7 @@ final class FailoverLink {
             }
             connection = opened;
             attemptTimeoutCount = 0;
+            recordRoundTrip();
             recordAnswer();
             owner.onConnected();
         }
@@ -231,7 +289,9 @@ final class FailoverLink {
                 String text = disconnect.text();
                 owner.onDisconnectMessage(reason, disconnect.retryableRaw() != 0, text);
                 failOver(getAddress() + " sent Disconnect: reason=" + reason + ", text=" + text);
-            } else if (templateId != HeartbeatDecoder.TEMPLATE_ID) {
+            } else if (templateId == HeartbeatDecoder.TEMPLATE_ID) {
+                recordRoundTrip();
+            } else {
                 owner.onFrame(templateId, buffer, offset, length);
             }
         }

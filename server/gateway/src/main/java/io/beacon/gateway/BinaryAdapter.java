@@ -86,6 +86,17 @@ final class BinaryAdapter {
         }
 
         @Override
+        public void onReadinessCheck() {
+            String reason = sessionManager.getRouter().getNotReadyReason();
+            if (reason == null) {
+                encoder.sendReadinessCheck(connection);
+                session.recordOutput();
+            } else {
+                session.disconnect(DisconnectReason.UNAVAILABLE, reason);
+            }
+        }
+
+        @Override
         public void onListPairs() {
             if (!session.isAuthenticated()) {
                 session.disconnect(DisconnectReason.PROTOCOL_ERROR, "ListPairs before Login");

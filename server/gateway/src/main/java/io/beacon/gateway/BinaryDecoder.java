@@ -13,6 +13,7 @@ import io.beacon.protocol.codec.LoginDecoder;
 import io.beacon.protocol.codec.MassCancelDecoder;
 import io.beacon.protocol.codec.MessageHeaderDecoder;
 import io.beacon.protocol.codec.NewOrderDecoder;
+import io.beacon.protocol.codec.ReadinessCheckDecoder;
 import io.beacon.protocol.codec.ReplaceOrderDecoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,8 @@ final class BinaryDecoder {
         void onCommand(CommandFields fields);
 
         void onHeartbeat();
+
+        void onReadinessCheck();
 
         void onListPairs();
     }
@@ -71,6 +74,7 @@ final class BinaryDecoder {
             case ListOrdersDecoder.TEMPLATE_ID -> listener.onCommand(decodeListOrders());
             case LoginDecoder.TEMPLATE_ID -> listener.onLogin(decodeLogin(buffer, offset + length));
             case HeartbeatDecoder.TEMPLATE_ID -> listener.onHeartbeat();
+            case ReadinessCheckDecoder.TEMPLATE_ID -> listener.onReadinessCheck();
             case ListPairsDecoder.TEMPLATE_ID -> listener.onListPairs();
             default -> throw new MalformedFrameException("unexpected templateId=" + header.templateId());
         }

@@ -13,6 +13,7 @@ import io.beacon.protocol.codec.ExecutionReportEncoder;
 import io.beacon.protocol.codec.HeartbeatEncoder;
 import io.beacon.protocol.codec.LoginAcceptedEncoder;
 import io.beacon.protocol.codec.PairListEncoder;
+import io.beacon.protocol.codec.ReadinessCheckEncoder;
 import io.beacon.protocol.codec.RefusalEncoder;
 import io.beacon.protocol.codec.RefusalReason;
 import io.beacon.runtime.Connection;
@@ -69,6 +70,11 @@ final class BinaryEncoder {
 
     void sendHeartbeat(Connection connection) {
         message.beginMessage(heartbeat);
+        sendMessage(connection);
+    }
+
+    void sendReadinessCheck(Connection connection) {
+        message.beginMessage(new ReadinessCheckEncoder());
         sendMessage(connection);
     }
 

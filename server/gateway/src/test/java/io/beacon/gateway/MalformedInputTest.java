@@ -175,6 +175,9 @@ class MalformedInputTest {
         public void onHeartbeat() {}
 
         @Override
+        public void onReadinessCheck() {}
+
+        @Override
         public void onListPairs() {}
     }
 }

@@ -1,0 +1,70 @@
+package io.beacon.client;
+
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.ReadinessCheckDecoder;
+import io.beacon.protocol.codec.ReadinessCheckEncoder;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.ConnectionHandler;
+import io.beacon.runtime.PeerLiveness;
+import io.beacon.runtime.RunClock;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One ReadinessCheck on a new connection. The sessions of a context share it until it expires. */
+final class GatewayProbe implements ConnectionHandler {
+    private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final ClientContext context;
+    private final long startNanos;
+    private @Nullable Connection connection;
+    private long readyNanos = RunClock.NEVER;
+    private boolean expired;
+
+    GatewayProbe(ClientContext context) {
+        this.context = context;
+        startNanos = context.clock.getNanos();
+    }
+
+    /** Returns whether the gateway has confirmed that it reaches the owner of every pair. */
+    boolean isReady() {
+        return readyNanos != RunClock.NEVER;
+    }
+
+    /** Compares the response times, which include the connections' set-up. */
+    boolean isSlowerThan(GatewayProbe other, long minResponseTimeNanos) {
+        return getResponseTimeNanos()
+                >= Math.max(minResponseTimeNanos, PeerLiveness.SLOW_FACTOR * other.getResponseTimeNanos());
+    }
+
+    /** Runs at each tick. Returns true once the probe has expired. */
+    boolean checkExpiry(long nowNanos) {
+        expired = nowNanos - startNanos >= LIFETIME_NANOS;
+        if (expired && connection != null) {
+            connection.close();
+        }
+        return expired;
+    }
+
+    @Override
+    public void onOpen(Connection opened) {
+        connection = opened;
+        context.message.beginMessage(new ReadinessCheckEncoder());
+        opened.send(context.message.getBuffer(), context.message.getLength());
+        if (expired) {
+            opened.close();
+        }
+    }
+
+    @Override
+    public void onFrame(Connection source, DirectBuffer buffer, int offset, int length) {
+        if (Messages.getTemplateId(buffer, offset) == ReadinessCheckDecoder.TEMPLATE_ID) {
+            readyNanos = context.clock.getNanos();
+        }
+        source.close();
+    }
+
+    private long getResponseTimeNanos() {
+        return (isReady() ? readyNanos : context.clock.getNanos()) - startNanos;
+    }
+}

@@ -1,0 +1,149 @@
+package io.beacon.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.beacon.runtime.PeerLiveness;
+import io.beacon.runtime.RunClock;
+
+/**
+ * Moves a logged-in session whose connection still works: away from a slow gateway, and back to its preferred gateway after
+ * a failover, which balances the gateways again. It moves only to a gateway that a {@link GatewayProbe} has found ready.
+ * See journal/gateway-failover.md.
+ */
+final class GatewaySelector {
+    private static final long MIN_SLOW_RESPONSE_NANOS = MILLISECONDS.toNanos(50);
+
+    /** How long heartbeats must stay slow before the session compares gateways. */
+    private static final int SLOW_CONFIRMATION_MILLIS = 700;
+
+    /** How long a comparison lasts before it may move the session, and at most. */
+    private static final int MIN_COMPARISON_MILLIS = 200;
+
+    private static final int MAX_COMPARISON_MILLIS = 800;
+    private static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+    private static final long COMPARISON_INTERVAL_NANOS = SECONDS.toNanos(2);
+    private static final long MIN_RETURN_DELAY_NANOS = SECONDS.toNanos(10);
+    private static final long MAX_RETURN_DELAY_NANOS = MINUTES.toNanos(5);
+
+    private final ClientContext context;
+    private final RunClock clock;
+    private final FailoverLink link;
+    private final UnresolvedCommands unresolved;
+    private final boolean returnEnabled;
+    private int preferredIndex;
+
+    /** The distance in the address list from the current gateway to the next one to compare it with. */
+    private int candidateOffset = 1;
+
+    /** The request sequence after the last command that was sent before the previous tick. */
+    private long previousEndSequence;
+
+    private long nextHeartbeatNanos;
+    private long slowStartNanos = RunClock.NEVER;
+    private long returnNanos;
+    private long lastReturnNanos = RunClock.NEVER;
+    private long returnDelayNanos = MIN_RETURN_DELAY_NANOS;
+
+    /** returnEnabled is false with cancel-on-disconnect, because a new login then cancels the session's orders. */
+    GatewaySelector(ClientContext context, FailoverLink link, UnresolvedCommands unresolved, boolean returnEnabled) {
+        this.context = context;
+        this.link = link;
+        this.unresolved = unresolved;
+        this.returnEnabled = returnEnabled;
+        clock = context.clock;
+    }
+
+    void preferCurrentGateway() {
+        preferredIndex = link.getAddressIndex();
+    }
+
+    void onLogin() {
+        slowStartNanos = RunClock.NEVER;
+        candidateOffset = 1;
+        if (clock.getNanos() - lastReturnNanos > 2 * MAX_RETURN_DELAY_NANOS) {
+            returnDelayNanos = MIN_RETURN_DELAY_NANOS;
+        }
+        scheduleReturn();
+    }
+
+    /** Runs at each tick while the session is logged in. */
+    void onTick() {
+        if (!context.supportsProbes || link.getAddressCount() == 1) {
+            return;
+        }
+        boolean resultsDelayed = unresolved.getFirstRequestSequence() < previousEndSequence;
+        previousEndSequence = unresolved.getFirstRequestSequence() + unresolved.getCount();
+        if (slowStartNanos != RunClock.NEVER) {
+            checkSlowGateway();
+        } else if (resultsDelayed && clock.getNanos() >= nextHeartbeatNanos) {
+            // A gateway responds to a heartbeat itself, so a slow partition does not delay the response.
+            slowStartNanos = clock.getNanos();
+            link.measureRoundTrip();
+        } else if (returnEnabled && link.getAddressIndex() != preferredIndex && clock.getNanos() >= returnNanos) {
+            checkPreferredGateway();
+        }
+    }
+
+    private void checkSlowGateway() {
+        long slowNanos = Math.max(
+                MIN_SLOW_RESPONSE_NANOS, PeerLiveness.SLOW_FACTOR * context.getMinRoundTripNanos(link.getAddress()));
+        if (link.getLastRoundTripNanos() < slowNanos) {
+            if (!link.isMeasuringRoundTrip()) {
+                endSuspicion(HEARTBEAT_INTERVAL_NANOS);
+            }
+            return;
+        }
+        link.measureRoundTrip();
+        if (clock.hasElapsed(slowStartNanos, SLOW_CONFIRMATION_MILLIS)) {
+            compareWithCandidate();
+        }
+    }
+
+    /** The session's own backlog also delays its heartbeats, so both gateways are measured on new connections. */
+    private void compareWithCandidate() {
+        int candidateIndex = (link.getAddressIndex() + candidateOffset) % link.getAddressCount();
+        GatewayProbe current = context.getProbe(link.getAddress());
+        GatewayProbe candidate = context.getProbe(link.getAddress(candidateIndex));
+        if (!clock.hasElapsed(slowStartNanos, SLOW_CONFIRMATION_MILLIS + MIN_COMPARISON_MILLIS)) {
+            return;
+        }
+        if (candidate.isReady() && current.isSlowerThan(candidate, MIN_SLOW_RESPONSE_NANOS)) {
+            link.moveTo(candidateIndex, link.getAddress() + " is slower than " + link.getAddress(candidateIndex));
+        } else if (current.isReady()
+                && clock.hasElapsed(slowStartNanos, SLOW_CONFIRMATION_MILLIS + MAX_COMPARISON_MILLIS)) {
+            endSuspicion(COMPARISON_INTERVAL_NANOS);
+        } else if (!candidate.isReady() || current.isReady()) {
+            candidateOffset = candidateOffset % (link.getAddressCount() - 1) + 1;
+        }
+    }
+
+    /** Moves only between commands, so that none is refused as NOT_SEQUENCED. */
+    private void checkPreferredGateway() {
+        GatewayProbe current = context.getProbe(link.getAddress());
+        GatewayProbe preferred = context.getProbe(link.getAddress(preferredIndex));
+        if (preferred.isReady()
+                && !preferred.isSlowerThan(current, MIN_SLOW_RESPONSE_NANOS)
+                && unresolved.getCount() == 0) {
+            // A gateway that fails or becomes slow after each return gets its sessions back ever more rarely.
+            lastReturnNanos = clock.getNanos();
+            returnDelayNanos = Math.min(2 * returnDelayNanos, MAX_RETURN_DELAY_NANOS);
+            link.moveTo(preferredIndex, "returning to " + link.getAddress(preferredIndex));
+        } else if (clock.hasElapsed(returnNanos, MAX_COMPARISON_MILLIS)) {
+            scheduleReturn();
+        }
+    }
+
+    private void endSuspicion(long pauseNanos) {
+        slowStartNanos = RunClock.NEVER;
+        nextHeartbeatNanos = clock.getNanos() + pauseNanos;
+    }
+
+    private void scheduleReturn() {
+        if (link.getAddressIndex() != preferredIndex) {
+            returnNanos =
+                    clock.getNanos() + context.environment.getRandom().nextLong(returnDelayNanos, 2 * returnDelayNanos);
+        }
+    }
+}
