@@ -14,6 +14,7 @@ public final class BookReader {
     private final OrderBook book;
     private int nextSide = EntryRecord.BUY;
     private int nextOrder = NO_RECORD;
+    private long visitedOrder;
 
     public BookReader(PairState state) {
         this.state = state;
@@ -56,9 +57,23 @@ public final class BookReader {
         }
     }
 
+    /** This and the next two methods describe the order that is being visited. Only a visitor may call them. */
+    public long getOrderId() {
+        return OrderRecord.getOrderId(visitedOrder);
+    }
+
+    public long getClientOrderId() {
+        return OrderRecord.getClientOrderId(visitedOrder);
+    }
+
+    public int getAccountId() {
+        return book.getAccountId(visitedOrder);
+    }
+
     /** Returns the order's address. */
     private long visitRecord(int index, OrderVisitor visitor) {
         long order = book.getAddress(index);
+        visitedOrder = order;
         visitor.visitOrder(
                 OrderRecord.getSide(order) == EntryRecord.BUY,
                 OrderRecord.getPrice(order),

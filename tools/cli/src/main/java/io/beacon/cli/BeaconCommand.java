@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
             KeyCommand.class,
             TlsCommand.class,
             AccountCommand.class,
+            ExportCommand.class,
             VerifyCommand.class,
             ReplayCommand.class,
             SimulateCommand.class,

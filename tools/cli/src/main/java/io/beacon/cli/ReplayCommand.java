@@ -52,10 +52,7 @@ final class ReplayCommand implements Callable<Integer> {
         }
         ClusterFile file = cluster.readFile();
         Catalog catalog = readCatalog(file);
-        PairDefinition pair = catalog.pairs().stream()
-                .filter(candidate -> isNamed(candidate.pairId(), candidate.symbol()))
-                .findAny()
-                .orElseThrow(() -> new IllegalArgumentException("the cluster has no pair " + pairName));
+        PairDefinition pair = PairLookup.getPair(catalog, pairName);
         String apiKey = new ApiKeys(file.readSecret()).createKey(REPLAY_IDENTITY);
         ReplayResult result = runCheck(file, catalog, pair, apiKey);
         json.printResult(result, value -> formatResult(pair, value));
@@ -65,22 +62,14 @@ final class ReplayCommand implements Callable<Integer> {
     /** The cluster file may give a symbol another pair's identifier, so only a numeric pairName works without a catalog. */
     private Catalog readCatalog(ClusterFile file) throws IOException {
         try {
-            return new AdminClient(file).getCatalog().withMembersOf(file.getCatalog());
+            return PairLookup.readCatalog(file);
         } catch (AdminException e) {
-            Catalog stored = LiveCatalog.findStoredCatalog(file);
-            if (stored != null) {
-                return stored;
-            }
             if (pairName.matches("\\d+")) {
                 return file.getCatalog();
             }
             throw new IllegalStateException(
                     "cannot resolve symbol=" + pairName + "; pass the pair's identifier instead: " + e.getMessage(), e);
         }
-    }
-
-    private boolean isNamed(int pairId, String symbol) {
-        return pairName.equals(symbol) || pairName.equals(Integer.toString(pairId));
     }
 
     private ReplayResult runCheck(ClusterFile file, Catalog catalog, PairDefinition pair, String apiKey) {
