@@ -108,3 +108,9 @@ tests:
     promql_expr_test:
       - {expr: 'ALERTS{alertname="BeaconNoLeader"}', eval_time: 55s, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="BeaconNoLeader", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_certificate_expiry_timestamp_seconds', values: 1814460x492}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconCertificateExpiring"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconCertificateExpiring", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}

@@ -8,90 +8,112 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.pair }} accepts no orders; beacon status gives the reason."
+          runbook_url: docs/runbooks.md#runbooks
       - alert: BeaconJournalQuorumLost
         expr: max by (journal_group) (beacon_cluster_journal_voting_replicas) < 2
         for: 10s
         labels: {severity: page}
         annotations:
           summary: "Journal group {{ $labels.journal_group }} has fewer than 2 voting replicas."
+          runbook_url: docs/runbooks.md#quorum-loss
       - alert: BeaconNoLeader
         expr: absent(beacon_coordinator_leader == 1)
         for: 15s
         labels: {severity: page}
         annotations:
           summary: "No coordinator leads, so no pair is moved, and takeovers need a majority of the coordinators."
+          runbook_url: docs/runbooks.md#quorum-loss
       - alert: BeaconPairLatencyHigh
         expr: max by (pair) (beacon_pair_ack_p99_seconds) > 0.05 or max by (pair) (beacon_pair_waiting_seconds) > 1
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "Acks on {{ $labels.pair }} take longer than 50 ms."
+          runbook_url: docs/runbooks.md#hot-pair
       - alert: BeaconOrdersRefused
         expr: sum by (pair) (rate(beacon_pair_refusals_total[30s])) > 1
         for: 45s
         labels: {severity: page}
         annotations:
           summary: "Gateways refuse orders on {{ $labels.pair }}."
+          runbook_url: docs/runbooks.md#hot-pair
       - alert: BeaconMigrationNotConverging
         expr: max by (pair) (beacon_migration_age_seconds) > 30
         labels: {severity: page}
         annotations:
           summary: "The migration of {{ $labels.pair }} has run for more than 30 s."
+          runbook_url: docs/runbooks.md#catch-up-does-not-converge
       - alert: BeaconDiskAlmostFull
         expr: beacon_disk_bytes{state="free"} / ignoring (state) beacon_disk_bytes{state="total"} < 0.1
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "The data disk of {{ $labels.instance }} is more than 90% full."
+          runbook_url: docs/runbooks.md#full-disk
       - alert: BeaconJournalReplicaDown
         expr: max by (journal_group) (beacon_cluster_journal_ready_replicas) < 3
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "Journal group {{ $labels.journal_group }} has reduced redundancy; beacon status gives the reason."
+          runbook_url: docs/runbooks.md#damaged-disk
       - alert: BeaconJournalSyncSlow
         expr: rate(beacon_journal_sync_seconds_total[1m]) / rate(beacon_journal_syncs_total[1m]) > 0.01
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "The mean sync of {{ $labels.instance }} takes more than 10 ms."
+          runbook_url: docs/runbooks.md#failed-or-slow-member
       - alert: BeaconNodeDown
         expr: up{job="beacon"} == 0 or beacon_node_healthy == 0
         for: 30s
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer, or an event loop is stalled."
+          runbook_url: docs/runbooks.md#failed-or-slow-member
       - alert: BeaconNodeNotReady
         expr: beacon_node_ready == 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is not ready; its /ready gives the reason."
+          runbook_url: docs/runbooks.md#failed-or-slow-member
       - alert: BeaconPairTakenOver
         expr: delta((max by (pair) (beacon_pair_term > 0))[5m:5s]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.pair }} was taken over in the last 5 min."
+          runbook_url: docs/runbooks.md#failed-or-slow-member
       - alert: BeaconMigrationAborted
         expr: sum(increase(beacon_migrations_finished_total{result="aborted"}[10m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "A migration was aborted; beacon pair history gives the reason."
+          runbook_url: docs/runbooks.md#catch-up-does-not-converge
       - alert: BeaconPartitionSaturated
         expr: max by (partition) (beacon_cluster_partition_utilization) > 0.9
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "partition-{{ $labels.partition }} is above 90% of its capacity."
+          runbook_url: docs/runbooks.md#hot-pair
       - alert: BeaconNoFreeSpare
         expr: max(beacon_cluster_free_spares) == 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "No spare is free for the next hot pair."
+          runbook_url: docs/runbooks.md#hot-pair
       - alert: BeaconPolicyOff
         expr: max(beacon_cluster_policy_enabled) == 0
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: "Automatic migration is off."
+          runbook_url: docs/runbooks.md#hot-pair
+      - alert: BeaconCertificateExpiring
+        expr: beacon_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 21 days."
+          runbook_url: docs/runbooks.md#expiring-certificate

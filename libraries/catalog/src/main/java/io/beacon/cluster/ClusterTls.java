@@ -100,7 +100,7 @@ public final class ClusterTls {
         try {
             ServerTls server = ServerTls.readFiles(getCertificateFile(), getKeyFile());
             client.verifyServer(server, member.getClientAddress());
-            Instant expiry = server.getCertificate().getNotAfter().toInstant();
+            Instant expiry = server.getExpiry();
             if (expiry.isBefore(Instant.now().plus(EXPIRY_WARNING_PERIOD))) {
                 LOG.warn("the certificate expires soon: path={}, notAfter={}", getCertificateFile(), expiry);
             }

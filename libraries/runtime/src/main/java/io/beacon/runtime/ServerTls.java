@@ -12,7 +12,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.X509Certificate;
+import java.time.Instant;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
@@ -28,27 +28,30 @@ public final class ServerTls {
             .getBytes(US_ASCII);
 
     private final TlsContexts contexts;
-    private final X509Certificate certificate;
+    private final Instant expiry;
 
-    private ServerTls(TlsContexts contexts, X509Certificate certificate) {
+    private ServerTls(TlsContexts contexts, Instant expiry) {
         this.contexts = contexts;
-        this.certificate = certificate;
+        this.expiry = expiry;
     }
 
     /** Reads PEM files. Throws IllegalArgumentException if one is missing or malformed. */
     public static ServerTls readFiles(Path certificateFile, Path keyFile) {
-        X509Certificate certificate =
-                TlsProtocol.readCertificates(certificateFile).get(0);
+        Instant expiry = TlsProtocol.readCertificates(certificateFile).stream()
+                .map(certificate -> certificate.getNotAfter().toInstant())
+                .min(Instant::compareTo)
+                .orElseThrow();
         if (!Files.isReadable(keyFile)) {
             throw new IllegalArgumentException("the private key file is missing or not readable: path=" + keyFile);
         }
         return new ServerTls(
                 TlsContexts.buildContexts(SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())),
-                certificate);
+                expiry);
     }
 
-    public X509Certificate getCertificate() {
-        return certificate;
+    /** Returns the earliest expiry in the chain. */
+    public Instant getExpiry() {
+        return expiry;
     }
 
     /** Puts TLS at the start of an accepted channel's pipeline, before the channel reads. */

@@ -18,6 +18,7 @@ import io.beacon.runtime.MetricSink;
 import io.beacon.runtime.MetricSource;
 import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.NetworkSecurity;
+import io.beacon.runtime.ServerTls;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,6 +38,8 @@ public final class NodeContext {
             Metric.createGauge("node_info", "Always 1; the labels identify the node.", "member", "role");
     private static final Metric DISK_SPACE =
             Metric.createGauge("disk_bytes", "The file system of the node's data directory.", "state");
+    private static final Metric CERTIFICATE_EXPIRY = Metric.createGauge(
+            "certificate_expiry_timestamp_seconds", "When the certificate chain in use expires; +Inf without TLS.");
 
     private static final long RESTART_DELAY_MILLIS = 1000;
 
@@ -90,6 +93,12 @@ public final class NodeContext {
                 sink.addValue(NODE_INFO, 1, member.getName(), member.role().getLabel());
                 sink.addValue(DISK_SPACE, (double) directory.getUsableSpace(), "free");
                 sink.addValue(DISK_SPACE, (double) directory.getTotalSpace(), "total");
+                ServerTls tls = security.serverTls();
+                sink.addValue(
+                        CERTIFICATE_EXPIRY,
+                        tls == null
+                                ? Double.POSITIVE_INFINITY
+                                : (double) tls.getExpiry().getEpochSecond());
             }
         });
         if (member.role() != Role.COORDINATOR) {

@@ -63,8 +63,16 @@ record BookQuery(PairDefinition pair, long entrySequence, RowWriter rows) implem
         DecimalUnit tick = new DecimalUnit(pair.tickSize());
         DecimalUnit lot = new DecimalUnit(pair.lotSize());
         BookReader book = new BookReader(state);
-        book.visitNextOrders(Integer.MAX_VALUE, (buy, price, remainingQuantity) -> rows.writeRow(
-                pair.symbol(), state.getOutcomeSequence(), buy ? Side.BUY : Side.SELL, tick.formatCount(price),
-                lot.formatCount(remainingQuantity), book.getAccountId(), book.getOrderId(), Long.toString(book.getClientOrderId())));
+        book.visitNextOrders(
+                Integer.MAX_VALUE,
+                (buy, price, remainingQuantity) -> rows.writeRow(
+                        pair.symbol(),
+                        state.getOutcomeSequence(),
+                        buy ? Side.BUY : Side.SELL,
+                        tick.formatCount(price),
+                        lot.formatCount(remainingQuantity),
+                        book.getAccountId(),
+                        book.getOrderId(),
+                        Long.toString(book.getClientOrderId())));
     }
 }

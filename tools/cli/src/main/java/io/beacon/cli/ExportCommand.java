@@ -32,7 +32,10 @@ final class ExportCommand {
         @Option(names = "--format", paramLabel = "FORMAT", description = "csv or jsonl. Default: csv.")
         RowWriter.Format format = RowWriter.Format.CSV;
 
-        @Option(names = "--timeout-seconds", paramLabel = "N", description = "Fail after this long without progress. Default: ${DEFAULT-VALUE}.")
+        @Option(
+                names = "--timeout-seconds",
+                paramLabel = "N",
+                description = "Fail after this long without progress. Default: ${DEFAULT-VALUE}.")
         int timeoutSeconds = 30;
 
         @Spec(Spec.Target.MIXEE)
@@ -51,8 +54,13 @@ final class ExportCommand {
             ClusterFile file = cluster.readFile();
             Catalog catalog = PairLookup.readCatalog(file);
             List<PairDefinition> pairs = pairNames.isEmpty()
-                    ? catalog.pairs().stream().filter(PairDefinition::isTradingPair).toList()
-                    : pairNames.stream().map(name -> PairLookup.getPair(catalog, name)).distinct().toList();
+                    ? catalog.pairs().stream()
+                            .filter(PairDefinition::isTradingPair)
+                            .toList()
+                    : pairNames.stream()
+                            .map(name -> PairLookup.getPair(catalog, name))
+                            .distinct()
+                            .toList();
             try (RowWriter rows = new RowWriter(spec.commandLine().getOut(), format, columns);
                     JournalScanner scanner = new JournalScanner(file, catalog, timeoutSeconds)) {
                 pairs.forEach(pair -> export.exportPair(scanner, pair, rows));
@@ -63,13 +71,33 @@ final class ExportCommand {
     @Command(name = "trades", description = "Print the trades of a time range, pair by pair.")
     void exportTrades(
             @Mixin ExportOptions options,
-            @Parameters(paramLabel = "PAIR", arity = "0..*", description = "Symbols or identifiers. Default: all pairs.") @Nullable List<String> pairNames,
-            @Option(names = "--from", paramLabel = "TIME", converter = Timestamps.class, description = "The start, such as 2027-01-31 or 2027-01-31T09:30, in UTC unless it has an offset.") @Nullable Instant from,
-            @Option(names = "--to", paramLabel = "TIME", converter = Timestamps.class, description = "The end, which is excluded.") @Nullable Instant to)
+            @Parameters(
+                            paramLabel = "PAIR",
+                            arity = "0..*",
+                            description = "Symbols or identifiers. Default: all pairs.")
+                    @Nullable
+                    List<String> pairNames,
+            @Option(
+                            names = "--from",
+                            paramLabel = "TIME",
+                            converter = Timestamps.class,
+                            description =
+                                    "The start, such as 2027-01-31 or 2027-01-31T09:30, in UTC unless it has an offset.")
+                    @Nullable
+                    Instant from,
+            @Option(
+                            names = "--to",
+                            paramLabel = "TIME",
+                            converter = Timestamps.class,
+                            description = "The end, which is excluded.")
+                    @Nullable
+                    Instant to)
             throws IOException {
         Instant startTime = Objects.requireNonNullElse(from, Instant.MIN);
         Instant endTime = Objects.requireNonNullElse(to, Instant.MAX);
-        options.requireUsage(startTime.isBefore(endTime), "--from must be before --to, which is excluded: from=" + from + ", to=" + to);
+        options.requireUsage(
+                startTime.isBefore(endTime),
+                "--from must be before --to, which is excluded: from=" + from + ", to=" + to);
         options.exportPairs(
                 Objects.requireNonNullElse(pairNames, List.of()),
                 TradeQuery.COLUMNS,
@@ -80,9 +108,15 @@ final class ExportCommand {
     void exportOrder(
             @Mixin ExportOptions options,
             @Parameters(paramLabel = "PAIR", description = PAIR_HELP) String pairName,
-            @Option(names = "--order-id", paramLabel = "N", description = "The identifier that the order's ack gave.") long orderId,
-            @Option(names = "--account", paramLabel = "N", description = "The account, with --client-order-id.") int accountId,
-            @Option(names = "--client-order-id", paramLabel = "N", description = "The client's identifier. This reads the pair's whole journal.") long clientOrderId)
+            @Option(names = "--order-id", paramLabel = "N", description = "The identifier that the order's ack gave.")
+                    long orderId,
+            @Option(names = "--account", paramLabel = "N", description = "The account, with --client-order-id.")
+                    int accountId,
+            @Option(
+                            names = "--client-order-id",
+                            paramLabel = "N",
+                            description = "The client's identifier. This reads the pair's whole journal.")
+                    long clientOrderId)
             throws IOException {
         options.requireUsage(
                 orderId == 0 ? accountId > 0 && clientOrderId > 0 : orderId > 0 && accountId == 0 && clientOrderId == 0,
@@ -92,7 +126,9 @@ final class ExportCommand {
             scanner.scanPair(pair, query);
             if (!query.hasFoundOrder()) {
                 throw new IllegalArgumentException(pair.symbol() + " has no order with "
-                        + (orderId == 0 ? "accountId=" + accountId + ", clientOrderId=" + clientOrderId : "orderId=" + orderId));
+                        + (orderId == 0
+                                ? "accountId=" + accountId + ", clientOrderId=" + clientOrderId
+                                : "orderId=" + orderId));
             }
         });
     }
@@ -101,11 +137,18 @@ final class ExportCommand {
     void exportBook(
             @Mixin ExportOptions options,
             @Parameters(paramLabel = "PAIR", description = PAIR_HELP) String pairName,
-            @Option(names = "--sequence", paramLabel = "N", description = "Print the book after the command that caused this outcome. Default: the current book.") @Nullable Long sequence)
+            @Option(
+                            names = "--sequence",
+                            paramLabel = "N",
+                            description =
+                                    "Print the book after the command that caused this outcome. Default: the current book.")
+                    @Nullable
+                    Long sequence)
             throws IOException {
         options.requireUsage(sequence == null || sequence >= 1, "--sequence must be at least 1: sequence=" + sequence);
         options.exportPairs(List.of(pairName), BookQuery.COLUMNS, (scanner, pair, rows) -> {
-            long entrySequence = sequence == null ? Long.MAX_VALUE : BookQuery.findEntrySequence(scanner, pair, sequence);
+            long entrySequence =
+                    sequence == null ? Long.MAX_VALUE : BookQuery.findEntrySequence(scanner, pair, sequence);
             scanner.scanPair(pair, new BookQuery(pair, entrySequence, rows));
         });
     }

@@ -40,7 +40,9 @@ final class JournalScanner implements AutoCloseable {
     private final NettyEnvironment environment = NettyEnvironment.start("export");
     private final PageAllocator allocator = new PageAllocator(System.nanoTime());
     private final Map<Integer, JournalClient> journalsByGroup = new HashMap<>();
-    private final Worker worker = environment.createWorker("export-matcher");
+    private final Worker worker = CompletableFuture.supplyAsync(
+                    () -> environment.createWorker("export-matcher"), environment::execute)
+            .join();
     private final Catalog catalog;
     private final CheckpointClient checkpoints;
     private final int timeoutSeconds;
@@ -65,7 +67,8 @@ final class JournalScanner implements AutoCloseable {
         environment.close();
     }
 
-    private void loadCheckpoint(PairDefinition pair, Query query, long maxOutcomeSequence, CompletableFuture<Void> result) {
+    private void loadCheckpoint(
+            PairDefinition pair, Query query, long maxOutcomeSequence, CompletableFuture<Void> result) {
         checkpoints.loadCheckpoint(pair, maxOutcomeSequence, state -> {
             long outcomeSequence = state.getOutcomeSequence();
             if (outcomeSequence == 0 || query.canStartFrom(state)) {
@@ -95,7 +98,8 @@ final class JournalScanner implements AutoCloseable {
             this.query = query;
             this.result = result;
             replayer = new JournalReplayer(
-                    journalsByGroup.computeIfAbsent(pair.journalGroup(), group -> new JournalClient(environment, catalog, group)),
+                    journalsByGroup.computeIfAbsent(
+                            pair.journalGroup(), group -> new JournalClient(environment, catalog, group)),
                     state,
                     new JournalReplayer.Pools(),
                     worker,
@@ -129,7 +133,9 @@ final class JournalScanner implements AutoCloseable {
             });
             journalEnded |= replayer.getAppliedSequence() >= query.getLastEntrySequence()
                     || replayer.computeStalenessNanos() <= environment.getMonotonicNanos() - startNanos;
-            if (!rangeEnded && !(journalEnded && (!replayer.isIdle() || replayer.getState().isBetweenEntries()))) {
+            if (!rangeEnded
+                    && !(journalEnded
+                            && (!replayer.isIdle() || replayer.getState().isBetweenEntries()))) {
                 replayer.submitEntries(query.getLastEntrySequence(), JournalReplayer.MAX_WORK_BUDGET);
             } else if (replayer.isIdle()) {
                 query.visitFinalState(replayer.getState());
@@ -146,7 +152,8 @@ final class JournalScanner implements AutoCloseable {
         }
 
         private void failScan(String cause) {
-            result.completeExceptionally(new IllegalStateException("the output is incomplete: " + cause + ": pair=" + pair.symbol()));
+            result.completeExceptionally(
+                    new IllegalStateException("the output is incomplete: " + cause + ": pair=" + pair.symbol()));
         }
     }
 }

@@ -18,8 +18,22 @@ final class OrderQuery implements JournalScanner.Query {
     record Selector(long orderId, int accountId, long clientOrderId) {}
 
     static final List<String> COLUMNS = List.of(
-            "time", "symbol", "sequence", "entry_type", "outcome_type", "reason", "account_id", "order_id", "client_order_id",
-            "side", "order_type", "price", "quantity", "filled_quantity", "remaining_quantity", "related_id");
+            "time",
+            "symbol",
+            "sequence",
+            "entry_type",
+            "outcome_type",
+            "reason",
+            "account_id",
+            "order_id",
+            "client_order_id",
+            "side",
+            "order_type",
+            "price",
+            "quantity",
+            "filled_quantity",
+            "remaining_quantity",
+            "related_id");
 
     private static final Set<OutcomeType> IGNORED_TYPES =
             EnumSet.of(OutcomeType.CONTROL, OutcomeType.SESSION_SUPERSEDED, OutcomeType.OPEN_ORDER);
@@ -71,10 +85,13 @@ final class OrderQuery implements JournalScanner.Query {
     private boolean isSelected(OutcomeDecoder outcome) {
         if (selector.orderId() == 0) {
             return outcome.accountId() == selector.accountId()
-                    && (outcome.clientOrderId() == selector.clientOrderId() || getNewClientOrderId(outcome) == selector.clientOrderId());
+                    && (outcome.clientOrderId() == selector.clientOrderId()
+                            || getNewClientOrderId(outcome) == selector.clientOrderId());
         }
         return outcome.outcomeType() == OutcomeType.REJECTED
-                ? found && outcome.accountId() == current.accountId() && outcome.clientOrderId() == current.clientOrderId()
+                ? found
+                        && outcome.accountId() == current.accountId()
+                        && outcome.clientOrderId() == current.clientOrderId()
                 : outcome.orderId() == selector.orderId();
     }
 
@@ -88,13 +105,21 @@ final class OrderQuery implements JournalScanner.Query {
     /** A rejected command repeats the client's bytes, which need not be valid constants. */
     private void writeOutcome(OutcomeDecoder outcome) {
         rows.writeRow(
-                Timestamps.formatTime(outcome.timestampNanos()), symbol, outcome.sequence(), outcome.entryType(),
-                outcome.outcomeType(), outcome.reason(), outcome.accountId(), outcome.orderId(),
+                Timestamps.formatTime(outcome.timestampNanos()),
+                symbol,
+                outcome.sequence(),
+                outcome.entryType(),
+                outcome.outcomeType(),
+                outcome.reason(),
+                outcome.accountId(),
+                outcome.orderId(),
                 Long.toString(outcome.clientOrderId()),
                 outcome.sideRaw() <= Side.SELL.value() ? outcome.side() : Side.NONE,
                 outcome.orderTypeRaw() <= OrderType.MARKET.value() ? outcome.orderType() : OrderType.NONE,
-                tick.formatCount(outcome.price()), lot.formatCount(outcome.quantity()),
-                lot.formatCount(outcome.filledQuantity()), lot.formatCount(outcome.remainingQuantity()),
+                tick.formatCount(outcome.price()),
+                lot.formatCount(outcome.quantity()),
+                lot.formatCount(outcome.filledQuantity()),
+                lot.formatCount(outcome.remainingQuantity()),
                 Long.toString(outcome.relatedId()));
     }
 }

@@ -13,8 +13,18 @@ import java.util.List;
 /** Writes one row for each trade of a pair from startTime until before endTime. */
 final class TradeQuery implements JournalScanner.Query {
     static final List<String> COLUMNS = List.of(
-            "time", "symbol", "sequence", "price", "quantity", "taker_side", "maker_account_id", "maker_order_id",
-            "maker_client_order_id", "taker_account_id", "taker_order_id", "taker_client_order_id");
+            "time",
+            "symbol",
+            "sequence",
+            "price",
+            "quantity",
+            "taker_side",
+            "maker_account_id",
+            "maker_order_id",
+            "maker_client_order_id",
+            "taker_account_id",
+            "taker_order_id",
+            "taker_client_order_id");
 
     /** Timestamps come from each owner's wall clock and can decrease, so the scan covers this much more at both ends. */
     private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(5);
@@ -39,7 +49,9 @@ final class TradeQuery implements JournalScanner.Query {
 
     @Override
     public boolean canStartFrom(PairState checkpoint) {
-        return Instant.ofEpochSecond(0, checkpoint.getLastEntryMark().timestampNanos()).plus(MAX_CLOCK_SKEW).isBefore(startTime);
+        return Instant.ofEpochSecond(0, checkpoint.getLastEntryMark().timestampNanos())
+                .plus(MAX_CLOCK_SKEW)
+                .isBefore(startTime);
     }
 
     @Override
@@ -58,9 +70,18 @@ final class TradeQuery implements JournalScanner.Query {
             makerClientOrderId = fill.clientOrderId();
         } else {
             rows.writeRow(
-                    Timestamps.formatTime(fill.timestampNanos()), symbol, fill.sequence() - 1, tick.formatCount(fill.price()),
-                    lot.formatCount(fill.quantity()), fill.side(), makerAccountId, fill.relatedId(),
-                    Long.toString(makerClientOrderId), fill.accountId(), fill.orderId(), Long.toString(fill.clientOrderId()));
+                    Timestamps.formatTime(fill.timestampNanos()),
+                    symbol,
+                    fill.sequence() - 1,
+                    tick.formatCount(fill.price()),
+                    lot.formatCount(fill.quantity()),
+                    fill.side(),
+                    makerAccountId,
+                    fill.relatedId(),
+                    Long.toString(makerClientOrderId),
+                    fill.accountId(),
+                    fill.orderId(),
+                    Long.toString(fill.clientOrderId()));
         }
     }
 }

@@ -42,15 +42,20 @@ class ExportIT {
         try (BeaconClient maker = connectClient(1);
                 BeaconClient taker = connectClient(2)) {
             Pair pair = maker.getPair("BTC-USD");
-            makerAck = maker.placeOrder(pair, Order.createLimitOrder(1, Side.SELL, 201, 1005)).join();
+            makerAck = maker.placeOrder(pair, Order.createLimitOrder(1, Side.SELL, 201, 1005))
+                    .join();
             maker.placeOrder(pair, Order.createLimitOrder(2, Side.SELL, 201, 7)).join();
             maker.placeOrder(pair, Order.createLimitOrder(3, Side.BUY, 199, 9)).join();
-            firstTakerAck = taker.placeOrder(pair, Order.createMarketOrder(1, Side.BUY, 251)).join();
-            assertThat(TestCommands.runCommand(cluster.file, "cluster", "stop", "partition-0").exitCode()).isZero();
+            firstTakerAck = taker.placeOrder(pair, Order.createMarketOrder(1, Side.BUY, 251))
+                    .join();
+            assertThat(TestCommands.runCommand(cluster.file, "cluster", "stop", "partition-0")
+                            .exitCode())
+                    .isZero();
             cluster.start();
             maker.replaceOrder(pair, 1, LARGE_ID, 201, 905).join();
             maker.replaceOrder(pair, LARGE_ID, 0, 201, 1).join();
-            secondTakerAck = taker.placeOrder(pair, Order.createMarketOrder(2, Side.BUY, 3)).join();
+            secondTakerAck = taker.placeOrder(pair, Order.createMarketOrder(2, Side.BUY, 3))
+                    .join();
             maker.cancelOrder(pair, LARGE_ID).join();
         }
     }
@@ -70,7 +75,11 @@ class ExportIT {
                         .formatted(firstTakerAck.sequence() + 1, makerAck.orderId(), firstTakerAck.orderId()));
 
         Instant time = Instant.ofEpochSecond(0, secondTakerAck.timestampNanos());
-        assertThat(exportLines("trades", "BTC-USD", "--to", time.atOffset(ZoneOffset.ofHours(2)).toString()))
+        assertThat(exportLines(
+                        "trades",
+                        "BTC-USD",
+                        "--to",
+                        time.atOffset(ZoneOffset.ofHours(2)).toString()))
                 .isEqualTo(lines.subList(0, 2));
         String localTime = time.toString().replace('T', ' ').replace("Z", "");
         List<String> jsonLines = exportLines("trades", "--from", localTime, "--format", "jsonl");
@@ -96,8 +105,10 @@ class ExportIT {
                         "NEW_ORDER FILL NONE",
                         "CANCEL ACCEPTED NONE");
         assertThat(lines.get(5)).contains(",SELL,GOOD_TILL_CANCELLED,100.5,0.003,0.254,0.651,");
-        assertThat(exportLines("order", "BTC-USD", "--account", "1", "--client-order-id", "1")).isEqualTo(lines.subList(0, 4));
-        assertThat(exportLines("order", "BTC-USD", "--order-id", Long.toString(secondTakerAck.orderId()))).hasSize(3);
+        assertThat(exportLines("order", "BTC-USD", "--account", "1", "--client-order-id", "1"))
+                .isEqualTo(lines.subList(0, 4));
+        assertThat(exportLines("order", "BTC-USD", "--order-id", Long.toString(secondTakerAck.orderId())))
+                .hasSize(3);
     }
 
     @Test
@@ -110,7 +121,9 @@ class ExportIT {
                         "BTC-USD,%d,BUY,99.5,0.009,1,%d,3".formatted(sequence + 2, orderId + 2),
                         "BTC-USD,%d,SELL,100.5,0.754,1,%d,1".formatted(sequence + 2, orderId),
                         "BTC-USD,%d,SELL,100.5,0.007,1,%d,2".formatted(sequence + 2, orderId + 1));
-        assertThat(exportLines("book", "BTC-USD", "--sequence", Long.toString(sequence - 1)).get(2)).contains(",1.005,");
+        assertThat(exportLines("book", "BTC-USD", "--sequence", Long.toString(sequence - 1))
+                        .get(2))
+                .contains(",1.005,");
         assertThat(exportLines("book", "BTC-USD")).hasSize(3);
     }
 
@@ -148,11 +161,14 @@ class ExportIT {
 
     private static CommandResult runExport(String... arguments) {
         return TestCommands.runCommand(
-                cluster.file, Stream.concat(Stream.of("export"), Stream.of(arguments)).toArray(String[]::new));
+                cluster.file,
+                Stream.concat(Stream.of("export"), Stream.of(arguments)).toArray(String[]::new));
     }
 
     private static BeaconClient connectClient(int accountId) {
         return BeaconClient.connect(
-                cluster.getClientAddresses(Role.GATEWAY), cluster.admin.createKey(accountId, false).key(), report -> {});
+                cluster.getClientAddresses(Role.GATEWAY),
+                cluster.admin.createKey(accountId, false).key(),
+                report -> {});
     }
 }
