@@ -30,7 +30,16 @@
       <validValue name="MISSING">2</validValue>
       <validValue name="ISOLATED">3</validValue>
     </enum>
-    <enum name="SubscriptionRejection" encodingType="uint8">
+    <!-- In ascending order of severity. LATE: its results take much longer than its peers'. SLOW: so do its
+             responses to pings. UNRESPONSIVE: it is silent for longer than any recent stall. UNREACHABLE: it stays so. -->
+        <enum name="PeerStatus" encodingType="uint8">
+            <validValue name="RESPONSIVE">0</validValue>
+            <validValue name="LATE">1</validValue>
+            <validValue name="SLOW">2</validValue>
+            <validValue name="UNRESPONSIVE">3</validValue>
+            <validValue name="UNREACHABLE">4</validValue>
+        </enum>
+        <enum name="SubscriptionRejection" encodingType="uint8">
       <validValue name="WRONG_EPOCH">0</validValue>
       <validValue name="CURSOR_NOT_RETAINED">1</validValue>
       <validValue name="COMMAND_GAP">2</validValue>
@@ -225,13 +234,16 @@
     <data name="detail" id="6" type="varString"/>
   </sbe:message>
 
-  <!-- Partition to each coordinator, periodically. There is one row per journal group, in order. -->
-  <sbe:message name="PartitionReachability" id="192">
-    <field name="gatewayReachable" id="1" type="BooleanType"/>
-    <group name="journalGroups" id="2">
-      <field name="quorumReachable" id="3" type="BooleanType"/>
-    </group>
-  </sbe:message>
+  <!-- Gateway or partition to each coordinator, periodically and at each change: the peers that are not RESPONSIVE. A
+         gateway observes each partition. A partition observes each journal group's quorum, whose index is the group's, and
+         all gateways together, as index 0. -->
+    <sbe:message name="PeerReport" id="192">
+        <group name="peers" id="1">
+            <field name="role" id="2" type="uint8"/>
+            <field name="peerIndex" id="3" type="int32"/>
+            <field name="status" id="4" type="PeerStatus"/>
+        </group>
+    </sbe:message>
 
   <!-- Leader to each node, periodically, and from that node to each coordinator. -->
   <sbe:message name="RelayedLeaderHeartbeat" id="193"/>
@@ -243,13 +255,6 @@
 
   <!-- Coordinator or gateway to a partition, which returns it at once. At most one is outstanding per connection. -->
   <sbe:message name="Ping" id="124"/>
-
-  <!-- Gateway to each coordinator, periodically: the partitions that have not answered a Ping for a second. -->
-  <sbe:message name="UnreachablePartitions" id="126">
-    <group name="partitions" id="1">
-      <field name="partitionId" id="2" type="int32"/>
-    </group>
-  </sbe:message>
 
   <!-- The start of the JSON of the next CatalogUpdate or CatalogDelta, if that does not fit one frame. -->
   <sbe:message name="CatalogFragment" id="190">

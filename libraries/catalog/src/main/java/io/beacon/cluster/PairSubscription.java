@@ -121,6 +121,12 @@ public final class PairSubscription {
         return epoch;
     }
 
+    /** Returns the partition of the newest route, or -1. */
+    public int getOwnerPartitionId() {
+        PartitionLinks.Route route = links.findRoute(pairId);
+        return route == null ? -1 : route.partitionId();
+    }
+
     /** Returns whether an owner has answered the current attempt. */
     public boolean isActive() {
         return state == State.ACTIVE;

@@ -35,6 +35,11 @@ public final class PartitionLinks {
     /** The owner of a pair in the highest epoch that any partition has named. */
     record Route(int partitionId, long epoch) {}
 
+    /** Observes every frame from a partition, as evidence that it runs. */
+    public interface FrameListener {
+        void onFrame(int partitionId, boolean pingResponse);
+    }
+
     private final Environment environment;
     private final Connector connector;
     private final int gatewayId;
@@ -52,9 +57,9 @@ public final class PartitionLinks {
     private final SubscriptionRejectedDecoder rejectionDecoder = new SubscriptionRejectedDecoder();
     private final OutcomeCodec.Decoder outcomeDecoder = new OutcomeCodec.Decoder();
     private int lastSubscriptionId;
-    private long pingAnswerCount;
+
     private int gatewayLossMillis = Integer.MAX_VALUE;
-    private @Nullable PartitionLink lastAnsweringLink;
+    private final List<FrameListener> frameListeners = new ArrayList<>();
     private volatile AccessLists accessLists;
     private volatile boolean accessListsConfirmed;
     private Runnable accessListener = () -> {};
@@ -125,13 +130,15 @@ public final class PartitionLinks {
         return gatewayLossMillis;
     }
 
-    public long getPingAnswerCount() {
-        return pingAnswerCount;
+    public void addFrameListener(FrameListener listener) {
+        frameListeners.add(listener);
     }
 
-    public void pingLastAnsweringPartition() {
-        if (lastAnsweringLink != null) {
-            lastAnsweringLink.sendPing();
+    /** Sends a ping, unless one is outstanding on the current connection. */
+    public void pingPartition(int partitionId) {
+        PartitionLink link = linksByPartitionId.get(partitionId);
+        if (link != null) {
+            link.sendPing();
         }
     }
 
@@ -235,10 +242,14 @@ public final class PartitionLinks {
 
         @Override
         public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
-            switch (Messages.getTemplateId(buffer, offset)) {
+            int templateId = Messages.getTemplateId(buffer, offset);
+            for (int index = 0; index < frameListeners.size(); index++) {
+                frameListeners.get(index).onFrame(partitionId, templateId == PingEncoder.TEMPLATE_ID);
+            }
+            switch (templateId) {
                 case OutcomeBatchDecoder.TEMPLATE_ID -> onOutcomeBatch(buffer, offset, length);
                 case AccessUpdateDecoder.TEMPLATE_ID -> onAccessUpdate(buffer, offset, length);
-                case PingEncoder.TEMPLATE_ID -> onPingAnswer();
+                case PingEncoder.TEMPLATE_ID -> pingOutstanding = false;
                 case RouteDecoder.TEMPLATE_ID -> onRoute(Messages.wrapMessage(routeDecoder, buffer, offset));
                 case SubscriptionRejectedDecoder.TEMPLATE_ID ->
                     onRejection(Messages.wrapMessage(rejectionDecoder, buffer, offset));
@@ -260,12 +271,6 @@ public final class PartitionLinks {
                 message.beginMessage(pingEncoder);
                 link.send(message.getBuffer(), message.getLength());
             }
-        }
-
-        private void onPingAnswer() {
-            pingOutstanding = false;
-            pingAnswerCount++;
-            lastAnsweringLink = this;
         }
 
         private void onAccessUpdate(DirectBuffer buffer, int offset, int length) {

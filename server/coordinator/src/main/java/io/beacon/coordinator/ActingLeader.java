@@ -1,5 +1,7 @@
 package io.beacon.coordinator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
@@ -20,18 +22,17 @@ import org.slf4j.LoggerFactory;
  */
 final class ActingLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ActingLeader.class);
-    private static final long RELAY_TIMEOUT_MILLIS = 3 * CoordinatorClient.OTHER_HEARTBEAT_INTERVAL_NANOS / 1_000_000;
+    private static final long RELAY_TIMEOUT_NANOS = 3 * CoordinatorClient.OTHER_HEARTBEAT_INTERVAL_NANOS;
 
     private final CoordinatorContext context;
     private final CoordinatorStore store;
-    private final TakeoverBackoff backoff;
+
     private final MessageBuffer message = new MessageBuffer();
     private @Nullable OwnershipReconciler ownership;
 
     ActingLeader(CoordinatorContext context, CoordinatorStore store) {
         this.context = context;
         this.store = store;
-        backoff = new TakeoverBackoff(context);
     }
 
     void broadcastStatus(CoordinatorClient coordinators, boolean leading) {
@@ -43,7 +44,7 @@ final class ActingLeader {
     void reconcileOwners(boolean leading) {
         if (leading || !isLeaderMissing() || !isChosen()) {
             ownership = null;
-            backoff.clearDelays();
+
             return;
         }
         if (ownership == null) {
@@ -56,12 +57,13 @@ final class ActingLeader {
                     new Placements(context, store, Map.of(), store, Map.of()));
         }
         // The first placement of a pair needs the stored records.
-        ownership.reconcileOwners(pair -> pair.lastOwner != null && !backoff.checkDelay(pair.lastOwner));
+        ownership.reconcileOwners(pair -> pair.lastOwner != null);
     }
 
     private boolean isLeaderMissing() {
-        return context.clock.hasElapsed(context.leaderHeardNanos, context.settings.zookeeperSessionTimeoutMillis())
-                && context.clock.hasElapsed(context.relayedLeaderHeartbeatNanos, RELAY_TIMEOUT_MILLIS);
+        return context.leaderHeartbeats.getSilenceNanos()
+                        >= MILLISECONDS.toNanos(context.settings.zookeeperSessionTimeoutMillis())
+                && context.relayedLeaderHeartbeats.getSilenceNanos() >= RELAY_TIMEOUT_NANOS;
     }
 
     private LeaderContact getOwnContact() {

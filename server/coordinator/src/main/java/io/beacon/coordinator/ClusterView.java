@@ -84,7 +84,9 @@ final class ClusterView {
     private void addNode(Member member, @Nullable NodeView previous) {
         NodeView node = previous;
         if (node == null) {
-            node = member.role() == Role.PARTITION ? new PartitionView(member, settings) : new NodeView(member);
+            node = member.role() == Role.PARTITION
+                    ? new PartitionView(member, settings, clock)
+                    : new NodeView(member, clock);
         }
         node.member = member;
         nodesByKey.put(getKey(member.role().getCode(), member.index()), node);

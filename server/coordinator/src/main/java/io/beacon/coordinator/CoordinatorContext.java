@@ -4,6 +4,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.journal.JournalClient;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +24,7 @@ final class CoordinatorContext {
     final RunClock clock;
     final ClusterView view;
     final FailureDetector failures;
-    final GatewayReachability reachability;
+
     final LoadReports loadReports;
     final JournalLosses losses;
     final MigrationLog migrations;
@@ -35,11 +36,10 @@ final class CoordinatorContext {
     long lastRequestId;
 
     Supplier<List<String>> storeProblemSource = List::of;
-    /** When a leader, which may be this coordinator, was last heard; at first, when this coordinator started. */
-    long leaderHeardNanos;
-
-    /** When a node last relayed the heartbeat of a leader. */
-    long relayedLeaderHeartbeatNanos = RunClock.NEVER;
+    /** The status messages of a leader, which may be this coordinator. */
+    final PeerLiveness leaderHeartbeats;
+    /** The heartbeats of a leader that other nodes relay. */
+    final PeerLiveness relayedLeaderHeartbeats;
 
     /** Whether this coordinator is elected, and has not replayed the catalog's log yet. */
     boolean openingCatalogLog;
@@ -55,10 +55,12 @@ final class CoordinatorContext {
         this.fileCatalog = fileCatalog;
         this.settings = settings;
         clock = new RunClock(environment, MAX_CLOCK_STEP_NANOS);
-        leaderHeardNanos = clock.getNanos();
+        leaderHeartbeats = new PeerLiveness(clock);
+        leaderHeartbeats.recordResponse(); // A leader needs one timeout to connect.
+        relayedLeaderHeartbeats = new PeerLiveness(clock);
         view = new ClusterView(fileCatalog, settings.policy(), clock);
         failures = new FailureDetector(view, clock, settings);
-        reachability = new GatewayReachability(view, failures, clock);
+
         losses = new JournalLosses(view, clock);
         loadReports = new LoadReports(view, clock, losses);
         migrations = new MigrationLog(view, clock, settings.migrationHistoryCount());

@@ -34,6 +34,7 @@ public final class CoordinatorNode {
     private final CoordinatorContext context;
     private final NodeConnections connections;
     private final AdminService admin;
+    private final PartitionVerdicts verdicts;
     private final LeaderIsolation isolation;
     private final ActingLeader actingLeader;
     private final LeaderElection election;
@@ -55,6 +56,7 @@ public final class CoordinatorNode {
         election = new LeaderElection(
                 environment, context, store, apiKeys, connections::distributeCatalog, this::runRound);
         admin = new AdminService(context, election::getLeader);
+        verdicts = new PartitionVerdicts(context);
         isolation = new LeaderIsolation(context);
         actingLeader = new ActingLeader(context, store);
     }
@@ -122,7 +124,7 @@ public final class CoordinatorNode {
 
     private void runRound() {
         context.failures.updateTimeouts();
-        context.reachability.updatePartitions();
+        verdicts.updateVerdicts();
         PartitionLosses.updateLosses(context.view, context.failures);
         if (isolation.checkIsolation(isLeading())) {
             LOG.warn("resigning because no partition is heard: coordinator={}", context.member.getName());

@@ -6,6 +6,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.PairRole;
+import io.beacon.runtime.AdaptiveTimeout;
 import io.beacon.runtime.RunClock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,18 +18,13 @@ import org.slf4j.LoggerFactory;
  */
 final class FailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
-    /** The heartbeat timeout is this multiple of the longest recent gap between a partition's heartbeats. */
-    private static final double GAP_FACTOR = 2.5;
-
-    private static final double GAP_DECAY_NANOS = 15e9;
 
     private final ClusterView view;
     private final RunClock clock;
     private final CoordinatorSettings settings;
     private final long minTimeoutNanos;
     private final long maxGraceNanos;
-    private double recentGapNanos;
-    private long recentGapTimeNanos;
+    private final AdaptiveTimeout timeout;
     private long timeoutNanos;
     private long contactNanos = RunClock.NEVER;
     private long firstContactNanos = RunClock.NEVER;
@@ -42,6 +38,8 @@ final class FailureDetector {
         minTimeoutNanos = MILLISECONDS.toNanos(settings.heartbeatTimeoutMillis());
         maxGraceNanos = MILLISECONDS.toNanos(settings.reconnectGraceMillis());
         timeoutNanos = minTimeoutNanos;
+        timeout =
+                new AdaptiveTimeout(clock, minTimeoutNanos, MILLISECONDS.toNanos(settings.maxHeartbeatTimeoutMillis()));
     }
 
     void recordHeartbeat(NodeView node, @Nullable String notReadyReason) {
@@ -50,8 +48,9 @@ final class FailureDetector {
             if (!isReady(partition)) {
                 partition.readyNanos = nowNanos;
             }
-            if (node.heartbeatNanos >= node.connectedNanos) {
-                recordGap(nowNanos - node.heartbeatNanos, nowNanos);
+            long gapNanos = node.heartbeats.getSilenceNanos();
+            if (gapNanos <= clock.getNanos() - node.connectedNanos) {
+                recordGap(gapNanos);
             }
             if (isIsolated(nowNanos)) {
                 startGrace(nowNanos - contactNanos, nowNanos);
@@ -61,11 +60,13 @@ final class FailureDetector {
             }
             contactNanos = nowNanos;
         }
-        node.heartbeatNanos = nowNanos;
+        node.heartbeats.recordResponse();
         node.notReadyReason = notReadyReason;
     }
 
-    void recordDisconnect() {
+    void recordDisconnect(NodeView node) {
+        node.closedAfterTimeout = !isRunning(node);
+        node.connection = null;
         if (view.partitions.stream().noneMatch(partition -> partition.connection != null)) {
             contactNanos = Math.min(contactNanos, clock.getNanos() - minTimeoutNanos);
         }
@@ -80,14 +81,12 @@ final class FailureDetector {
             LOG.warn("the coordinator was paused: pauseMillis={}", pauseNanos / 1_000_000);
             startGrace(pauseNanos, nowNanos);
         } else if (pauseNanos > 0) {
-            recordGap(pauseNanos, nowNanos);
+            recordGap(pauseNanos);
         }
         if (nowNanos < graceEndNanos && haveAllPartitionsReconnected()) {
             graceEndNanos = nowNanos;
         }
-        timeoutNanos = Math.min(
-                Math.max(minTimeoutNanos, (long) (GAP_FACTOR * getRecentGapNanos(nowNanos))),
-                MILLISECONDS.toNanos(settings.maxHeartbeatTimeoutMillis()));
+        timeoutNanos = timeout.getNanos();
     }
 
     /** Returns whether a node that is not running may be treated as failed. */
@@ -110,7 +109,7 @@ final class FailureDetector {
         if (node.connection == null) {
             return false;
         }
-        long silenceNanos = clock.getNanos() - node.heartbeatNanos;
+        long silenceNanos = node.heartbeats.getSilenceNanos();
         return node instanceof PartitionView partition
                 ? partition.reportConnectionNumber == node.connectionNumber && silenceNanos < timeoutNanos
                 : silenceNanos < timeoutNanos + CoordinatorClient.OTHER_HEARTBEAT_INTERVAL_NANOS;
@@ -127,7 +126,7 @@ final class FailureDetector {
         }
         return isRunning(node)
                 ? getNotReadyReason(node)
-                : "no heartbeat for " + (clock.getNanos() - node.heartbeatNanos) / 1_000_000 + " ms";
+                : "no heartbeat for " + node.heartbeats.getSilenceNanos() / 1_000_000 + " ms";
     }
 
     /** Returns the running partition's copy that owns the pair in its highest epoch. */
@@ -168,7 +167,7 @@ final class FailureDetector {
     }
 
     private static @Nullable String getNotReadyReason(NodeView node) {
-        return node instanceof PartitionView partition && partition.cutOffFromGateways
+        return node instanceof PartitionView partition && partition.verdict == Verdict.CUT_OFF_FROM_GATEWAYS
                 ? "most gateways cannot reach it"
                 : node.notReadyReason;
     }
@@ -190,14 +189,9 @@ final class FailureDetector {
     }
 
     /** A gap of several timeouts was an outage, and says nothing about scheduling delays. */
-    private void recordGap(long gapNanos, long nowNanos) {
-        if (gapNanos > minTimeoutNanos / GAP_FACTOR && gapNanos < 2 * timeoutNanos) {
-            recentGapNanos = Math.max(getRecentGapNanos(nowNanos), (double) gapNanos);
-            recentGapTimeNanos = nowNanos;
+    private void recordGap(long gapNanos) {
+        if (gapNanos < 2 * timeoutNanos) {
+            timeout.recordDelay(gapNanos);
         }
-    }
-
-    private double getRecentGapNanos(long nowNanos) {
-        return recentGapNanos * StrictMath.exp((recentGapTimeNanos - nowNanos) / GAP_DECAY_NANOS);
     }
 }

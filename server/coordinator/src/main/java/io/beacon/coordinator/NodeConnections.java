@@ -19,10 +19,9 @@ import io.beacon.protocol.codec.MigrationStatusDecoder;
 import io.beacon.protocol.codec.NodeHeartbeatDecoder;
 import io.beacon.protocol.codec.PairFailureDecoder;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
-import io.beacon.protocol.codec.PartitionReachabilityDecoder;
+import io.beacon.protocol.codec.PeerReportDecoder;
 import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.protocol.codec.RelayedLeaderHeartbeatEncoder;
-import io.beacon.protocol.codec.UnreachablePartitionsDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.RunClock;
@@ -50,6 +49,7 @@ final class NodeConnections {
     private final PartitionLoadDecoder load = new PartitionLoadDecoder();
     private final MigrationStatusDecoder migrationStatus = new MigrationStatusDecoder();
     private final GatewayTrafficDecoder traffic = new GatewayTrafficDecoder();
+    private final PeerReportDecoder peerReport = new PeerReportDecoder();
     private final CatalogDistributor distributor;
     private final MessageBuffer leaderMessage = new MessageBuffer();
     private final MessageBuffer pingMessage = new MessageBuffer();
@@ -131,12 +131,7 @@ final class NodeConnections {
                         context.adoptCatalog(received);
                     }
                 }
-                case UnreachablePartitionsDecoder.TEMPLATE_ID -> {
-                    if (node != null) {
-                        GatewayReachability.applyReport(
-                                node, Messages.wrapMessage(new UnreachablePartitionsDecoder(), buffer, offset));
-                    }
-                }
+                case PeerReportDecoder.TEMPLATE_ID -> onPeerReport(Messages.wrapMessage(peerReport, buffer, offset));
                 case EntryAppliedDecoder.TEMPLATE_ID ->
                     context.unappliedRequestIds.remove(Messages.wrapMessage(new EntryAppliedDecoder(), buffer, offset)
                             .requestId());
@@ -146,14 +141,8 @@ final class NodeConnections {
                 case LossEvidenceDecoder.TEMPLATE_ID,
                         LossAcceptedDecoder.TEMPLATE_ID,
                         CommittedEntryDecoder.TEMPLATE_ID -> context.losses.onMessage(connection, buffer, offset);
-                case RelayedLeaderHeartbeatEncoder.TEMPLATE_ID ->
-                    context.relayedLeaderHeartbeatNanos = context.clock.getNanos();
-                case PartitionReachabilityDecoder.TEMPLATE_ID -> {
-                    if (partition != null) {
-                        partition.applyReachability(
-                                Messages.wrapMessage(new PartitionReachabilityDecoder(), buffer, offset));
-                    }
-                }
+                case RelayedLeaderHeartbeatEncoder.TEMPLATE_ID -> context.relayedLeaderHeartbeats.recordResponse();
+
                 case PingEncoder.TEMPLATE_ID -> pingOutstanding = false;
                 default -> {} // From a newer version.
             }
@@ -168,8 +157,7 @@ final class NodeConnections {
             getHandlers(node).remove(this);
             if (node.connection == connection) {
                 LOG.info("connection lost: member={}", node.member.getName());
-                node.connection = null;
-                context.failures.recordDisconnect();
+                context.failures.recordDisconnect(node);
                 onChange.run();
             }
         }
@@ -185,9 +173,18 @@ final class NodeConnections {
             }
         }
 
+        private void onPeerReport(PeerReportDecoder report) {
+            if (node != null) {
+                node.hasReportedPeers = true;
+                if (node.peers.applyReport(report)) {
+                    onChange.run();
+                }
+            }
+        }
+
         private void onLeaderStatus(LeaderContact contact) {
             if (contact == LeaderContact.LEADING) {
-                context.leaderHeardNanos = context.clock.getNanos();
+                context.leaderHeartbeats.recordResponse();
             }
             if (node != null) {
                 node.leaderContact = contact;

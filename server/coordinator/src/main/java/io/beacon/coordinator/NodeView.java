@@ -1,18 +1,24 @@
 package io.beacon.coordinator;
 
 import io.beacon.cluster.Member;
+import io.beacon.cluster.PeerStatuses;
 import io.beacon.protocol.codec.LeaderContact;
 import io.beacon.runtime.Connection;
+import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
-import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** What a coordinator has heard from one member. Times are those of {@link RunClock}. */
 class NodeView {
     Member member;
 
-    /** What a gateway last reported. */
-    final IntHashSet unreachablePartitionIds = new IntHashSet();
+    final PeerLiveness heartbeats;
+    /** The node's row of the reachability matrix. */
+    final PeerStatuses peers = new PeerStatuses();
+
+    boolean hasReportedPeers;
+    /** Whether its last connection was already silent when it closed. */
+    boolean closedAfterTimeout;
 
     @Nullable
     Connection connection;
@@ -20,7 +26,7 @@ class NodeView {
     long connectionNumber;
 
     long connectedNanos = RunClock.NEVER;
-    long heartbeatNanos = RunClock.NEVER;
+
     long catalogVersion;
     /** What a coordinator last reported. */
     LeaderContact leaderContact = LeaderContact.HEARD;
@@ -32,7 +38,8 @@ class NodeView {
     @Nullable
     String degradedReason;
 
-    NodeView(Member member) {
+    NodeView(Member member, RunClock clock) {
+        heartbeats = new PeerLiveness(clock);
         this.member = member;
     }
 }

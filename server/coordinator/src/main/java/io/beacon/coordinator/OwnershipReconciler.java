@@ -53,6 +53,7 @@ final class OwnershipReconciler {
     private final RunClock clock;
     private final Placements placements;
     private final CommitStalls stalls;
+    private final OwnerFaults faults;
     private final DutyCycle dutyCycle;
     private final Map<Integer, Recovery> recoveries = new HashMap<>();
     /** Created for the first takeover of a round. */
@@ -65,6 +66,7 @@ final class OwnershipReconciler {
         clock = context.clock;
         dutyCycle = new DutyCycle(clock);
         stalls = new CommitStalls(context);
+        faults = new OwnerFaults(context, control, stalls);
         placementInputs = new PlacementInputs(context, control, placements, this::isRecovering, this::findSuccessor);
     }
 
@@ -88,7 +90,7 @@ final class OwnershipReconciler {
         }
         PairCopy owner = failures.findOwner(pair);
         Recovery recovery = recoveries.get(pair.getId());
-        boolean working = owner != null && !owner.partition.cutOffFromGateways && !stalls.isCutOff(owner);
+        boolean working = owner != null && faults.findFault(owner) == null;
         // An ordered takeover may already have fenced an owner that has reappeared, so it runs to its end.
         if (owner != null && working && (recovery == null || !isOrderOpen(pair, recovery, owner))) {
             if (recovery != null) {
@@ -108,7 +110,8 @@ final class OwnershipReconciler {
             recovery.target = null;
             return;
         }
-        if (owner != null) {
+        // An owner that has only stalled becomes the standby, which must remain the first choice.
+        if (owner != null && owner.partition.verdict != Verdict.UNRESPONSIVE) {
             suspectPartition(owner.partition);
         }
         orderTakeover(pair, recovery, owner);
@@ -124,7 +127,10 @@ final class OwnershipReconciler {
     private boolean isTakeoverProgressing(PairView pair, Recovery recovery) {
         PairCopy stuck = null;
         for (PairCopy copy : pair.copies) {
-            if (copy.role == PairRole.TAKING_OVER && failures.isRunning(copy.partition)) {
+            // An ordered takeover is not abandoned for a stall, because two successors would fence each other.
+            if (copy.role == PairRole.TAKING_OVER
+                    && failures.isRunning(copy.partition)
+                    && (copy.partition == recovery.target || !faults.isReplaceable(copy.partition, pair))) {
                 if (!hasTimedOut(pair, recovery, copy.progressNanos) && !stalls.isCutOffAlone(copy.partition, pair)) {
                     return true;
                 }
@@ -176,7 +182,7 @@ final class OwnershipReconciler {
         MigrationRecord migration = context.migrations.findActiveRecord(pair.getId());
         if (migration != null) {
             PartitionView target = context.view.findPartition(migration.targetPartitionId());
-            if (target == null || !failures.isRunning(target)) {
+            if (target == null || !failures.isRunning(target) || faults.isReplaceable(target, pair)) {
                 return false;
             }
         }
@@ -200,7 +206,7 @@ final class OwnershipReconciler {
     }
 
     private void orderTakeover(PairView pair, Recovery recovery, @Nullable PairCopy stalledOwner) {
-        PartitionView target = chooseSuccessor(pair, stalledOwner == null ? -1 : stalledOwner.partition.getId());
+        PartitionView target = chooseSuccessor(pair, stalledOwner);
         if (target == null) {
             return;
         }
@@ -217,15 +223,18 @@ final class OwnershipReconciler {
         sendOrder(pair, recovery, target);
     }
 
-    private @Nullable PartitionView chooseSuccessor(PairView pair, int excludedPartitionId) {
+    private @Nullable PartitionView chooseSuccessor(PairView pair, @Nullable PairCopy stalledOwner) {
         if (plan == null) {
             plan = placementInputs.createTakeoverPlan();
         }
         boolean suspect = pair.quarantine.isSuspect();
-        IntPredicate filter = partitionId -> partitionId != excludedPartitionId
-                && Objects.requireNonNull(context.view.findPartition(partitionId))
-                        .canServePair(pair)
-                && !(suspect && isLoadingSuspect(partitionId));
+        IntPredicate filter = partitionId -> {
+            PartitionView successor = Objects.requireNonNull(context.view.findPartition(partitionId));
+            return successor.canServePair(pair)
+                    && !faults.isReplaceable(successor, pair)
+                    && (stalledOwner == null || faults.canSucceed(successor, stalledOwner.partition, pair))
+                    && !(suspect && isLoadingSuspect(partitionId));
+        };
         int successorId = plan.assignSuccessor(
                 pair.getId(), suspect, filter.and(partitionId -> !pair.quarantine.hasThrownOn(partitionId)));
         if (successorId < 0) {
@@ -259,9 +268,8 @@ final class OwnershipReconciler {
     }
 
     private String describeCause(PairView pair, @Nullable PairCopy stalledOwner) {
-        if (stalledOwner != null && !stalledOwner.partition.cutOffFromGateways) {
-            return "commits of " + stalledOwner.partition.member.getName() + " stalled for "
-                    + stalledOwner.commitStallNanos / 1_000_000 + " ms";
+        if (stalledOwner != null) {
+            return stalledOwner.partition.member.getName() + ": " + faults.findFault(stalledOwner);
         }
         PairCopy lastOwner = pair.lastOwner;
         if (lastOwner == null) {
@@ -292,7 +300,10 @@ final class OwnershipReconciler {
     private void releaseRivals(PairCopy owner) {
         for (int index = 0; index < owner.pair.copies.size(); index++) {
             PairCopy copy = owner.pair.copies.get(index);
-            if (copy == owner || !failures.isRunning(copy.partition)) {
+            // After a stall, a former owner finds that it is fenced, and keeps its book as a standby.
+            if (copy == owner
+                    || !failures.isRunning(copy.partition)
+                    || copy.partition.verdict == Verdict.UNRESPONSIVE) {
                 continue;
             }
             // The delay spares a migration's source whose SEALED report is still on its way.

@@ -33,7 +33,7 @@ final class PairQuarantine {
     /**
      * @param exception what the partition reported, or null if its process was lost
      * @param attributed whether no other pair can have caused it
-     * @param silent whether the process only stopped responding, as in a network cut
+     * @param silent whether the process hung instead of ending
      */
     private record Failure(
             PartitionView partition,
@@ -54,6 +54,8 @@ final class PairQuarantine {
     private final List<Failure> failures = new ArrayList<>();
     /** The failed retries since the quarantine began, or -1 outside a quarantine. */
     private int retryCount = -1;
+    /** Whether a network cut, and not the pair, keeps the stopped partitions from serving it. */
+    private boolean stoppedPartitionsCutOff;
 
     PairQuarantine(int pairId, RunClock clock) {
         this.pairId = pairId;
@@ -71,33 +73,32 @@ final class PairQuarantine {
                 partition, partition.incarnation, PairRole.NULL_VAL, printableCause, true, false, clock.getNanos()));
     }
 
-    /** Records that the copy's process has ended or is silent. Partitions that fall silent together show no cause. */
-    void recordLoss(PairCopy copy, boolean attributed, boolean restarted) {
+    /** Records that the copy's process has ended or hangs. */
+    void recordLoss(PairCopy copy, Verdict verdict, boolean attributed) {
         if (copy.role == PairRole.OWNER && clock.hasElapsed(copy.roleNanos, STABLE_MILLIS)) {
             // This owner has outlived those failures, so they must not restrict its successor.
             failures.removeIf(failure -> clock.hasElapsed(failure.failedNanos(), STABLE_MILLIS));
         }
-        boolean heardAfterLastFailure = failures.isEmpty()
-                || copy.partition.heartbeatNanos > getLastFailure().failedNanos();
+
         addFailure(new Failure(
                 copy.partition,
                 copy.partition.incarnation,
                 copy.role,
                 null,
-                attributed && (heardAfterLastFailure || copy.partition.connection == null),
-                copy.partition.connection != null && !restarted,
+                attributed,
+                verdict == Verdict.SILENT,
                 clock.getNanos()));
     }
 
     /** Call in each round. Forgets the losses of processes that were only paused or cut off, and disproved failures. */
-    void updateFailures(List<PairCopy> copies, FailureDetector detector) {
+    void updateFailures(PairView pair, FailureDetector detector) {
         if (failures.isEmpty()) {
             return;
         }
         long lastFailedNanos = getLastFailure().failedNanos();
         boolean hasOwner = false;
         boolean hasStableCopy = false;
-        for (PairCopy copy : copies) {
+        for (PairCopy copy : pair.copies) {
             if (detector.isRunning(copy.partition) && (copy.role == PairRole.OWNER || copy.role == PairRole.STANDBY)) {
                 hasOwner |= copy.role == PairRole.OWNER;
                 hasStableCopy |= copy.roleNanos > lastFailedNanos && clock.hasElapsed(copy.roleNanos, STABLE_MILLIS);
@@ -109,6 +110,13 @@ final class PairQuarantine {
         failures.removeIf(failure -> failure.exception() == null
                 && failure.incarnation() == failure.partition().incarnation
                 && detector.isRunning(failure.partition()));
+        List<PartitionView> restarted = getStoppedPartitions().stream()
+                .filter(partition -> partition.verdict != Verdict.CRASHED && partition.verdict != Verdict.SILENT)
+                .filter(partition -> partition.notReadyReason == null)
+                .toList();
+        stoppedPartitionsCutOff = !restarted.isEmpty()
+                && restarted.stream()
+                        .noneMatch(partition -> detector.isReady(partition) && partition.canServePair(pair));
         updateRetryCount();
     }
 
@@ -129,12 +137,13 @@ final class PairQuarantine {
 
     /** Returns whether the partition may receive a copy without an operator's request. */
     boolean isPartitionAllowed(int partitionId) {
-        if (retryCount < 0 || mayEndWithNetworkCut()) {
+        if (retryCount < 0) {
             return true;
         }
         List<PartitionView> stoppedPartitions = getStoppedPartitions();
         return clock.hasElapsed(getLastFailure().failedNanos(), getRetryDelayMillis())
                 && (getLastFailure().exception() != null
+                        || stoppedPartitionsCutOff
                         || stoppedPartitions.stream().anyMatch(partition -> partition.getId() == partitionId));
     }
 
@@ -153,13 +162,6 @@ final class PairQuarantine {
                                 .map(partition -> partition.member.getName())
                                 .collect(Collectors.joining(", "))
                         + " stopped in turn while loading or serving it; it is retried when one of them has restarted";
-    }
-
-    /** A cut may hide every stopped partition. Only two silences in turn suggest that the pair hangs its partitions. */
-    private boolean mayEndWithNetworkCut() {
-        Failure last = getLastFailure();
-        return last.silent()
-                && !(last.attributed() && failures.get(failures.size() - 2).silent());
     }
 
     private List<PartitionView> getStoppedPartitions() {
@@ -181,11 +183,15 @@ final class PairQuarantine {
         }
     }
 
+    /** A defect in replay fails in the same way each time, so hangs and crashes are counted separately. */
     private void updateRetryCount() {
         int weight = 0;
         retryCount = -1;
         long previousFailedNanos = 0;
         for (Failure failure : failures) {
+            if (failure.silent() != getLastFailure().silent()) {
+                continue;
+            }
             weight += failure.isOwnerLoss() ? 1 : 2;
             // A retry that has served is not delayed further, because its process may only have been killed.
             // A failure within the delay is that of an earlier copy, not of a retry.

@@ -1,10 +1,9 @@
 package io.beacon.coordinator;
 
-import io.beacon.cluster.CoordinatorClient;
 import io.beacon.protocol.codec.PairRole;
 import java.util.List;
 
-/** Records the loss of each partition process in the {@link PairQuarantine} of the pairs that it held. */
+/** Records the loss of each partition process in the {@link PairQuarantine} of the pairs that it held. A network cut is none. */
 final class PartitionLosses {
     private PartitionLosses() {}
 
@@ -13,19 +12,20 @@ final class PartitionLosses {
         for (PartitionView partition : view.partitions) {
             if (failures.isRunning(partition)) {
                 partition.lossRecorded = false;
-            } else {
-                recordLoss(partition, isSilenceShared(view, partition), false);
+            } else if (partition.verdict != Verdict.CUT_OFF_FROM_COORDINATOR) {
+                recordLoss(partition, partition.verdict);
             }
         }
-        view.pairs.forEach(pair -> pair.quarantine.updateFailures(pair.copies, failures));
+        view.pairs.forEach(pair -> pair.quarantine.updateFailures(pair, failures));
     }
 
+    /** Call when a partition has restarted. */
     static void recordLoss(PartitionView partition) {
-        recordLoss(partition, false, true);
+        recordLoss(partition, Verdict.CRASHED);
     }
 
     /** The loss is attributed to the only suspect that was not serving yet, or else to the only suspect. */
-    private static void recordLoss(PartitionView partition, boolean sharedSilence, boolean restarted) {
+    private static void recordLoss(PartitionView partition, Verdict verdict) {
         if (partition.lossRecorded) {
             return;
         }
@@ -36,16 +36,7 @@ final class PartitionLosses {
         List<PairCopy> loadingSuspects =
                 suspects.stream().filter(copy -> copy.role != PairRole.OWNER).toList();
         List<PairCopy> candidates = loadingSuspects.isEmpty() ? suspects : loadingSuspects;
-        partition.copies.forEach(copy ->
-                copy.pair.quarantine.recordLoss(copy, !sharedSilence && candidates.equals(List.of(copy)), restarted));
-    }
-
-    /** Returns whether another partition fell silent at the same time, which points to the network. */
-    private static boolean isSilenceShared(ClusterView view, PartitionView partition) {
-        return partition.connection != null
-                && view.partitions.stream()
-                        .anyMatch(other -> other != partition
-                                && Math.abs(other.heartbeatNanos - partition.heartbeatNanos)
-                                        < 2 * CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS);
+        partition.copies.forEach(
+                copy -> copy.pair.quarantine.recordLoss(copy, verdict, candidates.equals(List.of(copy))));
     }
 }

@@ -1,13 +1,12 @@
 package io.beacon.coordinator;
 
 import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
 import io.beacon.coordinator.policy.OverloadDetector;
 import io.beacon.coordinator.policy.PolicySettings;
-import io.beacon.protocol.codec.BooleanType;
-import io.beacon.protocol.codec.PartitionReachabilityDecoder;
+import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /** A partition's latest report. */
@@ -27,40 +26,35 @@ final class PartitionView extends NodeView {
     /** Set by {@link PartitionLosses}. */
     boolean lossRecorded;
 
-    /** Set by {@link GatewayReachability}. */
-    boolean cutOffFromGateways;
+    /** Set by {@link PartitionVerdicts}, like the next three. */
+    Verdict verdict = Verdict.CRASHED;
 
-    long gatewayCutStartNanos;
+    long verdictNanos;
+    /** The latest decision, which may not be confirmed yet. */
+    Verdict candidateVerdict = Verdict.CRASHED;
 
-    /** Whether the partition itself hears some gateway. */
-    boolean gatewayReachable = true;
-
-    private final BitSet unreachableJournalGroups = new BitSet();
+    long candidateNanos;
     /** The partition's own clock at the end of the last load sample. */
     long sampledMonotonicNanos;
 
     long sampledBusyNanos;
 
-    PartitionView(Member member, PolicySettings settings) {
-        super(member);
+    PartitionView(Member member, PolicySettings settings, RunClock clock) {
+        super(member, clock);
         overload = new OverloadDetector(settings);
     }
 
-    void applyReachability(PartitionReachabilityDecoder report) {
-        gatewayReachable = report.gatewayReachable() == BooleanType.TRUE;
-        int group = 0;
-        for (PartitionReachabilityDecoder.JournalGroupsDecoder row : report.journalGroups()) {
-            unreachableJournalGroups.set(group++, row.quorumReachable() != BooleanType.TRUE);
-        }
+    boolean hearsGateway() {
+        return peers.getStatus(Role.GATEWAY, 0) == PeerStatus.RESPONSIVE;
     }
 
     boolean reachesJournal(int group) {
-        return !unreachableJournalGroups.get(group);
+        return peers.getStatus(Role.JOURNAL, group) == PeerStatus.RESPONSIVE;
     }
 
     /** Any partition that reaches the journal may become the first owner, because that fences nobody. */
     boolean canServePair(PairView pair) {
-        return reachesJournal(pair.definition.journalGroup()) && (gatewayReachable || pair.lastOwner == null);
+        return reachesJournal(pair.definition.journalGroup()) && (hearsGateway() || pair.lastOwner == null);
     }
 
     int getId() {

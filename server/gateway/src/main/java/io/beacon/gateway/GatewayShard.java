@@ -111,7 +111,7 @@ public final class GatewayShard {
                 TrafficReporter.INTERVAL_NANOS,
                 () -> resources.traffic().broadcastTraffic(router.getTradingChannels(), coordinators));
         if (shardIndex == 0) {
-            new PartitionProbe(environment, coordinators).start();
+            new PartitionMonitor(resources, router, coordinators).start();
         }
     }
 

@@ -1,6 +1,10 @@
 package io.beacon.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.beacon.cluster.PartitionLinks;
+import io.beacon.runtime.PeerLiveness;
+import io.beacon.runtime.RunClock;
 
 /**
  * Notices that a shard reaches no partition. It would still answer heartbeats, so its clients would wait for their
@@ -10,23 +14,28 @@ final class IsolationDetector {
     static final int TIMEOUT_MILLIS = 1000;
 
     private final PartitionLinks links;
-    private long answerCount;
-    /** Counts ticks instead of time, so that a pause of this process is not taken for a network cut. */
-    private long silentTickCount;
+    private final PeerLiveness partitions;
+    private int respondingPartitionId;
 
-    IsolationDetector(PartitionLinks links) {
+    IsolationDetector(PartitionLinks links, RunClock clock) {
         this.links = links;
+        partitions = new PeerLiveness(clock);
+        links.addFrameListener((partitionId, pingResponse) -> {
+            if (pingResponse) {
+                partitions.recordResponse();
+                respondingPartitionId = partitionId;
+            }
+        });
     }
 
     /** Runs every {@link SessionManager#TICK_MILLIS}. A shard that has never reached a partition is still starting. */
     boolean checkIsolation() {
-        silentTickCount = links.getPingAnswerCount() == answerCount ? silentTickCount + 1 : 0;
-        answerCount = links.getPingAnswerCount();
-        if (silentTickCount == 0) {
-            links.pingLastAnsweringPartition();
-        } else {
+        if (partitions.isWaiting()) {
             links.pingAllPartitions();
+        } else {
+            links.pingPartition(respondingPartitionId);
         }
-        return answerCount > 0 && silentTickCount * SessionManager.TICK_MILLIS >= TIMEOUT_MILLIS;
+        partitions.recordRequest();
+        return partitions.hasResponded() && partitions.getSilenceNanos() >= MILLISECONDS.toNanos(TIMEOUT_MILLIS);
     }
 }

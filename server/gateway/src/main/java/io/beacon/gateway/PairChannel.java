@@ -71,6 +71,10 @@ final class PairChannel implements PairSubscription.Listener {
         return pairId;
     }
 
+    int getOwnerPartitionId() {
+        return subscription.getOwnerPartitionId();
+    }
+
     boolean hasOwner() {
         return subscription.canSendCommands();
     }

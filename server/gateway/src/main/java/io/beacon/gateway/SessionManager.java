@@ -2,6 +2,7 @@ package io.beacon.gateway;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.runtime.RunClock;
 
 /** Opens the sessions of a shard for the protocol adapters, and enforces the limits that span sessions. */
 final class SessionManager {
@@ -20,7 +21,8 @@ final class SessionManager {
     SessionManager(ShardResources resources, Router router, ApiKeys apiKeys, boolean hasOtherGateway) {
         this.resources = resources;
         this.hasOtherGateway = hasOtherGateway;
-        isolation = new IsolationDetector(router.getPartitionLinks());
+        isolation = new IsolationDetector(
+                router.getPartitionLinks(), new RunClock(resources.environment(), 2 * TICK_MILLIS * 1_000_000L));
         this.router = router;
         budget = new BufferBudget(resources, router);
         sweep = new SessionSweep(resources.environment(), budget::onSweep);

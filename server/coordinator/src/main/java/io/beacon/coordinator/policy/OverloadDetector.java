@@ -139,6 +139,10 @@ public final class OverloadDetector {
         return busyFraction.getValue();
     }
 
+    public double getServedWorkPerSecond() {
+        return servedRate.getValue();
+    }
+
     /** Returns the used fraction of the capacity. Until a saturation has measured that, it is a lower bound. */
     public double getUtilization() {
         return saturated

@@ -16,6 +16,7 @@ import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.RunClock;
 import io.beacon.snapshot.CheckpointClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,8 +46,7 @@ public final class PartitionContext {
     private final LossReporter losses;
     private final SpareConnections spareConnections;
     private final List<JournalClient> journals = new ArrayList<>();
-    private final ReachabilityReporter reachability = new ReachabilityReporter();
-    private final List<JournalProbe> journalProbes = new ArrayList<>();
+    private final PeerMonitor peers;
 
     /** Tests whether the newest catalog revokes a sessionId. */
     private IntPredicate revocations;
@@ -69,6 +69,7 @@ public final class PartitionContext {
         outcomePool = new RecordQueue.ChunkPool(Records.OUTCOME_LENGTH, settings.queueChunkShift());
         coordinators = new CoordinatorClient(environment, catalog, member, incarnation, coordinatorListener);
         checkpoints = new CheckpointClient(environment, coordinators::getCatalog, allocator);
+        peers = new PeerMonitor(environment, coordinators);
         losses = new LossReporter(environment, catalog, member);
         spareConnections = new SpareConnections(environment, partitionId);
         applyCatalog(catalog);
@@ -80,22 +81,21 @@ public final class PartitionContext {
         revocations = AccessLists.copyFromCatalog(catalog).createRevocationPredicate();
         for (int group = journals.size(); group < catalog.getJournalGroupCount(); group++) {
             journals.add(new JournalClient(environment, catalog, group, journalSettings));
-            journalProbes.add(new JournalProbe(journals.get(group)));
+            peers.addJournalGroup(journals.get(group));
         }
     }
 
     /** Runs every {@link #TICK_NANOS}. */
     public void probeJournals() {
-        journalProbes.forEach(JournalProbe::onTick);
-        reachability.onTick(this, journalProbes);
+        peers.onTick();
     }
 
     public void recordGatewayPing() {
-        reachability.recordGatewayPing();
+        peers.recordGatewayPing();
     }
 
     public long getJournalSilenceNanos(PairDefinition pair) {
-        return journalProbes.get(pair.journalGroup()).getSilenceNanos();
+        return peers.getJournalWaitNanos(pair.journalGroup());
     }
 
     public JournalClient getJournal(PairDefinition pair) {
@@ -108,6 +108,11 @@ public final class PartitionContext {
 
     public Catalog getCatalog() {
         return coordinators.getCatalog();
+    }
+
+    /** Returns the clock of the timeouts on other nodes. */
+    public RunClock getRunClock() {
+        return peers.getClock();
     }
 
     public long getNanos() {

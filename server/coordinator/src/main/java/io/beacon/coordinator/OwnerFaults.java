@@ -1,0 +1,81 @@
+package io.beacon.coordinator;
+
+import io.beacon.protocol.codec.PairRole;
+import org.jspecify.annotations.Nullable;
+
+/** Decides from a partition's {@link Verdict} whether a pair should leave it, and which partitions may succeed it. */
+final class OwnerFaults {
+    /** A takeover takes about this long in any case, so a copy that needs less replay is current. */
+    private static final long TAKEOVER_MILLIS = 20;
+    /** A takeover would also abort the pair's migration, so its mistake costs this much more. */
+    private static final long MIGRATION_MILLIS = 100;
+
+    private final CoordinatorContext context;
+    private final ControlState control;
+    private final CommitStalls stalls;
+
+    OwnerFaults(CoordinatorContext context, ControlState control, CommitStalls stalls) {
+        this.context = context;
+        this.control = control;
+        this.stalls = stalls;
+    }
+
+    /** Returns why a running owner should be replaced, or null. */
+    @Nullable
+    String findFault(PairCopy owner) {
+        if (owner.partition.verdict == Verdict.CUT_OFF_FROM_GATEWAYS) {
+            return "most gateways cannot reach it";
+        }
+        if (isReplaceable(owner.partition, owner.pair)) {
+            return "the gateways get no response";
+        }
+        if (isSlow(owner)) {
+            return "it is slow";
+        }
+        return stalls.isCutOff(owner) ? "its commits stalled for " + owner.commitStallNanos / 1_000_000 + " ms" : null;
+    }
+
+    /** Returns whether partition has been unresponsive for as long as a needless takeover of the pair would take. */
+    boolean isReplaceable(PartitionView partition, PairView pair) {
+        return partition.verdict == Verdict.UNRESPONSIVE
+                && pair.copies.stream().anyMatch(copy -> canSucceed(copy.partition, partition, pair));
+    }
+
+    /** An owner that may still serve is stopped only for a successor that would serve better. */
+    boolean canSucceed(PartitionView successor, PartitionView owner, PairView pair) {
+        if (successor == owner) {
+            return false;
+        }
+        return switch (owner.verdict) {
+            case UNRESPONSIVE -> isHealthy(successor, pair) && isWorthTakeover(pair.findCopy(successor), owner);
+            case SLOW -> isHealthy(successor, pair) && pair.describeMissingMemory(successor) == null;
+            default -> true;
+        };
+    }
+
+    /** Like the policy's migrations, the replacement of a slow owner is optional. One that has begun comes first. */
+    private boolean isSlow(PairCopy owner) {
+        return owner.partition.verdict == Verdict.SLOW
+                && control.policyEnabled
+                && context.migrations.getActiveRecords().stream()
+                        .noneMatch(migration -> migration.sourcePartitionId() == owner.partition.getId())
+                && context.view.partitions.stream().anyMatch(other -> canSucceed(other, owner.partition, owner.pair));
+    }
+
+    private boolean isHealthy(PartitionView partition, PairView pair) {
+        return partition.verdict == Verdict.HEALTHY
+                && partition.candidateVerdict == Verdict.HEALTHY
+                && context.failures.isReady(partition)
+                && partition.canServePair(pair);
+    }
+
+    private boolean isWorthTakeover(@Nullable PairCopy copy, PartitionView owner) {
+        if (copy == null || copy.role == PairRole.LOADING || copy.appliedSequence == 0) {
+            return false;
+        }
+        long lagEntryCount = copy.pair.newestEntry.sequence() - copy.appliedSequence;
+        long costMillis = lagEntryCount * 1_000 / context.settings.replayEntriesPerSecond()
+                + (context.migrations.findActiveRecord(copy.pair.getId()) == null ? 0 : MIGRATION_MILLIS);
+        return context.clock.hasElapsed(owner.verdictNanos, costMillis - TAKEOVER_MILLIS);
+    }
+}

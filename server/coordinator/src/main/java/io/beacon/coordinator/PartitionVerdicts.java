@@ -1,0 +1,110 @@
+package io.beacon.coordinator;
+
+import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.ReachabilityMatrix.Column;
+import io.beacon.coordinator.ReachabilityMatrix.Heartbeats;
+import io.beacon.coordinator.ReachabilityMatrix.Load;
+import io.beacon.protocol.codec.PairRole;
+import io.beacon.runtime.RunClock;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Builds the {@link ReachabilityMatrix} from the view, and gives each partition its verdict once that has lasted. */
+final class PartitionVerdicts {
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionVerdicts.class);
+    private static final long OVERDUE_NANOS = 2 * CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS;
+    /** A load is low if a partition replays this multiple of it. */
+    private static final int LOW_LOAD_DIVISOR = 8;
+    /** A new owner may need this long for the commands that have waited for it. */
+    private static final long BACKLOG_MILLIS = 1_000;
+    /** A partition that is slow this soon after another one shares its cause, which no takeover would remove. */
+    private static final long SHARED_SLOWNESS_MILLIS = 3_000;
+
+    private final CoordinatorContext context;
+    private final RunClock clock;
+    /** The only partition that has been slow since {@link #SHARED_SLOWNESS_MILLIS} without any, or null. */
+    private @Nullable PartitionView slowPartition;
+
+    private long slowNanos = RunClock.NEVER;
+
+    PartitionVerdicts(CoordinatorContext context) {
+        this.context = context;
+        clock = context.clock;
+    }
+
+    /** Call before each round of decisions. */
+    void updateVerdicts() {
+        List<NodeView> gateways = context.view.nodes.stream()
+                .filter(node ->
+                        node.member.role() == Role.GATEWAY && node.hasReportedPeers && context.failures.isRunning(node))
+                .toList();
+        List<PartitionView> partitions = context.view.partitions;
+        ReachabilityMatrix matrix = new ReachabilityMatrix(partitions.stream()
+                .map(partition -> createColumn(partition, gateways))
+                .toList());
+        for (int index = 0; index < partitions.size(); index++) {
+            confirmVerdict(partitions.get(index), matrix.decideVerdict(index));
+        }
+    }
+
+    private void confirmVerdict(PartitionView partition, Verdict candidate) {
+        if (candidate != partition.candidateVerdict) {
+            partition.candidateVerdict = candidate;
+            partition.candidateNanos = clock.getNanos();
+        }
+        if (!clock.hasElapsed(partition.candidateNanos, candidate.confirmationMillis)) {
+            return;
+        }
+        Verdict verdict = candidate == Verdict.SLOW && !recordSlowness(partition) ? Verdict.HEALTHY : candidate;
+        if (verdict != partition.verdict) {
+            LOG.info("new verdict: partitionId={}, verdict={}", partition.getId(), verdict);
+            partition.verdict = verdict;
+            partition.verdictNanos = clock.getNanos();
+        }
+    }
+
+    /** Returns false if other partitions share it. */
+    private boolean recordSlowness(PartitionView partition) {
+        boolean alone = partition == slowPartition || clock.hasElapsed(slowNanos, SHARED_SLOWNESS_MILLIS);
+        slowPartition = alone ? partition : null;
+        slowNanos = clock.getNanos();
+        return alone;
+    }
+
+    private Column createColumn(PartitionView partition, List<NodeView> gateways) {
+        return new Column(
+                classifyHeartbeats(partition),
+                partition.heartbeats.getSilenceNanos(),
+                gateways.stream()
+                        .map(gateway -> gateway.peers.getStatus(Role.PARTITION, partition.getId()))
+                        .toList(),
+                partition.hearsGateway(),
+                partition.notReadyReason == null,
+                classifyLoad(partition));
+    }
+
+    private Heartbeats classifyHeartbeats(PartitionView partition) {
+        if (context.failures.isRunning(partition)) {
+            return partition.heartbeats.getSilenceNanos() < OVERDUE_NANOS ? Heartbeats.REGULAR : Heartbeats.OVERDUE;
+        }
+        return partition.connection == null && !partition.closedAfterTimeout
+                ? Heartbeats.DISCONNECTED
+                : Heartbeats.TIMED_OUT;
+    }
+
+    private Load classifyLoad(PartitionView partition) {
+        if (partition.overload.getServedWorkPerSecond() * LOW_LOAD_DIVISOR
+                > context.settings.replayEntriesPerSecond()) {
+            return Load.HIGH;
+        }
+        for (PairCopy copy : partition.copies) {
+            if (copy.role == PairRole.OWNER && !clock.hasElapsed(copy.roleNanos, BACKLOG_MILLIS)) {
+                return Load.HIGH;
+            }
+        }
+        return partition.overload.isSaturated() ? Load.LOW_BUT_SATURATED : Load.LOW;
+    }
+}

@@ -1,0 +1,102 @@
+package io.beacon.coordinator;
+
+import io.beacon.cluster.CoordinatorClient;
+import io.beacon.protocol.codec.PeerStatus;
+import java.util.List;
+
+/** What all nodes observe of each partition at one time. The verdicts are a pure function of it. */
+record ReachabilityMatrix(List<Column> columns) {
+    /** Partitions whose last heartbeats are closer than this fell silent together. */
+    private static final long SHARED_SILENCE_NANOS = 2 * CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS;
+
+    /** The coordinator's own observation. */
+    enum Heartbeats {
+        REGULAR,
+        OVERDUE,
+        TIMED_OUT,
+        DISCONNECTED
+    }
+
+    /** What a partition's load reports show about its late results. */
+    enum Load {
+        /** Its work or a backlog that it has inherited would delay any partition. */
+        HIGH,
+        /** It has little work, and time to spare. */
+        LOW,
+        /** It has little work, but that takes all of its time. */
+        LOW_BUT_SATURATED
+    }
+
+    /**
+     * The observations of one partition.
+     *
+     * @param gatewayStatuses one for each running gateway that has reported
+     * @param hearsGateway whether the partition itself hears some gateway
+     */
+    record Column(
+            Heartbeats heartbeats,
+            long heartbeatSilenceNanos,
+            List<PeerStatus> gatewayStatuses,
+            boolean hearsGateway,
+            boolean ready,
+            Load load) {
+
+        private boolean isRunning() {
+            return heartbeats == Heartbeats.REGULAR || heartbeats == Heartbeats.OVERDUE;
+        }
+
+        private int countGateways(PeerStatus minStatus) {
+            int gatewayCount = 0;
+            for (PeerStatus status : gatewayStatuses) {
+                gatewayCount += status.value() >= minStatus.value() ? 1 : 0;
+            }
+            return gatewayCount;
+        }
+
+        private boolean hasGatewayMajority(PeerStatus minStatus) {
+            return 2 * countGateways(minStatus) > gatewayStatuses.size();
+        }
+
+        /** Only the partition notices a one-way cut, or one that also hides the gateways from the coordinator. */
+        private boolean isUnreachable() {
+            return !hearsGateway || hasGatewayMajority(PeerStatus.UNREACHABLE);
+        }
+
+        private boolean isSlow() {
+            return load != Load.HIGH && hasGatewayMajority(load == Load.LOW ? PeerStatus.SLOW : PeerStatus.LATE);
+        }
+    }
+
+    /** A running partition is at fault only beside one that does better, because a takeover would not help otherwise. */
+    Verdict decideVerdict(int columnIndex) {
+        Column column = columns.get(columnIndex);
+        if (column.heartbeats() == Heartbeats.DISCONNECTED) {
+            return Verdict.CRASHED;
+        }
+        if (column.heartbeats() == Heartbeats.TIMED_OUT) {
+            boolean heardByGateway = column.countGateways(PeerStatus.UNRESPONSIVE)
+                    < column.gatewayStatuses().size();
+            return heardByGateway || isSilenceShared(column) ? Verdict.CUT_OFF_FROM_COORDINATOR : Verdict.SILENT;
+        }
+        if (column.heartbeats() == Heartbeats.REGULAR && column.isUnreachable() && hasReachablePartition()) {
+            return Verdict.CUT_OFF_FROM_GATEWAYS;
+        }
+        if (column.hasGatewayMajority(PeerStatus.UNRESPONSIVE)
+                || (column.heartbeats() == Heartbeats.OVERDUE && column.countGateways(PeerStatus.UNRESPONSIVE) > 0)) {
+            return Verdict.UNRESPONSIVE;
+        }
+        return column.isSlow() ? Verdict.SLOW : Verdict.HEALTHY;
+    }
+
+    private boolean isSilenceShared(Column column) {
+        return columns.stream()
+                        .filter(other -> Math.abs(other.heartbeatSilenceNanos() - column.heartbeatSilenceNanos())
+                                < SHARED_SILENCE_NANOS)
+                        .count()
+                > 1;
+    }
+
+    private boolean hasReachablePartition() {
+        return columns.stream().anyMatch(other -> other.isRunning() && other.ready() && !other.isUnreachable());
+    }
+}
