@@ -62,6 +62,10 @@ public final class PeerLiveness {
         return clock.getNanos() - responseNanos;
     }
 
+    public long getMeanResponseTimeNanos() {
+        return meanResponseTimeNanos;
+    }
+
     /** Returns the mean of the recent response times, or the current wait if that is longer. */
     public long getResponseTimeNanos() {
         return Math.max(meanResponseTimeNanos, getWaitNanos());

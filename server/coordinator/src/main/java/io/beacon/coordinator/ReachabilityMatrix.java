@@ -78,7 +78,10 @@ record ReachabilityMatrix(List<Column> columns) {
                     < column.gatewayStatuses().size();
             return heardByGateway || isSilenceShared(column) ? Verdict.CUT_OFF_FROM_COORDINATOR : Verdict.SILENT;
         }
-        if (column.heartbeats() == Heartbeats.REGULAR && column.isUnreachable() && hasReachablePartition()) {
+        if (column.isUnreachable() && !hasReachablePartition()) {
+            return Verdict.HEALTHY;
+        }
+        if (column.isUnreachable() && column.heartbeats() == Heartbeats.REGULAR) {
             return Verdict.CUT_OFF_FROM_GATEWAYS;
         }
         if (column.hasGatewayMajority(PeerStatus.UNRESPONSIVE)

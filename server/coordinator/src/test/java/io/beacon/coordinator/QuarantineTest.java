@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.PairRole;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -142,6 +144,60 @@ class QuarantineTest {
             cluster.runMillis(intervalMillis - 150);
             cluster.waitUntil("the end of a cutover", () -> cluster.getOwnerId(1) >= 0);
         }
+    }
+
+    @Test
+    void shouldStopAPairThatHangsEachPartitionThatReplaysIt() {
+        Set<Integer> hungIds = new TreeSet<>();
+        cluster.getLog(1).onApply = partition -> IntStream.range(0, 5)
+                .filter(partitionId -> cluster.getPartition(partitionId) == partition)
+                .forEach(partitionId -> {
+                    hungIds.add(partitionId);
+                    partition.takeoversStall = true;
+                    cluster.getProcess("partition-" + partitionId).pause();
+                });
+
+        cluster.runMillis(30_000);
+
+        assertThat(hungIds).hasSize(3);
+        assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).doesNotContain(-1).doesNotContainAnyElementsOf(hungIds);
+    }
+
+    @Test
+    void shouldNotQuarantineAPairWhoseSuccessorIsCutOffAfterTwoCrashes() {
+        Set<Integer> faultyIds = new TreeSet<>();
+        cluster.getLog(1).onApply = partition -> IntStream.range(0, 5)
+                .filter(partitionId -> cluster.getPartition(partitionId) == partition && faultyIds.size() < 3)
+                .forEach(partitionId -> {
+                    faultyIds.add(partitionId);
+                    if (faultyIds.size() < 3) {
+                        partition.crashProcess();
+                    } else {
+                        partition.takeoversStall = true;
+                        cluster.world.schedule(
+                                100_000_000, () -> cluster.world.getNetwork().isolate("partition-" + partitionId));
+                    }
+                });
+
+        cluster.runMillis(1_500);
+
+        assertThat(faultyIds).hasSize(3);
+        assertThat(cluster.getOwnerId(1)).isNotNegative().isNotIn(faultyIds);
+    }
+
+    @Test
+    void shouldRetryElsewhereWhenACutHidesTheRestartedPartitions() {
+        cluster.getLog(1).onApply = ScriptedPartition::crashProcess;
+        cluster.runMillis(1_000);
+        List<Integer> stoppedIds = listStoppedPartitionIds();
+        cluster.getLog(1).onApply = partition -> {};
+        restartStoppedPartitions();
+        cluster.waitUntil("the retry", () -> cluster.getOwnerId(1) >= 0);
+
+        stoppedIds.forEach(partitionId -> cluster.world.getNetwork().isolate("partition-" + partitionId));
+        cluster.runMillis(1_000);
+
+        assertThat(cluster.getOwnerId(1)).isNotNegative().isNotIn(stoppedIds);
     }
 
     private List<Integer> listStoppedPartitionIds() {

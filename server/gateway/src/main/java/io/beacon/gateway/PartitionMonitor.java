@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import static io.beacon.runtime.PeerLiveness.SLOW_FACTOR;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.CoordinatorClient;
@@ -12,17 +13,24 @@ import io.beacon.runtime.Environment;
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reports to the coordinators whether this gateway gets results from each partition. Any frame shows that a partition
  * runs, so it is pinged only periodically and while its results are overdue. A ping needs no journal, which tells a
- * stopped or slow partition from one that waits for its journal group.
+ * stopped or slow partition from one that waits for its journal group. A reference partition is pinged at the same time,
+ * so that a delay in this gateway counts against nobody.
  */
 final class PartitionMonitor {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(4);
     private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(20);
+    /** A command takes about four of the partition's rounds, and a ping one. */
+    private static final long MIN_SLOW_RESPONSE_NANOS = MIN_TIMEOUT_NANOS / 4;
+
     private static final long UNREACHABLE_NANOS = MILLISECONDS.toNanos(400);
 
     private final class Peer {
@@ -31,6 +39,8 @@ final class PartitionMonitor {
         final PeerLiveness frames = new PeerLiveness(clock);
         /** The age of the oldest command without a result at the last tick, or 0. */
         long resultDelayNanos;
+        /** The recent peak of resultDelayNanos, which drops at each batch of results. */
+        long peakDelayNanos;
 
         Peer(int partitionId) {
             this.partitionId = partitionId;
@@ -53,6 +63,8 @@ final class PartitionMonitor {
     private final Int2ObjectHashMap<Peer> peersByPartitionId = new Int2ObjectHashMap<>();
     private final Runnable tickTask = this::onTick;
     private boolean tickScheduled;
+    private @Nullable Peer referencePeer;
+    private long referenceResponseNanos;
 
     PartitionMonitor(ShardResources resources, Router router, CoordinatorClient coordinators) {
         environment = resources.environment();
@@ -85,7 +97,8 @@ final class PartitionMonitor {
         }
         peer.frames.recordResponse();
         if (pingResponse) {
-            peer.pings.recordResponse();
+            long responseNanos = peer.pings.recordResponse();
+            referenceResponseNanos = peer == referencePeer ? responseNanos : referenceResponseNanos;
         }
     }
 
@@ -93,6 +106,9 @@ final class PartitionMonitor {
         peers.clear();
         for (Member partition : coordinators.getCatalog().getMembers(Role.PARTITION)) {
             peers.add(peersByPartitionId.computeIfAbsent(partition.index(), Peer::new));
+        }
+        if (!peers.isEmpty()) {
+            pingReferencePeer();
         }
         peers.forEach(this::sendPing);
         statuses.broadcastReport(coordinators);
@@ -132,39 +148,65 @@ final class PartitionMonitor {
 
     /** Returns whether a status has changed. */
     private boolean updateStatuses() {
-        Peer fastest = peers.get(0);
         long totalDelayNanos = 0;
         int delayedCount = 0;
         for (Peer peer : peers) {
-            fastest = peer.pings.getResponseTimeNanos() < fastest.pings.getResponseTimeNanos() ? peer : fastest;
-            totalDelayNanos += peer.resultDelayNanos;
-            delayedCount += peer.resultDelayNanos > 0 ? 1 : 0;
+            peer.peakDelayNanos =
+                    Math.max(peer.resultDelayNanos, Math.min(peer.peakDelayNanos, UNREACHABLE_NANOS) - TICK_NANOS);
+            totalDelayNanos += peer.peakDelayNanos;
+            delayedCount += peer.peakDelayNanos > 0 ? 1 : 0;
         }
         boolean changed = false;
+        boolean probing = false;
         for (Peer peer : peers) {
-            long otherDelayNanos = (totalDelayNanos - peer.resultDelayNanos) / Math.max(1, delayedCount - 1);
-            boolean late =
-                    peer.resultDelayNanos >= Math.max(MIN_TIMEOUT_NANOS, PeerLiveness.SLOW_FACTOR * otherDelayNanos);
-            changed |= statuses.setStatus(Role.PARTITION, peer.partitionId, classifyPeer(peer, late, fastest));
-            if (late
-                    || peer.pings.isWaiting()
-                    || (peer.resultDelayNanos >= TICK_NANOS && peer.frames.getSilenceNanos() >= TICK_NANOS)) {
+            long otherDelayNanos = (totalDelayNanos - peer.peakDelayNanos) / Math.max(1, delayedCount - 1);
+            boolean late = peer.peakDelayNanos >= Math.max(MIN_TIMEOUT_NANOS, SLOW_FACTOR * otherDelayNanos);
+            changed |= statuses.setStatus(Role.PARTITION, peer.partitionId, classifyPeer(peer, late));
+            boolean overdue =
+                    late || (peer.resultDelayNanos >= TICK_NANOS && peer.frames.getSilenceNanos() >= TICK_NANOS);
+            if (overdue || peer.pings.isWaiting()) {
                 sendPing(peer);
             }
+            probing |= overdue || (peer == referencePeer && peer.pings.isWaiting());
+        }
+        if (probing) {
+            pingReferencePeer();
         }
         return changed;
     }
 
-    private PeerStatus classifyPeer(Peer peer, boolean late, Peer fastest) {
+    private PeerStatus classifyPeer(Peer peer, boolean late) {
         long stallNanos = peer.getStallNanos();
-        if (stallNanos >= MIN_TIMEOUT_NANOS && stallNanos >= timeout.getNanos()) {
-            return stallNanos >= UNREACHABLE_NANOS ? PeerStatus.UNREACHABLE : PeerStatus.UNRESPONSIVE;
+        if (stallNanos >= UNREACHABLE_NANOS) {
+            return PeerStatus.UNREACHABLE;
+        }
+        if (stallNanos >= MIN_TIMEOUT_NANOS
+                && stallNanos >= Math.max(timeout.getNanos(), SLOW_FACTOR * getReferenceNanos())) {
+            return PeerStatus.UNRESPONSIVE;
         }
         if (!late) {
             return PeerStatus.RESPONSIVE;
         }
-        return peer.pings.isSlowerThan(fastest.pings, peer.resultDelayNanos / PeerLiveness.SLOW_FACTOR)
-                ? PeerStatus.SLOW
-                : PeerStatus.LATE;
+        long slowNanos = Math.max(MIN_SLOW_RESPONSE_NANOS, SLOW_FACTOR * getReferenceNanos());
+        return peer.pings.getMeanResponseTimeNanos() >= slowNanos ? PeerStatus.SLOW : PeerStatus.LATE;
+    }
+
+    /** The reference is the partition that has responded fastest. It changes only between two pings, or if it stalls too. */
+    private void pingReferencePeer() {
+        if (referencePeer != null && referencePeer.pings.isWaiting()) {
+            if (referencePeer.pings.getWaitNanos() < MIN_TIMEOUT_NANOS / 2) {
+                return;
+            }
+            referenceResponseNanos = getReferenceNanos();
+        }
+        referencePeer = Collections.min(
+                peers,
+                Comparator.comparing((Peer peer) -> peer.pings.isWaiting())
+                        .thenComparingLong(peer -> peer.pings.getResponseTimeNanos()));
+        sendPing(referencePeer);
+    }
+
+    private long getReferenceNanos() {
+        return Math.max(referenceResponseNanos, referencePeer == null ? 0 : referencePeer.pings.getWaitNanos());
     }
 }

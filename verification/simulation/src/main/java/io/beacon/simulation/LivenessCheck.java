@@ -16,7 +16,6 @@ import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,21 +25,25 @@ final class LivenessCheck {
     private static final ApiKeys.Identity IDENTITY = new ApiKeys.Identity(499, 499, false);
     private static final long SETTLING_NANOS = 4 * SECOND;
     private static final long STABILITY_NANOS = 4 * SECOND;
+    private static final long MAX_ROUND_DELAY_NANOS = 60 * MILLISECOND;
 
-    /** Only the links between the two sides are cut. */
-    record Faults(List<Member> firstSide, List<Member> secondSide, List<Member> pausedMembers) {
+    /** Only the links between the two sides are cut; with oneWay, only from the first to the second. */
+    record Faults(
+            List<Member> firstSide,
+            List<Member> secondSide,
+            boolean oneWay,
+            List<Member> pausedMembers,
+            List<Member> slowMembers) {
+        Faults(List<Member> firstSide, List<Member> secondSide, List<Member> pausedMembers) {
+            this(firstSide, secondSide, false, pausedMembers, List.of());
+        }
+
         /** Returns whether some partition reaches the gateways, a journal quorum and a majority of the coordinators. */
         boolean canServePair(Catalog catalog, PairDefinition pair) {
             return catalog.getMembers(Role.PARTITION).stream()
                     .anyMatch(partition -> reachesMajority(partition, catalog.getMembers(Role.GATEWAY))
                             && reachesMajority(partition, catalog.getJournalGroup(pair.journalGroup()))
                             && reachesMajority(partition, catalog.getMembers(Role.COORDINATOR)));
-        }
-
-        /** A replica catches up only from its peers, so a cut between replicas can leave a group without a quorum. */
-        boolean separatesJournalNodes() {
-            return Stream.of(firstSide, secondSide)
-                    .allMatch(side -> side.stream().anyMatch(member -> member.role() == Role.JOURNAL));
         }
 
         private boolean reachesMajority(Member member, List<Member> peers) {
@@ -57,7 +60,8 @@ final class LivenessCheck {
 
         @Override
         public String toString() {
-            return "cut=" + listNames(firstSide) + "|" + listNames(secondSide) + ", paused=" + listNames(pausedMembers);
+            return "cut=" + listNames(firstSide) + (oneWay ? ">" : "|") + listNames(secondSide) + ", paused="
+                    + listNames(pausedMembers) + ", slow=" + listNames(slowMembers);
         }
 
         private static List<String> listNames(List<Member> members) {
@@ -98,9 +102,15 @@ final class LivenessCheck {
                             .add(member);
                 }
             }
-            Faults faults = new Faults(groups.get(0), groups.get(1), groups.get(3));
-            if (!faults.separatesJournalNodes()
-                    && cluster.catalog.pairs().stream().allMatch(pair -> faults.canServePair(cluster.catalog, pair))) {
+            Faults faults = new Faults(
+                    groups.get(0),
+                    groups.get(1),
+                    simulation.choices.drawPercent(40),
+                    groups.get(3),
+                    cluster.catalog.members().stream()
+                            .filter(member -> simulation.choices.drawPercent(10))
+                            .toList());
+            if (cluster.catalog.pairs().stream().allMatch(pair -> faults.canServePair(cluster.catalog, pair))) {
                 return faults;
             }
         }
@@ -109,10 +119,16 @@ final class LivenessCheck {
     /** Applies faults, checks progress and stable ownership, and ends them. Returns the longest wait for an ack. */
     long verifyLiveness(Faults faults) {
         LOG.info("persistent faults: {}", faults);
-        faults.firstSide().forEach(first -> faults.secondSide()
-                .forEach(second -> cluster.world.getNetwork().cut(first.host(), second.host())));
+        faults.firstSide().forEach(first -> faults.secondSide().forEach(second -> {
+            cluster.world.getNetwork().cutOneWay(first.host(), second.host());
+            if (!faults.oneWay()) {
+                cluster.world.getNetwork().cutOneWay(second.host(), first.host());
+            }
+        }));
         faults.pausedMembers().forEach(member -> cluster.getProcess(member).pause());
 
+        faults.slowMembers().forEach(member -> cluster.getProcess(member)
+                .setRoundDelayNanos(simulation.choices.drawNanos(MILLISECOND, MAX_ROUND_DELAY_NANOS)));
         long maxWaitNanos = 0;
         long startNanos = cluster.world.getMonotonicNanos();
         long lastFenceNanos = startNanos;
@@ -129,6 +145,7 @@ final class LivenessCheck {
 
         cluster.world.getNetwork().healAll();
         faults.pausedMembers().forEach(member -> cluster.getProcess(member).resume());
+        faults.slowMembers().forEach(member -> cluster.getProcess(member).setRoundDelayNanos(0));
         return maxWaitNanos;
     }
 
@@ -137,13 +154,16 @@ final class LivenessCheck {
         return fenceCount;
     }
 
-    /** An earlier fault may still restart a replica. With a paused peer it stays a learner, and its group has no quorum. */
-    private void resumeReplicasForLearner(Faults faults) {
-        for (Member member : faults.pausedMembers()) {
-            if (member.role() == Role.JOURNAL
-                    && cluster.catalog.getJournalGroup(member.index() / Catalog.JOURNAL_GROUP_SIZE).stream()
-                            .anyMatch(peer -> !peer.equals(member) && !cluster.isJournalReady(peer))) {
-                cluster.getProcess(member).resume();
+    /** An earlier fault may still restart a replica. It stays a learner until it reaches both peers, so its group may lack a quorum. */
+    private void repairGroupsWithLearner() {
+        for (int group = 0; group < cluster.catalog.getJournalGroupCount(); group++) {
+            List<Member> replicas = cluster.catalog.getJournalGroup(group);
+            if (replicas.stream()
+                    .anyMatch(replica -> !cluster.getProcess(replica).isPaused() && !cluster.isJournalReady(replica))) {
+                for (Member replica : replicas) {
+                    cluster.getProcess(replica).resume();
+                    replicas.forEach(peer -> cluster.world.getNetwork().heal(replica.host(), peer.host()));
+                }
             }
         }
     }
@@ -157,7 +177,7 @@ final class LivenessCheck {
                 if (trader.getAckCount() > previousAckCount) {
                     return null;
                 }
-                resumeReplicasForLearner(faults);
+                repairGroupsWithLearner();
                 if (trader.canSend() && trader.getAckCount() + trader.getRefusalCount() == lastClientOrderId) {
                     trader.sendCommand(new Trader.Command(
                             pairId,

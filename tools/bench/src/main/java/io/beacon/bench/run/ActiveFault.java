@@ -1,6 +1,5 @@
 package io.beacon.bench.run;
 
-import io.beacon.bench.fault.FaultControlFile;
 import io.beacon.bench.scenario.Fault;
 import io.beacon.cluster.Member;
 import io.beacon.launcher.LocalCluster;
@@ -10,7 +9,7 @@ import java.util.function.BooleanSupplier;
 
 /** A fault's effect on one node, from its start until the node is restarted, continued or reconnected. */
 final class ActiveFault {
-    /** Well below every failure timeout, so that a restricted node is slow but never suspected. */
+    /** Below every failure timeout, so that a restricted node is slow but never silent. */
     private static final long CPU_PERIOD_NANOS = 10_000_000;
 
     private static final long POLL_INTERVAL_NANOS = 200_000;
@@ -100,17 +99,8 @@ final class ActiveFault {
     }
 
     private void changeCutCounts(int delta) {
-        FaultControlFile control = cluster.getFaultControl();
-        for (Member peer : cluster.getCatalog().members()) {
-            if (!peer.equals(victim) && fault.peers.contains(peer.role())) {
-                if (fault.action != Fault.Action.PARTITION_INBOUND) {
-                    control.changeCutCount(victim, peer, delta);
-                }
-                if (fault.action != Fault.Action.PARTITION_OUTBOUND) {
-                    control.changeCutCount(peer, victim, delta);
-                }
-            }
-        }
+        NetworkCut.createCut(fault, victim, cluster.getFile().getCatalog())
+                .changeCutCounts(cluster.getFaultControl(), delta);
     }
 
     private static void waitUntil(BooleanSupplier condition, long intervalNanos) {

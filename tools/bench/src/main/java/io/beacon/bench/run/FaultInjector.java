@@ -185,7 +185,7 @@ final class FaultInjector implements AutoCloseable {
                         getPhaseLabel(point),
                         point == FaultControlFile.AFTER_SEAL_POINT,
                         atSeconds,
-                        FaultVictims.listAffectedPairs(victim, cluster.getCatalog(), status, migration)));
+                        FaultVictims.listAffectedPairs(fault, victim, cluster.getCatalog(), status, migration)));
                 active.finishFault(isOver);
                 activeFaultCount.decrementAndGet();
             });

@@ -19,6 +19,7 @@ final class FaultVictims {
     /** Rejects a fault that names a node that the cluster lacks. */
     static void validateFaults(List<Fault> faults, Catalog catalog) {
         faults.stream().filter(fault -> fault.index != null).forEach(fault -> getIndexedMember(fault, catalog));
+        faults.forEach(fault -> NetworkCut.validateNames(fault, catalog));
     }
 
     /** Returns the member with the fault's index, by default 0. */
@@ -54,11 +55,16 @@ final class FaultVictims {
         };
     }
 
-    /** The migrating pair, and the pairs that the victim owns or journals. A node of another role affects all. */
+    /** The migrating pair, and the pairs that the victim owns or journals. Another role, or several victims, affect all. */
     static List<Integer> listAffectedPairs(
-            Member victim, Catalog catalog, @Nullable ClusterStatus status, @Nullable Suspension migration) {
+            Fault fault,
+            Member victim,
+            Catalog catalog,
+            @Nullable ClusterStatus status,
+            @Nullable Suspension migration) {
         return catalog.getTradingPairs().stream()
-                .filter(pair -> (migration != null && migration.pairId() == pair.pairId())
+                .filter(pair -> !fault.sameSideNodes.isEmpty()
+                        || (migration != null && migration.pairId() == pair.pairId())
                         || switch (victim.role()) {
                             case PARTITION -> {
                                 int ownerId = findOwnerId(pair.pairId(), status);

@@ -97,6 +97,11 @@ public final class Fault {
     /** The roles on the other side of a network cut. */
     public List<Role> peers = List.of(Role.values());
 
+    /** If not empty, the nodes on the other side of a network cut, instead of peers. */
+    public List<String> peerNodes = List.of();
+    /** Further nodes that a network cut separates from the other side. */
+    public List<String> sameSideNodes = List.of();
+
     /** Returns whether the nodes must run with fault hooks. */
     public boolean requiresHooks() {
         return phase != Phase.NONE || action.isNetworkCut();

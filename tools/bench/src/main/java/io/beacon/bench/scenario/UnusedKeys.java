@@ -32,7 +32,7 @@ final class UnusedKeys {
             selectElement(content, "events", index).checkEvent(scenario.events.get(index).action);
         }
         for (int index = 0; index < scenario.faults.size(); index++) {
-            selectElement(content, "faults", index).checkFault(scenario.faults.get(index).action);
+            selectElement(content, "faults", index).checkFault(scenario.faults.get(index));
         }
         for (int index = 0; index < scenario.flows.size(); index++) {
             selectElement(content, "flows", index)
@@ -54,9 +54,13 @@ final class UnusedKeys {
         checkKey("quantity", ORDER_ACTIONS.contains(action), cause);
     }
 
-    private void checkFault(Fault.Action action) {
+    private void checkFault(Fault fault) {
+        Fault.Action action = fault.action;
         String cause = "the action " + action.getLabel();
         checkKey("peers", action.isNetworkCut(), cause);
+        checkKey("peers", fault.peerNodes.isEmpty(), "peer_nodes");
+        checkKey("peer_nodes", action.isNetworkCut(), cause);
+        checkKey("same_side_nodes", action.isNetworkCut(), cause);
         checkKey("cpu_fraction", action == Fault.Action.RESTRICT_CPU, cause);
     }
 

@@ -15,6 +15,8 @@ class UnusedKeysTest {
             events: [{group: traders}]                            | events[0].group
             faults: [{cpu_fraction: 0.5}]                         | faults[0].cpu_fraction
             faults: [{peers: [journal]}]                          | faults[0].peers
+            faults: [{peer_nodes: [journal-1]}]                   | faults[0].peer_nodes
+            faults: [{same_side_nodes: [journal-1]}]              | faults[0].same_side_nodes
             flows: [{per_second: 5, schedule: [{per_second: 9}]}] | flows[0].per_second
             flows: [{quantity: {median: 5, max: 1000}}]           | flows[0].quantity.median
             """)
