@@ -21,7 +21,7 @@ final class FailureDetector {
 
     private final ClusterView view;
     private final RunClock clock;
-    private final CoordinatorSettings settings;
+
     private final long minTimeoutNanos;
     private final long maxGraceNanos;
     private final AdaptiveTimeout timeout;
@@ -34,7 +34,7 @@ final class FailureDetector {
     FailureDetector(ClusterView view, RunClock clock, CoordinatorSettings settings) {
         this.view = view;
         this.clock = clock;
-        this.settings = settings;
+
         minTimeoutNanos = MILLISECONDS.toNanos(settings.heartbeatTimeoutMillis());
         maxGraceNanos = MILLISECONDS.toNanos(settings.reconnectGraceMillis());
         timeoutNanos = minTimeoutNanos;

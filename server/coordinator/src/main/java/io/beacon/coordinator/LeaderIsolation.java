@@ -4,8 +4,8 @@ import io.beacon.cluster.Role;
 import io.beacon.runtime.RunClock;
 
 /**
- * Decides when a leader resigns because it hears no partition, or none that could serve some pair. It may be cut off
- * from the others while it still reaches ZooKeeper, and would keep the other coordinators from ordering takeovers.
+ * Decides when a leader resigns because it hears no partition that could serve some pair, or misses most partitions while
+ * the gateways hear them. It may be cut off while it still reaches ZooKeeper, and would keep the others from leading.
  */
 final class LeaderIsolation {
     /** If the partitions are down, no coordinator hears any, so the leader must change less and less often. */
@@ -46,6 +46,12 @@ final class LeaderIsolation {
     }
 
     private boolean needsSilentPartition() {
+        long hiddenCount = context.view.partitions.stream()
+                .filter(partition -> partition.verdict == Verdict.CUT_OFF_FROM_COORDINATOR)
+                .count();
+        if (2 * hiddenCount > context.view.partitions.size()) {
+            return true;
+        }
         return !context.view.partitions.stream().allMatch(context.failures::isRunning)
                 && !context.view.pairs.stream().allMatch(context.failures::hasPossibleOwner);
     }

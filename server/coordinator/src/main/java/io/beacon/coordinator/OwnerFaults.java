@@ -1,5 +1,7 @@
 package io.beacon.coordinator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.beacon.protocol.codec.PairRole;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,20 @@ final class OwnerFaults {
     boolean isReplaceable(PartitionView partition, PairView pair) {
         return partition.verdict == Verdict.UNRESPONSIVE
                 && pair.copies.stream().anyMatch(copy -> canSucceed(copy.partition, partition, pair));
+    }
+
+    /** Returns whether a pair still trades on an owner that this leader cannot hear, so that another leader should try first. */
+    boolean isServingUnheard(PartitionView owner) {
+        return owner.verdict == Verdict.CUT_OFF_FROM_COORDINATOR
+                && !context.clock.hasElapsed(owner.verdictNanos, 3 * context.settings.heartbeatTimeoutMillis());
+    }
+
+    /** Returns false for a partition that is probably in the same cut as the owner, or has stalled. */
+    boolean canTakeOver(PartitionView successor, PairView pair) {
+        return successor.canServePair(pair)
+                && 2 * successor.heartbeats.getSilenceNanos()
+                        < MILLISECONDS.toNanos(context.settings.heartbeatTimeoutMillis())
+                && !isReplaceable(successor, pair);
     }
 
     /** An owner that may still serve is stopped only for a successor that would serve better. */

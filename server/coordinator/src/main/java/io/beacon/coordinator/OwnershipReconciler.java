@@ -177,7 +177,7 @@ final class OwnershipReconciler {
     private boolean isOwnerExpected(PairView pair, Recovery recovery) {
         PairCopy lastOwner = pair.lastOwner;
         if (lastOwner != null && !failures.isRunning(lastOwner.partition)) {
-            return false;
+            return faults.isServingUnheard(lastOwner.partition);
         }
         MigrationRecord migration = context.migrations.findActiveRecord(pair.getId());
         if (migration != null) {
@@ -230,8 +230,7 @@ final class OwnershipReconciler {
         boolean suspect = pair.quarantine.isSuspect();
         IntPredicate filter = partitionId -> {
             PartitionView successor = Objects.requireNonNull(context.view.findPartition(partitionId));
-            return successor.canServePair(pair)
-                    && !faults.isReplaceable(successor, pair)
+            return faults.canTakeOver(successor, pair)
                     && (stalledOwner == null || faults.canSucceed(successor, stalledOwner.partition, pair))
                     && !(suspect && isLoadingSuspect(partitionId));
         };

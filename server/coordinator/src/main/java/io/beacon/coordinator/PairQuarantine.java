@@ -111,7 +111,7 @@ final class PairQuarantine {
                 && failure.incarnation() == failure.partition().incarnation
                 && detector.isRunning(failure.partition()));
         List<PartitionView> restarted = getStoppedPartitions().stream()
-                .filter(partition -> partition.verdict != Verdict.CRASHED && partition.verdict != Verdict.SILENT)
+                .filter(partition -> !partition.verdict.isProcessFailure())
                 .filter(partition -> partition.notReadyReason == null)
                 .toList();
         stoppedPartitionsCutOff = !restarted.isEmpty()

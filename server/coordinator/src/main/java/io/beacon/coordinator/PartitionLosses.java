@@ -12,7 +12,7 @@ final class PartitionLosses {
         for (PartitionView partition : view.partitions) {
             if (failures.isRunning(partition)) {
                 partition.lossRecorded = false;
-            } else if (partition.verdict != Verdict.CUT_OFF_FROM_COORDINATOR) {
+            } else if (partition.verdict.isProcessFailure()) {
                 recordLoss(partition, partition.verdict);
             }
         }

@@ -74,9 +74,13 @@ record ReachabilityMatrix(List<Column> columns) {
             return Verdict.CRASHED;
         }
         if (column.heartbeats() == Heartbeats.TIMED_OUT) {
+            if (2 * column.countGateways(PeerStatus.LATE)
+                    < column.gatewayStatuses().size()) {
+                return Verdict.CUT_OFF_FROM_COORDINATOR;
+            }
             boolean heardByGateway = column.countGateways(PeerStatus.UNRESPONSIVE)
                     < column.gatewayStatuses().size();
-            return heardByGateway || isSilenceShared(column) ? Verdict.CUT_OFF_FROM_COORDINATOR : Verdict.SILENT;
+            return heardByGateway || isSilenceShared(column) ? Verdict.CUT_OFF : Verdict.SILENT;
         }
         if (column.isUnreachable() && !hasReachablePartition()) {
             return Verdict.HEALTHY;

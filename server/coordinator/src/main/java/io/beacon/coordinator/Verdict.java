@@ -9,8 +9,10 @@ enum Verdict {
     UNRESPONSIVE(0),
     /** It runs, but most gateways cannot reach it. They first get time to report that a pause has ended. */
     CUT_OFF_FROM_GATEWAYS(200),
-    /** This coordinator does not hear it, but gateways do, or another partition fell silent with it. */
+    /** This coordinator does not hear it, but most gateways get its results. */
     CUT_OFF_FROM_COORDINATOR(0),
+    /** This coordinator does not hear it, but some gateway does, or another partition fell silent with it. */
+    CUT_OFF(0),
     /** It alone has stopped responding to every node, as a process that hangs does. */
     SILENT(0),
     /** Its connection has closed while it was running, or it has never connected. */
@@ -21,5 +23,9 @@ enum Verdict {
 
     Verdict(long confirmationMillis) {
         this.confirmationMillis = confirmationMillis;
+    }
+
+    boolean isProcessFailure() {
+        return this == SILENT || this == CRASHED;
     }
 }

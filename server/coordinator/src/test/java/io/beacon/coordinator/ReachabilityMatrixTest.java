@@ -20,7 +20,8 @@ class ReachabilityMatrixTest {
     @CsvSource(textBlock = """
             DISCONNECTED, RESPONSIVE RESPONSIVE,     true,  LOW,               CRASHED
             TIMED_OUT,    UNREACHABLE UNRESPONSIVE,  true,  LOW,               SILENT
-            TIMED_OUT,    UNREACHABLE RESPONSIVE,    true,  LOW,               CUT_OFF_FROM_COORDINATOR
+            TIMED_OUT,    UNREACHABLE RESPONSIVE,    true,  LOW,               CUT_OFF
+            TIMED_OUT,    RESPONSIVE RESPONSIVE,     true,  LOW,               CUT_OFF_FROM_COORDINATOR
             REGULAR,      UNREACHABLE UNREACHABLE,   true,  LOW,               CUT_OFF_FROM_GATEWAYS
             REGULAR,      ,                          false, LOW,               CUT_OFF_FROM_GATEWAYS
             REGULAR,      UNREACHABLE RESPONSIVE,    true,  LOW,               HEALTHY
@@ -46,7 +47,7 @@ class ReachabilityMatrixTest {
         Column silent = createColumn(Heartbeats.TIMED_OUT, "UNREACHABLE UNREACHABLE", true, Load.LOW);
 
         assertThat(new ReachabilityMatrix(List.of(silent, silent, HEALTHY)).decideVerdict(0))
-                .isEqualTo(Verdict.CUT_OFF_FROM_COORDINATOR);
+                .isEqualTo(Verdict.CUT_OFF);
     }
 
     @Test

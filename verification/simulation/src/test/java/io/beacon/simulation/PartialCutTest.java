@@ -20,6 +20,7 @@ class PartialCutTest {
     @CsvSource(delimiter = '|', textBlock = """
             L P1 | P0 P2 J1 J2 | false
             L P1 | P0 P2 G0 G1 | false
+            L    | P0 P2       | false
             L P0 | G0 G1       | true
             L P0 | J1 J2       | true
             L P0 | C1 C2 P1 P2 | true
