@@ -204,4 +204,24 @@
     <field name="accepted" id="1" type="BooleanType"/>
     <data name="detail" id="2" type="varString"/>
   </sbe:message>
+
+  <!-- Operator to replica: archive every entry that is committed by now. -->
+  <sbe:message name="JournalBackupStart" id="232"/>
+
+  <!-- Replica to operator: the archive files up to lastFileId hold those entries, or it is 0 and refusal gives the cause. -->
+  <sbe:message name="JournalBackupReady" id="233">
+    <field name="lastFileId" id="1" type="int64"/>
+    <data name="refusal" id="2" type="varString"/>
+  </sbe:message>
+
+  <!-- Operator to replica. A connection has one such request outstanding at most. -->
+  <sbe:message name="JournalFileRead" id="234">
+    <field name="fileId" id="1" type="int64"/>
+    <field name="filePosition" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- Replica to operator. The payload is the next bytes of the archive file, and is empty at its end. -->
+  <sbe:message name="JournalFileChunk" id="235">
+    <field name="failed" id="1" type="BooleanType"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -193,7 +193,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
-    static void forceDirectory(Path directory) throws IOException {
+    public static void forceDirectory(Path directory) throws IOException {
         try (FileChannel channel = FileChannel.open(directory, READ)) {
             channel.force(true);
         }

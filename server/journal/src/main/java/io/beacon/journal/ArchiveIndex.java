@@ -4,6 +4,7 @@ import io.beacon.journal.JournalFiles.DamageException;
 import io.beacon.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -22,6 +23,7 @@ final class ArchiveIndex {
 
     private static final int FORMAT_VERSION = 2;
     private static final int FOOTER_LENGTH = 40;
+    private static final int FOOTER_MEMBER_INDEX_OFFSET = 8;
     private static final int FOOTER_CHECKSUM_OFFSET = 36;
     private static final int HEAP_BYTES_PER_PAGE = 128;
     private static final int HEAP_BYTES_PER_ROW = 320;
@@ -60,12 +62,7 @@ final class ArchiveIndex {
 
     static ArchiveIndex readIndex(JournalFiles files, DiskFile file, long segmentId) throws IOException {
         ByteBuffer footer = JournalFiles.readBytes(file, Math.max(0, file.getSize() - FOOTER_LENGTH), FOOTER_LENGTH);
-        if (footer.limit() < FOOTER_LENGTH
-                || footer.getInt() != MAGIC
-                || footer.getInt(FOOTER_CHECKSUM_OFFSET)
-                        != JournalFiles.computeChecksum(footer, 0, FOOTER_CHECKSUM_OFFSET)) {
-            throw new DamageException(segmentId, "missing or invalid footer");
-        }
+        verifyFooter(footer, segmentId);
         int version = footer.getInt();
         files.requireCompatibleFile(JournalFiles.getArchivePath(segmentId), version, FORMAT_VERSION, footer.getInt());
         if (footer.getLong() != segmentId) {
@@ -91,6 +88,27 @@ final class ArchiveIndex {
         Extent.describeContent(position, target.slice(0, length)).encodeExtent(target);
         return target.putInt(JournalFiles.computeChecksum(target, footerOffset, FOOTER_CHECKSUM_OFFSET))
                 .flip();
+    }
+
+    /** Changes the footer of a whole file, so that it belongs to another member. */
+    static ByteBuffer replaceMemberIndex(byte[] file, long segmentId, int memberIndex) throws DamageException {
+        int length = Math.min(file.length, FOOTER_LENGTH);
+        ByteBuffer footer =
+                ByteBuffer.wrap(file).slice(file.length - length, length).order(ByteOrder.LITTLE_ENDIAN);
+        verifyFooter(footer, segmentId);
+        footer.putInt(FOOTER_MEMBER_INDEX_OFFSET, memberIndex);
+        footer.putInt(FOOTER_CHECKSUM_OFFSET, JournalFiles.computeChecksum(footer, 0, FOOTER_CHECKSUM_OFFSET));
+        return ByteBuffer.wrap(file);
+    }
+
+    /** Advances the position of footer past the magic number. */
+    private static void verifyFooter(ByteBuffer footer, long segmentId) throws DamageException {
+        if (footer.limit() < FOOTER_LENGTH
+                || footer.getInt() != MAGIC
+                || footer.getInt(FOOTER_CHECKSUM_OFFSET)
+                        != JournalFiles.computeChecksum(footer, 0, FOOTER_CHECKSUM_OFFSET)) {
+            throw new DamageException(segmentId, "missing or invalid footer");
+        }
     }
 
     /** Returns the entries in each block of a log except its last. */

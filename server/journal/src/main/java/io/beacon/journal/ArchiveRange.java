@@ -22,6 +22,16 @@ record ArchiveRange(long newestId, List<Gap> gaps) {
         return segmentId;
     }
 
+    /** Returns the newest file below endId, or a value below 1. */
+    long findFileBefore(long endId) {
+        long segmentId = Math.min(endId - 1, newestId);
+        return gaps.stream()
+                .filter(gap -> segmentId >= gap.firstId() && segmentId < gap.endId())
+                .mapToLong(gap -> gap.firstId() - 1)
+                .findAny()
+                .orElse(segmentId);
+    }
+
     long countMissingFiles() {
         return gaps.stream().mapToLong(gap -> gap.endId() - gap.firstId()).sum();
     }

@@ -45,6 +45,7 @@ final class ArchiveRepair {
     private final ReplicaLinks peers;
     private final LongConsumer onReplaced;
     private final BackgroundJobs jobs;
+    private final ArchiveOffloader offloader;
     private final Set<Long> suspectIds = new LinkedHashSet<>();
 
     /** The suspects that failed verification, with the cause. */
@@ -78,7 +79,8 @@ final class ArchiveRepair {
         this.onReplaced = onReplaced;
         entries = new RecordQueue(storage.getState().getPool(), 0);
         jobs = new BackgroundJobs(environment, "journal-repair", settings, () -> false);
-        ArchiveScrubber scrubber = new ArchiveScrubber(files, storage, jobs, this::reportDamage);
+        offloader = new ArchiveOffloader(environment, files, jobs);
+        ArchiveScrubber scrubber = new ArchiveScrubber(files, storage, jobs, this::reportDamage, this::isUnverified);
         scrubber.listNextDirectory();
         environment.scheduleRepeating(
                 TimeUnit.MILLISECONDS.toNanos(settings.scrubIntervalMillis()), scrubber::onInterval);
@@ -87,6 +89,9 @@ final class ArchiveRepair {
     /** Returns null if the archive is complete, as far as is known. */
     @Nullable
     String getDegradedReason() {
+        if (offloader.isUnavailable(1)) {
+            return JournalFiles.OFFLOAD_DIRECTORY + " is not mounted";
+        }
         if (!damageBySegmentId.isEmpty()) {
             return "a damaged file is not yet rewritten from the peers: "
                     + damageBySegmentId.firstEntry().getValue();
@@ -95,6 +100,11 @@ final class ArchiveRepair {
         return missingFileCount == 0
                 ? null
                 : "copying old entries from the peers: missingFileCount=" + missingFileCount;
+    }
+
+    @Nullable
+    String getOffloadFailure() {
+        return offloader.getFailureMessage();
     }
 
     void reportDamage(long segmentId) {
@@ -111,7 +121,33 @@ final class ArchiveRepair {
         checkNextFile();
     }
 
+    private boolean isUnverified(long segmentId) {
+        return offloader.isUnavailable(segmentId)
+                || suspectIds.size() >= MAX_SUSPECT_COUNT
+                || (suspectIds.contains(segmentId) && !damageBySegmentId.containsKey(segmentId));
+    }
+
+    /** A move precedes a repair, so that a replica that copies the whole history needs no larger disk. */
+    private void offloadDueFile() {
+        long segmentId = offloader.findDueFile(storage.getArchiveRange());
+        if (!busy && segmentId > 0 && !suspectIds.contains(segmentId)) {
+            busy = true;
+            offloader.moveFile(segmentId, moved -> {
+                busy = false;
+                if (!moved) {
+                    suspectIds.add(segmentId);
+                }
+                checkNextFile();
+            });
+        }
+    }
+
     private void checkNextFile() {
+        offloadDueFile();
+        if (offloader.isUnavailable(1)) {
+            suspectIds.removeIf(offloader::isUnavailable);
+            damageBySegmentId.keySet().removeIf(offloader::isUnavailable);
+        }
         ArchiveRange range = storage.getArchiveRange();
         range.gaps().forEach(gap -> suspectIds.add(gap.firstId()));
         if (busy || suspectIds.isEmpty()) {
@@ -165,7 +201,7 @@ final class ArchiveRepair {
 
     private void runJob(long suspectId, BackgroundJobs.Job job, Runnable onComplete) {
         jobs.attemptJob(job, () -> false, onComplete, failure -> {
-            recordDamage(suspectId, JournalFiles.getArchivePath(suspectId) + ": " + failure);
+            recordDamage(suspectId, files.locateArchive(suspectId) + ": " + failure);
             postponeFile(suspectId);
         });
     }
@@ -181,7 +217,7 @@ final class ArchiveRepair {
         entries.reset(0);
         suspectIds.remove(segmentId);
         if (damageBySegmentId.remove(segmentId) != null) {
-            LOG.info("{} is intact again", JournalFiles.getArchivePath(segmentId));
+            LOG.info("{} is intact again", files.locateArchive(segmentId));
         }
         busy = false;
         checkNextFile();

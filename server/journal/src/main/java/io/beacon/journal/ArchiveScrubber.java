@@ -1,24 +1,36 @@
 package io.beacon.journal;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Selects the archive files to verify: one per interval in turn, and those that a directory lacks. It lists every directory
- * after a start, and then one per interval.
+ * Selects the archive files to verify: all of them from the newest down, in a pass that continues after a restart, and
+ * those that a directory lacks. It lists every directory after a start, and then one per interval.
  */
 final class ArchiveScrubber {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveScrubber.class);
+
+    /** A large archive gets several files per interval. With the default interval, a pass takes at most 29 days. */
+    private static final int MAX_INTERVALS_PER_PASS = 250_000;
 
     private final JournalFiles files;
     private final JournalStorage storage;
     private final BackgroundJobs jobs;
     private final LongConsumer onSuspect;
+    private final LongPredicate isUnverified;
+    private final List<Long> selectedIds = new ArrayList<>();
+
+    /** The last file that was selected, or 0 before the stored position is read. */
     private long scrubbedId;
+
+    private boolean storingPosition;
 
     /** The highest identifier that the current pass over the directories has not covered, or 0. */
     private long unlistedId;
@@ -26,7 +38,13 @@ final class ArchiveScrubber {
     private boolean firstPass = true;
     private boolean listing;
 
-    ArchiveScrubber(JournalFiles files, JournalStorage storage, BackgroundJobs jobs, LongConsumer onSuspect) {
+    ArchiveScrubber(
+            JournalFiles files,
+            JournalStorage storage,
+            BackgroundJobs jobs,
+            LongConsumer onSuspect,
+            LongPredicate isUnverified) {
+        this.isUnverified = isUnverified;
         this.files = files;
         this.storage = storage;
         this.jobs = jobs;
@@ -34,15 +52,35 @@ final class ArchiveScrubber {
     }
 
     void onInterval() {
-        ArchiveRange range = storage.getArchiveRange();
-        scrubbedId = scrubbedId > 1 ? scrubbedId - 1 : range.newestId();
-        if (range.skipGap(scrubbedId) != scrubbedId) {
-            scrubbedId = range.newestId();
-        }
-        if (scrubbedId > 0) {
-            onSuspect.accept(scrubbedId);
-        }
         listNextDirectory();
+        if (storingPosition || selectedIds.stream().anyMatch(isUnverified::test)) {
+            return;
+        }
+        storingPosition = true;
+        long[] position = {scrubbedId};
+        BackgroundJobs.Job job = stepBytes -> {
+            if (position[0] == 0) {
+                position[0] = Marker.SCRUBBED_ID.readValue(files);
+            } else {
+                Marker.SCRUBBED_ID.writeValue(files, position[0]);
+            }
+            return true;
+        };
+        Runnable selectFiles = () -> selectFilesBefore(position[0]);
+        jobs.attemptJob(job, () -> true, selectFiles, failure -> selectFiles.run());
+    }
+
+    private void selectFilesBefore(long endId) {
+        storingPosition = false;
+        selectedIds.clear();
+        ArchiveRange range = storage.getArchiveRange();
+        scrubbedId = endId;
+        while (range.newestId() > 0 && selectedIds.size() <= range.newestId() / MAX_INTERVALS_PER_PASS) {
+            long previousId = range.findFileBefore(scrubbedId);
+            scrubbedId = previousId > 0 ? previousId : range.newestId();
+            selectedIds.add(scrubbedId);
+        }
+        selectedIds.forEach(onSuspect::accept);
     }
 
     void listNextDirectory() {
@@ -66,7 +104,7 @@ final class ArchiveScrubber {
             completeDirectory();
         };
         jobs.attemptJob(job, () -> true, onListed, failure -> {
-            LOG.warn("cannot list {}: {}", JournalFiles.getArchiveDirectory(lastId), failure.toString());
+            LOG.warn("cannot list {}: {}", files.locateDirectory(lastId), failure.toString());
             onSuspect.accept(lastId);
             completeDirectory();
         });

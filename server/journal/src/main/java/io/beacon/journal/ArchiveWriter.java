@@ -47,7 +47,7 @@ final class ArchiveWriter implements BackgroundJobs.Job {
 
     @Override
     public boolean runStep(int stepBytes) throws IOException {
-        String path = JournalFiles.getArchivePath(content.segmentId());
+        String path = files.locateArchive(content.segmentId());
         String temporaryPath = path + ".tmp";
         try {
             boolean complete;
@@ -61,7 +61,7 @@ final class ArchiveWriter implements BackgroundJobs.Job {
             }
             if (complete) {
                 files.disk().renameFile(temporaryPath, path);
-                files.syncDirectory(JournalFiles.getArchiveDirectory(content.segmentId()));
+                files.syncDirectory(files.locateDirectory(content.segmentId()));
             }
             return complete;
         } catch (IOException e) {

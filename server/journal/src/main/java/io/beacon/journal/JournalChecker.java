@@ -33,6 +33,7 @@ public final class JournalChecker {
     }
 
     private Report createReport() throws IOException {
+        files.offloadedId().set(Marker.OFFLOADED_ID.readValue(files));
         List<Long> segmentIds = files.listSegmentIds();
         long newestArchiveId = files.findNewestArchiveId(segmentIds.isEmpty() ? 0 : segmentIds.get(0));
         checkArchives(files.readArchiveRange(newestArchiveId));

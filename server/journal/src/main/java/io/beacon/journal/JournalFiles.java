@@ -10,11 +10,17 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** The names of a replica's files, and the operations that all of them share. Usable from any thread. */
-record JournalFiles(Disk disk, int memberIndex) {
+/**
+ * The names of a replica's files, and the operations that all of them share. Usable from any thread.
+ *
+ * @param offloadedId the archive files up to this one are in OFFLOAD_DIRECTORY
+ */
+record JournalFiles(Disk disk, int memberIndex, AtomicLong offloadedId) {
     interface ArchiveRead<T> {
         T readFile(DiskFile file) throws IOException;
     }
@@ -49,6 +55,8 @@ record JournalFiles(Disk disk, int memberIndex) {
     }
 
     static final String WAL_DIRECTORY = "journal/wal";
+    static final String ARCHIVE_DIRECTORY = "journal/archive";
+    static final String OFFLOAD_DIRECTORY = "journal/offloaded";
     static final String SEGMENT_SUFFIX = ".wal";
     static final String ARCHIVE_SUFFIX = ".lz4";
     /** Exists from the discovery of an empty or damaged disk until the replica has caught up. */
@@ -56,18 +64,41 @@ record JournalFiles(Disk disk, int memberIndex) {
 
     static final String INCOMPLETE_MARKER_PATH = WAL_DIRECTORY + "/" + INCOMPLETE_MARKER_NAME;
     private static final String GAP_SUFFIX = ".gap";
+    private static final Pattern ID_NAME = Pattern.compile("\\d{12}\\.\\w+");
     static final int FILES_PER_DIRECTORY = 1000;
+
+    JournalFiles(Disk disk, int memberIndex) {
+        this(disk, memberIndex, new AtomicLong());
+    }
 
     static String getSegmentPath(long segmentId) {
         return String.format(Locale.ROOT, "%s/%012d%s", WAL_DIRECTORY, segmentId, SEGMENT_SUFFIX);
     }
 
-    static String getArchiveDirectory(long segmentId) {
-        return String.format(Locale.ROOT, "journal/archive/%09d", segmentId / FILES_PER_DIRECTORY);
+    /** Returns the path of an archive file that is not offloaded. */
+    static String getArchivePath(long segmentId) {
+        return getArchivePath(ARCHIVE_DIRECTORY, segmentId);
     }
 
-    static String getArchivePath(long segmentId) {
-        return String.format(Locale.ROOT, "%s/%012d%s", getArchiveDirectory(segmentId), segmentId, ARCHIVE_SUFFIX);
+    static String getArchivePath(String root, long segmentId) {
+        return String.format(
+                Locale.ROOT, "%s/%012d%s", getArchiveDirectory(root, segmentId), segmentId, ARCHIVE_SUFFIX);
+    }
+
+    static String getArchiveDirectory(String root, long segmentId) {
+        return String.format(Locale.ROOT, "%s/%09d", root, segmentId / FILES_PER_DIRECTORY);
+    }
+
+    String locateArchive(long segmentId) {
+        return getArchivePath(locateRoot(segmentId), segmentId);
+    }
+
+    String locateDirectory(long segmentId) {
+        return getArchiveDirectory(locateRoot(segmentId), segmentId);
+    }
+
+    private String locateRoot(long segmentId) {
+        return segmentId <= offloadedId.get() ? OFFLOAD_DIRECTORY : ARCHIVE_DIRECTORY;
     }
 
     /** Returns the CRC-32C of a range, ignoring the buffer's position and limit. */
@@ -121,7 +152,7 @@ record JournalFiles(Disk disk, int memberIndex) {
 
     /** Opens an archive file for one read, and attributes any I/O error to that file. */
     <T> T readArchive(long segmentId, ArchiveRead<T> read) throws DamageException {
-        try (DiskFile file = disk.openFile(getArchivePath(segmentId))) {
+        try (DiskFile file = disk.openFile(locateArchive(segmentId))) {
             return read.readFile(file);
         } catch (DamageException e) {
             throw e;
@@ -144,8 +175,8 @@ record JournalFiles(Disk disk, int memberIndex) {
         for (long id = gap.firstId();
                 id / FILES_PER_DIRECTORY < gap.endId() / FILES_PER_DIRECTORY;
                 id += FILES_PER_DIRECTORY) {
-            disk.openFile(getArchiveDirectory(id) + "/reserved").close();
-            syncDirectory(getArchiveDirectory(id));
+            disk.openFile(locateDirectory(id) + "/reserved").close();
+            syncDirectory(locateDirectory(id));
         }
         disk.openFile(getGapMarkerPath(gap.endId())).close();
         syncDirectory(WAL_DIRECTORY);
@@ -177,8 +208,7 @@ record JournalFiles(Disk disk, int memberIndex) {
 
     /** Opening a missing file would create it. */
     boolean hasArchive(long segmentId) throws IOException {
-        String directory = getArchiveDirectory(segmentId);
-        return disk.listFiles(directory).contains(getArchivePath(segmentId).substring(directory.length() + 1));
+        return listArchiveIds(segmentId).contains(segmentId);
     }
 
     /** Returns the identifiers of the write-ahead log segments in ascending order. */
@@ -188,8 +218,8 @@ record JournalFiles(Disk disk, int memberIndex) {
 
     /** Returns the identifier of the newest archive file, or 0. The search starts at that of a recent segment. */
     long findNewestArchiveId(long recentSegmentId) throws IOException {
-        long start = recentSegmentId - recentSegmentId % FILES_PER_DIRECTORY;
-        while (!disk.listFiles(getArchiveDirectory(start + FILES_PER_DIRECTORY)).isEmpty()) {
+        long start = Math.max(recentSegmentId, offloadedId.get()) / FILES_PER_DIRECTORY * FILES_PER_DIRECTORY;
+        while (!disk.listFiles(locateDirectory(start + FILES_PER_DIRECTORY)).isEmpty()) {
             start += FILES_PER_DIRECTORY;
         }
         return findArchiveIdBefore(start + FILES_PER_DIRECTORY);
@@ -197,7 +227,16 @@ record JournalFiles(Disk disk, int memberIndex) {
 
     /** Returns the identifiers of the archive files in the directory of segmentId. */
     List<Long> listArchiveIds(long segmentId) throws IOException {
-        return listIds(getArchiveDirectory(segmentId), ARCHIVE_SUFFIX);
+        long lastOffloadedId = offloadedId.get();
+        List<Long> ids = new ArrayList<>();
+        if (lastOffloadedId >= Math.max(1, segmentId - segmentId % FILES_PER_DIRECTORY)) {
+            ids.addAll(listIds(getArchiveDirectory(OFFLOAD_DIRECTORY, segmentId), ARCHIVE_SUFFIX));
+            ids.removeIf(id -> id > lastOffloadedId);
+        }
+        listIds(getArchiveDirectory(ARCHIVE_DIRECTORY, segmentId), ARCHIVE_SUFFIX).stream()
+                .filter(id -> id > lastOffloadedId)
+                .forEach(ids::add);
+        return ids;
     }
 
     /** Returns the highest identifier of an archive file below endId, or 0. */
@@ -216,10 +255,10 @@ record JournalFiles(Disk disk, int memberIndex) {
         return String.format(Locale.ROOT, "%s/%012d%s", WAL_DIRECTORY, endId, GAP_SUFFIX);
     }
 
-    private List<Long> listIds(String directory, String suffix) throws IOException {
+    List<Long> listIds(String directory, String suffix) throws IOException {
         List<Long> ids = new ArrayList<>();
         for (String name : disk.listFiles(directory)) {
-            if (name.matches("\\d{12}\\" + suffix)) {
+            if (name.endsWith(suffix) && ID_NAME.matcher(name).matches()) {
                 ids.add(Long.parseLong(name.substring(0, name.length() - suffix.length())));
             }
         }

@@ -263,6 +263,11 @@ final class JournalStorage {
         }
     }
 
+    /** Returns the segment that the next batch joins. The replica must have written a batch. */
+    long getOpenSegmentId() {
+        return Objects.requireNonNull(segment).getSegmentId() + (closingContent == null ? 0 : 1);
+    }
+
     /** Closes the current segment soon, even if it is not full. */
     void requestSegmentClose() {
         closeRequested = true;

@@ -138,6 +138,13 @@ final class PeerComparison {
         return isComparisonOutdated() ? "it has not compared its logs with a peer's" : null;
     }
 
+    /** Returns whether this replica holds what a peer knew to be committed at startNanos, provided that it is not degraded. */
+    boolean isCurrentAt(long startNanos) {
+        return comparedNanos >= startNanos
+                && lagsByPairId.values().stream()
+                        .allMatch(lag -> lag.oldest.reportNanos() > startNanos + MAX_LAG_NANOS);
+    }
+
     void onWriterHello(Connection connection, int partitionId) {
         partitionIdsByConnection.put(connection, partitionId);
     }

@@ -6,12 +6,14 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.JournalAppendDecoder;
 import io.beacon.protocol.codec.JournalAppendProbeDecoder;
+import io.beacon.protocol.codec.JournalBackupStartDecoder;
 import io.beacon.protocol.codec.JournalCommitNoticeDecoder;
 import io.beacon.protocol.codec.JournalCompareDecoder;
 import io.beacon.protocol.codec.JournalComparisonDecoder;
 import io.beacon.protocol.codec.JournalDeclareLostDecoder;
 import io.beacon.protocol.codec.JournalDeclareLostResultEncoder;
 import io.beacon.protocol.codec.JournalFenceDecoder;
+import io.beacon.protocol.codec.JournalFileReadDecoder;
 import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.JournalReadResultDecoder;
 import io.beacon.protocol.codec.JournalRecoverDecoder;
@@ -27,6 +29,7 @@ import io.beacon.runtime.MetricSink;
 import io.beacon.runtime.RunClock;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -49,6 +52,7 @@ final class Replica {
     private final ReadServer readServer;
     private final ArchiveRepair repair;
     private final PeerComparison comparison;
+    private final BackupServer backups;
     private final MessageBuffer message = new MessageBuffer();
     private final ReceivedEntries received = new ReceivedEntries();
     private final JournalAppendDecoder appendDecoder = new JournalAppendDecoder();
@@ -74,15 +78,16 @@ final class Replica {
         readServer =
                 new ReadServer(environment, storage, settings, files, recovery::isRecovered, this::onDamagedArchive);
         repair = new ArchiveRepair(environment, files, settings, storage, group, peers, readServer::onArchiveReplaced);
-        comparison = new PeerComparison(
-                new RunClock(environment, 2 * TIMER_NANOS),
-                replies,
-                self,
-                peerMembers,
+        RunClock clock = new RunClock(environment, 2 * TIMER_NANOS);
+        comparison =
+                new PeerComparison(clock, replies, self, peerMembers, storage, peers, catchUp, recovery::isRecovered);
+        backups = new BackupServer(
+                clock,
+                environment.createWorker("journal-backup"),
+                files,
                 storage,
-                peers,
-                catchUp,
-                recovery::isRecovered);
+                comparison,
+                () -> recovery.isRecovered() ? findRedundancyProblem().orElse(null) : getNotReadyReason());
         environment.addPoller(this::pollWork);
         environment.scheduleRepeating(TIMER_NANOS, this::onTimer);
         environment.listen(self.getInternalAddress(), ConnectionKind.INTERNAL, RequestHandler::new);
@@ -96,15 +101,20 @@ final class Replica {
 
     @Nullable
     String getDegradedReason() {
-        return Stream.of(storage.getDegradedReason(), comparison.getDegradedReason(), repair.getDegradedReason())
-                .filter(Objects::nonNull)
-                .findFirst()
+        return findRedundancyProblem()
                 .map(reason -> "reduced redundancy: " + reason)
+                .or(() -> Optional.ofNullable(repair.getOffloadFailure()))
                 .orElse(acceptor.getLimitReason());
     }
 
     void collectMetrics(MetricSink sink) {
         storage.collectMetrics(sink);
+    }
+
+    private Optional<String> findRedundancyProblem() {
+        return Stream.of(storage.getDegradedReason(), comparison.getDegradedReason(), repair.getDegradedReason())
+                .filter(Objects::nonNull)
+                .findFirst();
     }
 
     private boolean pollWork() {
@@ -127,6 +137,7 @@ final class Replica {
         readServer.onTimer();
         repair.onTimer();
         comparison.onTimer();
+        backups.onTimer();
     }
 
     private void onDamagedArchive(long segmentId) {
@@ -225,6 +236,9 @@ final class Replica {
                                     .partitionId());
                 case JournalDeclareLostDecoder.TEMPLATE_ID ->
                     onDeclareLost(connection, Messages.wrapMessage(new JournalDeclareLostDecoder(), buffer, offset));
+                case JournalBackupStartDecoder.TEMPLATE_ID -> backups.onStart(connection);
+                case JournalFileReadDecoder.TEMPLATE_ID ->
+                    backups.onFileRead(connection, Messages.wrapMessage(new JournalFileReadDecoder(), buffer, offset));
                 default -> {
                     LOG.warn("closing a connection after an unknown message: templateId={}", templateId);
                     connection.close();

@@ -35,6 +35,7 @@ final class StorageLoader {
     }
 
     Result loadState() throws IOException {
+        files.offloadedId().set(Marker.OFFLOADED_ID.readValue(files));
         List<Long> segmentIds = files.listSegmentIds();
         long archiveId = loadNewestArchive(segmentIds.isEmpty() ? 0 : segmentIds.get(0));
         if (segmentIds.isEmpty()) {
@@ -87,12 +88,15 @@ final class StorageLoader {
                     + "; mount or restore that directory, or empty the data directory to copy it from the peers");
         }
         for (; archiveId > 0; archiveId = files.findArchiveIdBefore(archiveId)) {
-            String path = JournalFiles.getArchivePath(archiveId);
+            if (archiveId <= files.offloadedId().get()) {
+                break;
+            }
+            String path = files.locateArchive(archiveId);
             try {
                 if (reader.hasState(archiveId)) {
                     reader.restoreState(archiveId, state);
                     // The previous process may have stopped between the rename of this file and the sync.
-                    files.syncDirectory(JournalFiles.getArchiveDirectory(archiveId));
+                    files.syncDirectory(files.locateDirectory(archiveId));
                     break;
                 }
                 reportDamage(path + ": no state records");
@@ -103,7 +107,11 @@ final class StorageLoader {
                 reportDamage(String.valueOf(e.getMessage()));
             }
             files.disk().renameFile(path, path + damagedSuffix);
-            files.syncDirectory(JournalFiles.getArchiveDirectory(archiveId));
+            files.syncDirectory(files.locateDirectory(archiveId));
+        }
+        if (archiveId <= files.offloadedId().get() && files.offloadedId().get() > 0) {
+            throw new IOException(
+                    "journal/archive has no intact file; empty the data directory to copy it from the peers");
         }
         return archiveId;
     }

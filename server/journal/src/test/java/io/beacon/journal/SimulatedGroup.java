@@ -146,6 +146,12 @@ final class SimulatedGroup {
         client.process.kill();
     }
 
+    void configureOffload(int replicaIndex, int keptFileCount) throws IOException {
+        JournalFiles files = new JournalFiles(getDisk(replicaIndex).openDisk(), replicaIndex);
+        Marker.KEPT_FILE_COUNT.writeValue(files, keptFileCount);
+        files.syncDirectory(JournalFiles.OFFLOAD_DIRECTORY);
+    }
+
     JournalChecker.Report checkFiles(int replicaIndex) {
         try {
             return JournalChecker.checkFiles(getDisk(replicaIndex).openDisk(), replicaIndex);

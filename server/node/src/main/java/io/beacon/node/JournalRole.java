@@ -2,13 +2,24 @@ package io.beacon.node;
 
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Role;
+import io.beacon.journal.ArchiveDirectories;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
+import io.beacon.runtime.Metric;
+import io.beacon.runtime.MetricSink;
+import io.beacon.runtime.MetricSource;
 import io.beacon.snapshot.CheckpointServer;
 import io.beacon.snapshot.CheckpointSettings;
+import java.io.File;
 
 /** Runs a journal replica, and its checkpoint server on another event loop so that it never delays an append. */
 final class JournalRole implements NodeRole {
+    private static final Metric ARCHIVE_SPACE = Metric.createGauge(
+            "journal_archive_disk_bytes",
+            "The file system of each directory with archive files.",
+            "state",
+            "directory");
+
     private final JournalSettings journalSettings;
     private final CheckpointSettings checkpointSettings;
 
@@ -19,6 +30,18 @@ final class JournalRole implements NodeRole {
 
     @Override
     public void start(NodeContext context) {
+        context.getMonitor().addProbe(new MetricSource() {
+            @Override
+            public void collectMetrics(MetricSink sink) {
+                for (String path : ArchiveDirectories.PATHS) {
+                    File directory = context.getDataDirectory().resolve(path).toFile();
+                    if (directory.exists()) {
+                        sink.addValue(ARCHIVE_SPACE, (double) directory.getUsableSpace(), "free", path);
+                        sink.addValue(ARCHIVE_SPACE, (double) directory.getTotalSpace(), "total", path);
+                    }
+                }
+            }
+        });
         context.startEnvironment("journal", environment -> new JournalNode(
                         environment, context.getCatalog(), context.getMember(), journalSettings)
                 .start());

@@ -7,12 +7,14 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.journal.JournalChecker;
 import io.beacon.journal.LostReplicaDeclaration;
+import io.beacon.node.MemberLookup;
 import io.beacon.protocol.Epochs;
 import io.beacon.runtime.FileDisk;
 import io.beacon.runtime.NettyEnvironment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
@@ -27,9 +29,15 @@ import picocli.CommandLine.Parameters;
 /** Operates on journal replicas directly, without the coordinator. */
 @Command(
         name = "journal",
-        description = "Check a journal replica's files, declare a replica lost, or accept lost entries.",
+        description = "Back up, restore, offload, check or recover the journal.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = {JournalCommand.Check.class, JournalCommand.DeclareLost.class})
+        subcommands = {
+            JournalCommand.Check.class,
+            JournalCommand.DeclareLost.class,
+            JournalArchiveCommands.Backup.class,
+            JournalArchiveCommands.Restore.class,
+            JournalArchiveCommands.Offload.class
+        })
 final class JournalCommand {
     @Command(
             name = "accept-loss",
@@ -39,7 +47,7 @@ final class JournalCommand {
         return options.runRequest(AdminClient::acceptJournalLoss);
     }
 
-    private static Member getJournalMember(ClusterFile file, String memberName) {
+    static Member getJournalMember(ClusterFile file, String memberName) {
         Member member = file.getMember(memberName);
         if (member.role() != Role.JOURNAL) {
             throw new IllegalArgumentException("expected a journal member such as journal-0: member=" + memberName);
@@ -63,7 +71,7 @@ final class JournalCommand {
 
         @Override
         public Integer call() throws IOException {
-            ClusterFile file = cluster.readFile();
+            ClusterFile file = MemberLookup.resolveMembers(cluster.readFile(), List.of());
             Member member = getJournalMember(file, memberName);
             Path directory = file.getDataDirectory(member);
             if (!Files.isDirectory(directory)) {
@@ -115,7 +123,7 @@ final class JournalCommand {
 
         @Override
         public Integer call() {
-            ClusterFile file = cluster.readFile();
+            ClusterFile file = MemberLookup.resolveMembers(cluster.readFile(), List.of());
             Member lostMember = getJournalMember(file, memberName);
             LostReplicaDeclaration declaration = new LostReplicaDeclaration(lostMember, acceptDataLoss);
             Map<String, LostReplicaDeclaration.Result> resultsByMemberName = new TreeMap<>();

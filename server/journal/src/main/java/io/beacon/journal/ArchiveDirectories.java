@@ -1,0 +1,75 @@
+package io.beacon.journal;
+
+import io.beacon.runtime.FileDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Configures, from another process, where a running replica keeps its archive files. */
+public final class ArchiveDirectories {
+    /** Relative to the replica's data directory. */
+    public static final List<String> PATHS = List.of(JournalFiles.ARCHIVE_DIRECTORY, JournalFiles.OFFLOAD_DIRECTORY);
+
+    /** A start needs an intact file that is not offloaded. */
+    private static final int MIN_KEPT_FILE_COUNT = 2;
+
+    private ArchiveDirectories() {}
+
+    /** Makes the replica in dataDirectory move all but its newest keptFileCount archive files to target, from now on. */
+    public static void configureOffload(Path dataDirectory, Path target, int keptFileCount) throws IOException {
+        if (keptFileCount < MIN_KEPT_FILE_COUNT) {
+            throw new IllegalArgumentException(
+                    "at least " + MIN_KEPT_FILE_COUNT + " files must be kept: keptFileCount=" + keptFileCount);
+        }
+        Path link = dataDirectory.resolve(JournalFiles.OFFLOAD_DIRECTORY);
+        Path marker = target.resolve(
+                Path.of(Marker.KEPT_FILE_COUNT.formatPath(keptFileCount)).getFileName());
+        if (Files.exists(link, LinkOption.NOFOLLOW_LINKS)) {
+            Files.move(findMarker(link, target), marker);
+            FileDisk.forceDirectory(target);
+            return;
+        }
+        if (!listEntries(target).isEmpty()) {
+            throw new IllegalArgumentException("the directory is not empty: directory=" + target);
+        }
+        try (FileDisk disk = FileDisk.open(target)) {
+            requireSameOwner(dataDirectory, target);
+            disk.openFile(marker.getFileName().toString()).close();
+            disk.syncDirectory("");
+        }
+        Files.createSymbolicLink(link, target.toAbsolutePath());
+        FileDisk.forceDirectory(link.resolveSibling("."));
+    }
+
+    private static Path findMarker(Path link, Path target) throws IOException {
+        if (!Files.exists(link) || !Files.exists(target) || !Files.isSameFile(link, target)) {
+            throw new IllegalArgumentException(
+                    "the replica already offloads to another directory, or to one that is not mounted: link=" + link);
+        }
+        return listEntries(target).stream()
+                .filter(entry -> entry.toString().endsWith(Marker.KEPT_FILE_COUNT.getSuffix()))
+                .findAny()
+                .orElseThrow(() -> new IllegalArgumentException("the directory is not mounted: directory=" + target));
+    }
+
+    private static void requireSameOwner(Path dataDirectory, Path target) throws IOException {
+        if (!Files.getOwner(target).equals(Files.getOwner(dataDirectory))) {
+            throw new IllegalArgumentException("the replica's user must own the directory: directory=" + target
+                    + ", expectedOwner=" + Files.getOwner(dataDirectory) + ", actualOwner=" + Files.getOwner(target));
+        }
+    }
+
+    /** Omits the names that start with a dot. */
+    static List<Path> listEntries(Path directory) throws IOException {
+        if (!Files.exists(directory)) {
+            return List.of();
+        }
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.filter(entry -> !entry.getFileName().toString().startsWith("."))
+                    .toList();
+        }
+    }
+}

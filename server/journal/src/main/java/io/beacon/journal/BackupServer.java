@@ -1,0 +1,115 @@
+package io.beacon.journal;
+
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.JournalBackupReadyEncoder;
+import io.beacon.protocol.codec.JournalFileChunkEncoder;
+import io.beacon.protocol.codec.JournalFileReadDecoder;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.RunClock;
+import io.beacon.runtime.Worker;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The replica's side of a {@link JournalBackup}: it archives its recent entries on request, and serves archive files. */
+final class BackupServer {
+    private static final class Request {
+        private final Connection connection;
+        private final long startNanos;
+        private long lastFileId;
+
+        Request(Connection connection, long startNanos) {
+            this.connection = connection;
+            this.startNanos = startNanos;
+        }
+    }
+
+    private static final int CHUNK_BYTES = 256 << 10;
+
+    /** The peers learn of a commit within this time. */
+    private static final long COMMIT_NOTICE_NANOS = 4 * WriterChannel.TIMER_NANOS;
+
+    private final RunClock clock;
+    private final Worker worker;
+    private final JournalFiles files;
+    private final JournalStorage storage;
+    private final PeerComparison comparison;
+    private final Supplier<@Nullable String> problemSource;
+    private final MessageBuffer message = new MessageBuffer();
+    private final List<Request> requests = new ArrayList<>();
+
+    /** problemSource returns why the replica may lack a committed entry, or null. */
+    BackupServer(
+            RunClock clock,
+            Worker worker,
+            JournalFiles files,
+            JournalStorage storage,
+            PeerComparison comparison,
+            Supplier<@Nullable String> problemSource) {
+        this.clock = clock;
+        this.worker = worker;
+        this.files = files;
+        this.storage = storage;
+        this.comparison = comparison;
+        this.problemSource = problemSource;
+    }
+
+    void onStart(Connection connection) {
+        requests.add(new Request(connection, clock.getNanos()));
+    }
+
+    void onTimer() {
+        requests.removeIf(request -> !request.connection.isOpen() || advanceRequest(request));
+    }
+
+    void onFileRead(Connection connection, JournalFileReadDecoder request) {
+        long fileId = request.fileId();
+        long position = request.filePosition();
+        UnsafeBuffer chunk = new UnsafeBuffer(new byte[0]);
+        if (position < 0 || fileId < 1 || storage.getArchiveRange().findFileBefore(fileId + 1) != fileId) {
+            sendChunk(connection, chunk, BooleanType.TRUE);
+            return;
+        }
+        Worker.Task readChunk = () -> {
+            ByteBuffer bytes = files.readArchive(fileId, file -> JournalFiles.readBytes(file, position, CHUNK_BYTES));
+            chunk.wrap(bytes, 0, bytes.limit());
+        };
+        worker.submit(
+                readChunk,
+                failure -> sendChunk(connection, chunk, failure == null ? BooleanType.FALSE : BooleanType.TRUE));
+    }
+
+    /** Returns whether the response was sent. */
+    private boolean advanceRequest(Request request) {
+        String problem = problemSource.get();
+        if (problem != null) {
+            sendReady(request.connection, 0, problem);
+            return true;
+        }
+        if (request.lastFileId == 0 && comparison.isCurrentAt(request.startNanos + COMMIT_NOTICE_NANOS)) {
+            request.lastFileId = storage.getOpenSegmentId();
+            storage.requestSegmentClose();
+        }
+        boolean archived = request.lastFileId > 0 && storage.getArchiveRange().newestId() >= request.lastFileId;
+        if (archived) {
+            sendReady(request.connection, request.lastFileId, "");
+        }
+        return archived;
+    }
+
+    private void sendReady(Connection connection, long lastFileId, String refusal) {
+        message.beginMessage(new JournalBackupReadyEncoder())
+                .lastFileId(lastFileId)
+                .refusal(refusal);
+        connection.send(message.getBuffer(), message.getLength());
+    }
+
+    private void sendChunk(Connection connection, UnsafeBuffer chunk, BooleanType failed) {
+        message.beginMessage(new JournalFileChunkEncoder()).failed(failed);
+        connection.send(message.getBuffer(), message.getLength(), chunk, 0, chunk.capacity());
+    }
+}

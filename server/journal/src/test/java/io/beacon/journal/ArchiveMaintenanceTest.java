@@ -1,0 +1,115 @@
+package io.beacon.journal;
+
+import static io.beacon.journal.JournalFiles.ARCHIVE_DIRECTORY;
+import static io.beacon.journal.JournalFiles.OFFLOAD_DIRECTORY;
+import static io.beacon.journal.SimulatedGroup.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.journal.SimulatedClient.Writer;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The offload and the scrub of replica 2. */
+class ArchiveMaintenanceTest {
+    private static final int PAIR_ID = 1;
+    private static final int KEPT_FILE_COUNT = 3;
+
+    private final SimulatedGroup group = SimulatedGroup.startGroup(1);
+    private final Writer writer = new SimulatedClient(group, 0).takeOver(PAIR_ID);
+
+    @Test
+    void shouldKeepOnlyNewestFilesAndServeAllEntriesDespitePowerLosses() throws IOException {
+        writer.commitEntries(5000);
+        group.configureOffload(2, KEPT_FILE_COUNT);
+        for (int operationCount = 0; operationCount < 100; operationCount++) {
+            group.getHost(2).losePowerDuringDiskOperation(operationCount);
+            while (group.getProcess(2).isAlive()) {
+                writer.commitEntries(100);
+            }
+            group.startReplica(2);
+            group.waitUntilReady();
+        }
+        group.world.runFor(3 * SECOND);
+
+        assertThat(listFiles(ARCHIVE_DIRECTORY)).hasSize(KEPT_FILE_COUNT);
+        verifyReplica();
+    }
+
+    @Test
+    void shouldRepairDamagedFileBeforeAndAfterItIsMoved() throws IOException {
+        writer.commitEntries(5000);
+        group.getDisk(2).flipBit(JournalFiles.getArchivePath(4), 0);
+        group.configureOffload(2, KEPT_FILE_COUNT);
+        group.world.runFor(3 * SECOND);
+        assertThat(listFiles(ARCHIVE_DIRECTORY)).hasSize(KEPT_FILE_COUNT);
+        assertThat(group.checkFiles(2).problems()).isEmpty();
+
+        group.getDisk(2).flipBit(JournalFiles.getArchivePath(OFFLOAD_DIRECTORY, 5), 0);
+        group.world.runFor(10 * SECOND);
+
+        assertThat(listFiles(ARCHIVE_DIRECTORY)).hasSize(KEPT_FILE_COUNT);
+        verifyReplica();
+    }
+
+    @Test
+    void shouldReportUnmountedDirectoryAndNeitherMoveNorRewriteFiles() throws IOException {
+        group.configureOffload(2, KEPT_FILE_COUNT);
+        writer.commitEntries(5000);
+        group.world.runFor(2 * SECOND);
+        List<Long> offloadedIds = listFiles(OFFLOAD_DIRECTORY);
+        renameFiles(offloadedIds, OFFLOAD_DIRECTORY, "unmounted");
+        openFiles().disk().deleteFile(Marker.KEPT_FILE_COUNT.formatPath(KEPT_FILE_COUNT));
+
+        group.restartReplica(2);
+        writer.commitEntries(2000);
+        group.world.runFor(10 * SECOND);
+
+        assertThat(group.isReady(2)).isTrue();
+        assertThat(group.getDegradedReason(2)).contains("journal/offloaded is not mounted");
+        assertThat(listFiles(OFFLOAD_DIRECTORY)).isEmpty();
+        renameFiles(offloadedIds, "unmounted", OFFLOAD_DIRECTORY);
+        group.configureOffload(2, KEPT_FILE_COUNT);
+        verifyReplica();
+    }
+
+    @Test
+    void shouldScrubOldFileAlthoughReplicaRestartsDuringEachPass() {
+        writer.commitEntries(20_000);
+        group.restartReplica(2);
+        group.getDisk(2).flipBit(JournalFiles.getArchivePath(20), 0);
+        assertThat(group.checkFiles(2).problems()).hasSize(1);
+
+        for (int restartCount = 0; restartCount < 20; restartCount++) {
+            group.world.runFor(2 * SECOND);
+            group.restartReplica(2);
+        }
+
+        assertThat(group.checkFiles(2).problems()).isEmpty();
+    }
+
+    private void verifyReplica() {
+        group.waitUntilRedundant();
+        assertThat(group.checkFiles(2).problems()).isEmpty();
+        group.killReplica(0);
+        group.killReplica(1);
+        group.verifyLog(PAIR_ID);
+    }
+
+    private void renameFiles(List<Long> ids, String sourceRoot, String targetRoot) throws IOException {
+        for (long id : ids) {
+            openFiles()
+                    .disk()
+                    .renameFile(
+                            JournalFiles.getArchivePath(sourceRoot, id), JournalFiles.getArchivePath(targetRoot, id));
+        }
+    }
+
+    private List<Long> listFiles(String root) throws IOException {
+        return openFiles().listIds(JournalFiles.getArchiveDirectory(root, 1), JournalFiles.ARCHIVE_SUFFIX);
+    }
+
+    private JournalFiles openFiles() {
+        return new JournalFiles(group.getDisk(2).openDisk(), 2);
+    }
+}

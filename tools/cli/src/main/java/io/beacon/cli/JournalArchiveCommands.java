@@ -1,0 +1,171 @@
+package io.beacon.cli;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminClient;
+import io.beacon.journal.ArchiveDirectories;
+import io.beacon.journal.JournalBackup;
+import io.beacon.node.MemberLookup;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.NettyEnvironment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The subcommands of `beacon journal` that copy or move archive files. */
+@SuppressWarnings("NullAway.Init") // Injected by picocli.
+final class JournalArchiveCommands {
+    private JournalArchiveCommands() {}
+
+    private static <T> String formatLines(Map<String, T> resultsByMemberName, Function<T, String> formatResult) {
+        return resultsByMemberName.entrySet().stream()
+                .map(entry -> entry.getKey() + ": " + formatResult.apply(entry.getValue()))
+                .collect(Collectors.joining("\n"));
+    }
+
+    private static String formatManifest(JournalBackup.Manifest manifest) {
+        return "every entry committed before " + manifest.startTime() + ", file_count=" + manifest.lastFileId();
+    }
+
+    abstract static class LocalReplicaCommand implements Callable<Integer> {
+        @Parameters(index = "1..*", paramLabel = "MEMBER", description = "Default: every replica on this machine.")
+        List<String> memberNames = new ArrayList<>();
+
+        @Mixin
+        ClusterFileOption cluster;
+
+        ClusterFile readFile() {
+            return MemberLookup.resolveMembers(cluster.readFile(), memberNames);
+        }
+
+        List<Member> selectMembers(ClusterFile file) {
+            if (!memberNames.isEmpty()) {
+                return memberNames.stream()
+                        .map(name -> JournalCommand.getJournalMember(file, name))
+                        .toList();
+            }
+            List<Member> members = file.getCatalog().getMembers(Role.JOURNAL).stream()
+                    .filter(member -> FreePorts.isFree(new Address(member.host(), 0)))
+                    .toList();
+            if (members.isEmpty()) {
+                throw new IllegalArgumentException("no journal replica has an address of this machine");
+            }
+            return members;
+        }
+    }
+
+    @Command(
+            name = "backup",
+            description =
+                    "Copy every journal group of a running cluster to DIR. A later backup to DIR adds only new files.")
+    static final class Backup implements Callable<Integer> {
+        @Parameters(paramLabel = "DIR", description = "A directory on this machine.")
+        Path directory;
+
+        @Mixin
+        ClusterFileOption cluster;
+
+        @Mixin
+        JsonOption json;
+
+        /** Group 0 is last, so that its catalog and session registry cover the entries of the others. */
+        @Override
+        public Integer call() throws IOException {
+            ClusterFile file = cluster.readFile();
+            Catalog catalog = new AdminClient(file).getCatalog().withMembersOf(file.getCatalog());
+            Map<String, JournalBackup.Manifest> manifests = new LinkedHashMap<>();
+            try (NettyEnvironment environment = NettyEnvironment.start("backup")) {
+                environment.setSecurity(file.createClientSecurity());
+                for (int group = catalog.getJournalGroupCount() - 1; group >= 0; group--) {
+                    JournalBackup.Manifest manifest =
+                            new JournalBackup(directory, catalog.getJournalGroup(group)).updateBackup(environment);
+                    manifests.put(manifest.member(), manifest);
+                }
+            }
+            json.printResult(manifests, results -> formatLines(results, result -> "copied " + formatManifest(result)));
+            return ExitCode.OK;
+        }
+    }
+
+    @Command(
+            name = "restore",
+            description = "Create the journals of stopped, empty replicas on this machine from a backup.")
+    static final class Restore extends LocalReplicaCommand {
+        @Parameters(index = "0", paramLabel = "DIR", description = "The backup.")
+        Path directory;
+
+        @Mixin
+        JsonOption json;
+
+        @Override
+        public Integer call() throws IOException {
+            ClusterFile file = readFile();
+            // A group that the file omits would start empty.
+            JournalBackup.listMemberNames(directory).forEach(file::getMember);
+            Map<String, JournalBackup.Manifest> manifests = new LinkedHashMap<>();
+            for (Member member : selectMembers(file)) {
+                List<Member> group = file.getCatalog().getJournalGroup(member.index() / Catalog.JOURNAL_GROUP_SIZE);
+                manifests.put(
+                        member.getName(),
+                        new JournalBackup(directory, group).restoreReplica(member, file.getDataDirectory(member)));
+            }
+            json.printResult(
+                    manifests, results -> formatLines(results, result -> "restored " + formatManifest(result)));
+            return ExitCode.OK;
+        }
+    }
+
+    @Command(
+            name = "offload",
+            description = "Make replicas on this machine move their old archive files to DIR, from now on.")
+    static final class Offload extends LocalReplicaCommand {
+        @Parameters(index = "0", paramLabel = "DIR", description = "Receives one subdirectory per replica.")
+        Path directory;
+
+        @Option(
+                names = "--keep-files",
+                paramLabel = "N",
+                description = "The newest files that stay. Default: ${DEFAULT-VALUE}.")
+        int keptFileCount = 1000;
+
+        @Mixin
+        JsonOption json;
+
+        @Override
+        public Integer call() throws IOException {
+            ClusterFile file = readFile();
+            Map<String, String> targets = new LinkedHashMap<>();
+            for (Member member : selectMembers(file)) {
+                Path dataDirectory = file.getDataDirectory(member);
+                if (!Files.isDirectory(dataDirectory.resolve("journal"))) {
+                    throw new IllegalArgumentException(
+                            "the replica has not run on this machine: directory=" + dataDirectory);
+                }
+                Path target = directory.toAbsolutePath().resolve(member.getName());
+                ArchiveDirectories.configureOffload(dataDirectory, target, keptFileCount);
+                targets.put(member.getName(), target.toString());
+            }
+            json.printResult(
+                    targets,
+                    results -> formatLines(
+                            results,
+                            target -> "moves all but its newest " + keptFileCount + " archive files to " + target));
+            return ExitCode.OK;
+        }
+    }
+}
