@@ -8,9 +8,12 @@ import io.beacon.fix.FixSettings;
 import io.beacon.gateway.Gateway;
 import io.beacon.gateway.GatewaySettings;
 import io.beacon.gateway.GatewayShard;
+import io.beacon.node.warmup.GatewayWarmUp;
+import io.beacon.partition.PartitionSettings;
 import io.beacon.runtime.Environment;
 import io.beacon.websocket.WebSocketAdapter;
 import io.beacon.websocket.WebSocketSettings;
+import java.io.IOException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +33,12 @@ final class GatewayRole implements NodeRole {
     }
 
     @Override
-    public void start(NodeContext context) {
+    public void start(NodeContext context) throws IOException {
+        GatewayWarmUp.runWarmUp(
+                context.getMember(),
+                context.getSecurity(),
+                context.getDataDirectory(),
+                file.getSettings(Role.PARTITION.getLabel(), PartitionSettings.createDefault()));
         CatalogDownload.runWithCatalog(
                 context,
                 () -> context.startEnvironment("gateway-links", environment -> startThreads(context, environment)));

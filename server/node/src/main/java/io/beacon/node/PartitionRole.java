@@ -6,7 +6,6 @@ import io.beacon.node.warmup.PartitionWarmUp;
 import io.beacon.partition.PartitionNode;
 import io.beacon.partition.PartitionSettings;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 
 /** Warms the process up, then runs the partition on one event loop. */
@@ -19,15 +18,7 @@ final class PartitionRole implements NodeRole {
 
     @Override
     public void start(NodeContext context) throws IOException {
-        if (settings.warmUpMillis() > 0) {
-            PartitionWarmUp.runWarmUp(
-                    context.getMember(),
-                    context.getSecurity(),
-                    context.getDataDirectory().resolve("warm-up"),
-                    settings,
-                    Duration.ofMillis(settings.warmUpMillis()));
-            System.gc(); // Frees the warm-up's direct memory now, instead of in a pause under load.
-        }
+        PartitionWarmUp.runWarmUp(context.getMember(), context.getSecurity(), context.getDataDirectory(), settings);
         context.startEnvironment("partition", environment -> {
             PartitionNode node = new PartitionNode(
                     environment,

@@ -3,6 +3,7 @@ package io.beacon.node.warmup;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.FollowPairEncoder;
 import io.beacon.protocol.codec.MigratePairEncoder;
 import io.beacon.protocol.codec.PairRole;
@@ -16,6 +17,7 @@ import org.agrona.DirectBuffer;
 /** Plays the coordinator during warm-up: gives each of two partitions a pair, and moves the first pair back and forth. */
 final class WarmUpCoordinator implements ConnectionHandler {
     private static final int MOVED_PAIR_ID = 1;
+    private static final int[][] PAIR_IDS_BY_PARTITION_ID = {{Records.SESSION_REGISTRY_PAIR_ID, MOVED_PAIR_ID}, {2}};
     private static final long MIGRATION_INTERVAL_NANOS = 10_000_000;
 
     /** The source of every third migration keeps its copy, so that the next one is a handoff to a standby. */
@@ -41,12 +43,14 @@ final class WarmUpCoordinator implements ConnectionHandler {
         int partitionId = Messages.wrapMessage(load, buffer, offset).partitionId();
         if (!assigned[partitionId]) {
             assigned[partitionId] = true;
-            message.beginMessage(new TakeOverPairEncoder())
-                    .observedSequence(0)
-                    .observedTimestampNanos(0)
-                    .pairId(MOVED_PAIR_ID + partitionId)
-                    .observedEpoch(Epochs.NONE);
-            connection.send(message.getBuffer(), message.getLength());
+            for (int pairId : PAIR_IDS_BY_PARTITION_ID[partitionId]) {
+                message.beginMessage(new TakeOverPairEncoder())
+                        .observedSequence(0)
+                        .observedTimestampNanos(0)
+                        .pairId(pairId)
+                        .observedEpoch(Epochs.NONE);
+                connection.send(message.getBuffer(), message.getLength());
+            }
         }
         for (PartitionLoadDecoder.PairsDecoder pair : load.pairs()) {
             if (pair.pairId() == MOVED_PAIR_ID

@@ -18,7 +18,7 @@ public final class ReportText {
         if (report.reduced()) {
             formatter.appendLine("REDUCED RUN: rates and preloads are %s times the scenario's%n", report.scale());
         }
-        formatter.text.append(report.verification().formatText());
+        formatter.text.append(DrainTimeout.formatVerification(report.verification(), report.events()));
         if (report.violationCount() > report.verification().violationCount()) {
             formatter.appendLine("FAILED: the streams of a new cluster hold commands that no session of the run sent");
         }

@@ -4,10 +4,10 @@ import io.beacon.bench.load.LoadCounters;
 import io.beacon.bench.load.LoadSource;
 import io.beacon.bench.load.RecordingState;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 
 /**
  * Ends a run's recording at one sequence per pair, which is the same for the sessions and the stream. Other clients of
@@ -32,24 +32,26 @@ final class LoadDrain {
         this.timeoutSeconds = timeoutSeconds;
     }
 
-    /** After a timeout it only warns, and the verifier reports what is missing. */
-    void drainLoad(Consumer<String> progress) throws InterruptedException {
+    /** Returns a description of the timeout, if one occurred. */
+    Optional<String> drainLoad() throws InterruptedException {
         monitor.pollMigrations();
         Set<Long> finalMigrationIds = monitor.getActiveMigrationIds();
         boolean drained = waitUntilStable(() -> checkLoadEnd(finalMigrationIds));
         if (areCommandsResolved() && (drained || attached)) {
             drained = waitUntilStable(() -> checkRecordings(true));
         }
-        if (!drained) {
-            LoadCounters counters = generator.sumCounters();
-            progress.accept(String.format(
-                    Locale.ROOT,
-                    "WARNING: not drained after %.0f s: %,d commands pending, %,d reports received, %,d in the streams",
-                    timeoutSeconds,
-                    counters.pendingCount,
-                    counters.reportCount,
-                    generator.countStreamReports()));
+        if (drained) {
+            return Optional.empty();
         }
+        LoadCounters counters = generator.sumCounters();
+        return Optional.of(String.format(
+                Locale.ROOT,
+                "drain timeout after %.0f s: %s%,d commands pending, %,d reports received, %,d in the streams",
+                timeoutSeconds,
+                generator.isLoadFinished() ? "" : "the generator is behind its schedule, ",
+                counters.pendingCount,
+                counters.reportCount,
+                generator.countStreamReports()));
     }
 
     /** An attached cluster may never be idle, so there only the migrations that were active after the load must end. */

@@ -2,6 +2,7 @@ package io.beacon.bench.run;
 
 import io.beacon.bench.load.LoadCounters;
 import io.beacon.bench.load.LoadSource;
+import io.beacon.bench.report.DrainTimeout;
 import io.beacon.bench.report.RunRecord;
 import io.beacon.bench.scenario.LoadPlan;
 import io.beacon.bench.scenario.Scenario;
@@ -72,7 +73,10 @@ final class LoadDriver {
             usage = runLoad(clock, first, resources);
             stealFraction = CpuTimes.readTimes().computeStealFraction(startTimes);
         }
-        new LoadDrain(generator, monitor, cluster.isAttached(), scenario.drainTimeoutSeconds).drainLoad(progress);
+        new LoadDrain(generator, monitor, cluster.isAttached(), scenario.drainTimeoutSeconds)
+                .drainLoad()
+                .ifPresent(timeout ->
+                        timeline.recordResult(clock.getSeconds(), "check", DrainTimeout.EVENT_SUBJECT, timeout));
         try {
             cluster.getProcesses().requireAllRunning();
         } catch (IllegalStateException e) {

@@ -18,6 +18,11 @@ import java.util.stream.Stream;
  * a pure function of its arguments, so separate generator processes derive the same plan. Immutable.
  */
 public final class LoadPlan {
+    // A load thread's costs, from journal/load-generator.md. A write's includes the read of its response.
+    private static final double ROUND_SECONDS = 200e-6;
+    private static final double CPU_SECONDS_PER_WRITE = 18e-6;
+    private static final double CPU_SECONDS_PER_COMMAND = 2e-6;
+
     private final Scenario scenario;
     private final long seed;
     private final List<PairDefinition> definitions;
@@ -102,20 +107,26 @@ public final class LoadPlan {
         List<List<SessionPlan>> shards = Stream.<List<SessionPlan>>generate(ArrayList::new)
                 .limit(shardCount)
                 .toList();
-        double[] shardPeaks = new double[shardCount];
+        double[] shardCpuShares = new double[shardCount];
         for (SessionPlan session : busiestFirst) {
             int leastLoaded = 0;
             for (int index = 1; index < shardCount; index++) {
-                leastLoaded = shardPeaks[index] < shardPeaks[leastLoaded] ? index : leastLoaded;
+                leastLoaded = shardCpuShares[index] < shardCpuShares[leastLoaded] ? index : leastLoaded;
             }
             shards.get(leastLoaded).add(session);
-            shardPeaks[leastLoaded] += sessionPeaks[session.index()];
+            shardCpuShares[leastLoaded] += estimateCpuShare(sessionPeaks[session.index()]);
         }
         return shards;
     }
 
     public long getPreloadOrderCount() {
         return pairs.stream().mapToLong(PairPlan::preloadOrderCount).sum();
+    }
+
+    /** The commands that a session sends in one round share their system calls, which are most of the cost. */
+    private static double estimateCpuShare(double commandsPerSecond) {
+        double writesPerSecond = -Math.expm1(-commandsPerSecond * ROUND_SECONDS) / ROUND_SECONDS;
+        return writesPerSecond * CPU_SECONDS_PER_WRITE + commandsPerSecond * CPU_SECONDS_PER_COMMAND;
     }
 
     private double[] computeSessionPeaks() {
