@@ -147,7 +147,7 @@ final class AccountScans {
             putInt(
                     book.getWritableAddress(index) + OrderRecord.SEGMENT_AND_PARITY,
                     segmentAndParity ^ Integer.MIN_VALUE);
-            long requester = sessions.getAddress(extensions.getField(accountIndex, LISTING_SESSION));
+            int requester = extensions.getField(accountIndex, LISTING_SESSION);
             long report = outcomes.appendReportFor(requester, OutcomeType.OPEN_ORDER, OutcomeReason.NONE, order, true);
             OutcomeWriter.setEntryType(report, EntryType.LIST_ORDERS.value());
         }

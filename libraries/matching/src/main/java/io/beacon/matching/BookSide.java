@@ -2,7 +2,6 @@ package io.beacon.matching;
 
 import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.matching.NativeMemory.getLong;
-import static io.beacon.matching.PriceTree.LEVEL_FIRST_ORDER;
 import static io.beacon.matching.PriceTree.NO_LEVEL;
 import static io.beacon.matching.RecordPool.NO_RECORD;
 
@@ -10,7 +9,7 @@ import java.nio.ByteBuffer;
 
 /**
  * The price levels of one side. Orders return to the same prices, so this class spares the tree most of its work in two
- * ways. A direct-mapped cache holds the addresses of levels. Up to MAX_EMPTY_LEVEL_COUNT emptied levels stay in the
+ * ways. A direct-mapped cache holds the last segments of levels. Up to MAX_EMPTY_LEVEL_COUNT emptied levels stay in the
  * tree; at that limit, a cursor moves around the tree and removes them leaf by leaf.
  */
 final class BookSide {
@@ -18,14 +17,16 @@ final class BookSide {
     static final long NO_KEY = -1;
 
     static final int MAX_EMPTY_LEVEL_COUNT = 2_048;
-    static final int MAX_CACHED_LEVEL_COUNT = 16_384;
 
     /** The cleanup skips this many keys from the best one down, because they are the most likely to be used again. */
     private static final int RETAINED_KEY_RANGE = MAX_EMPTY_LEVEL_COUNT / 2;
 
     private static final int MIN_CACHED_LEVEL_COUNT = 16;
-    private static final long ADDRESS_MASK = (1L << 56) - 1;
+    private static final int MAX_CACHED_LEVEL_COUNT = 65_536;
+    private static final int CACHE_SLOTS_PER_LEVEL = 4;
 
+    private final int side;
+    private final LevelSegments segments;
     private final PriceTree tree;
     private long bestKey = NO_KEY;
     private int emptyLevelCount;
@@ -34,11 +35,13 @@ final class BookSide {
     /** Spaces the cleanups, so that a tree with a smaller share of empty levels has fewer of them. */
     private int cleanupCredit;
 
-    /** Addresses, each below a tag of its key. It is derived data, and each address is verified before it is used. */
-    private long[] cache = new long[MIN_CACHED_LEVEL_COUNT];
+    /** Segment indexes by the low bits of the key. It is derived data, and each segment is verified before it is used. */
+    private int[] cache = new int[MIN_CACHED_LEVEL_COUNT];
 
-    BookSide(PriceTree tree) {
-        this.tree = tree;
+    BookSide(int side, TreeNodes nodes, LevelSegments segments) {
+        this.side = side;
+        this.segments = segments;
+        tree = new PriceTree(nodes, segments);
     }
 
     /** Returns the key of the best level that has an order, or NO_KEY. */
@@ -48,32 +51,34 @@ final class BookSide {
 
     /** Returns the index of the order with the highest priority; the side must not be empty. */
     int getBestOrder() {
-        return getInt(findOrAddLevel(bestKey) + LEVEL_FIRST_ORDER);
+        int firstIndex = LevelSegments.getNextIndex(segments.getAddress(findOrAddLevel(bestKey)));
+        return getInt(segments.getAddress(firstIndex) + LevelSegments.FIRST_ORDER);
     }
 
     /** Returns the first order at a worse price than the existing level with key, or NO_RECORD. */
     int findFirstOrderAfter(long key) {
-        long start = tree.findNextWorseLevel(findOrAddLevel(key));
+        long start = tree.findNextWorseLevel(tree.findLevel(key));
         while (start != NO_LEVEL) {
-            long level = PriceTree.findOccupiedLevelInLeaf(start);
+            long level = tree.findOccupiedLevelInLeaf(start);
             if (level != NO_LEVEL) {
-                return getInt(level + LEVEL_FIRST_ORDER);
+                return tree.getFirstOrder(level);
             }
             start = tree.findNextWorseLeaf(getLong(start));
         }
         return NO_RECORD;
     }
 
-    /** Returns the address of the level with key, valid until a level is added or removed. A new one needs an order. */
-    long findOrAddLevel(long key) {
-        long level = cache[getCacheIndex(key)] & ADDRESS_MASK;
-        return level != NO_LEVEL && PriceTree.isLevel(level, key) ? level : searchTree(key);
+    /** Returns the index of the last segment of the level with key. A new level needs an order. */
+    int findOrAddLevel(long key) {
+        int index = findCachedSegment(key);
+        return index != NO_RECORD && LevelSegments.isLastOfLevel(segments.getAddress(index), side, key)
+                ? index
+                : searchTreeOutOfLine(key);
     }
 
-    /** Returns a readable address at which the level with key once was, or NO_LEVEL. */
-    long findCachedLevel(long key) {
-        long entry = cache[getCacheIndex(key)] ^ getCacheTag(key);
-        return (entry & ~ADDRESS_MASK) == 0 ? entry : NO_LEVEL;
+    /** Returns the last segment of the level with key if it is cached, and otherwise any record or NO_RECORD. */
+    int findCachedSegment(long key) {
+        return cache[(int) key & (cache.length - 1)];
     }
 
     PriceTree getTree() {
@@ -86,15 +91,16 @@ final class BookSide {
         bestKey = Math.max(bestKey, key);
     }
 
-    /** Must follow each removal of a level's first or last order. emptiedCount is 1 if it was both, and 0 otherwise. */
-    void onOrderRemoved(long level, long key, int emptiedCount) {
-        // Whether the level is empty is unpredictable, so there is no branch on it.
-        emptyLevelCount += emptiedCount;
-        if (key == bestKey) {
-            updateBestKey(level);
-        }
-        if (emptyLevelCount > MAX_EMPTY_LEVEL_COUNT) {
-            removeExcessLevel(key);
+    /** Must follow each removal of an order from the segment with index. emptiedCount is 1 if none is left, and 0 otherwise. */
+    void onOrderRemoved(int index, long segment, int emptiedCount) {
+        // Whether the segment is empty is unpredictable, so the only branch is on the rare cases.
+        int rareCases = -(LevelSegments.getNextIndex(segment) ^ index)
+                | (MAX_EMPTY_LEVEL_COUNT - 1 - emptyLevelCount)
+                | (int) ((bestKey - LevelSegments.getKey(segment) - 1) >> 63);
+        if ((rareCases & -emptiedCount) < 0) {
+            onSegmentEmptiedOutOfLine(index, segment);
+        } else {
+            emptyLevelCount += emptiedCount;
         }
     }
 
@@ -111,28 +117,31 @@ final class BookSide {
         tree.readFields(fields);
     }
 
-    private static long getCacheTag(long key) {
-        return Hashes.mixBits(key) & ~ADDRESS_MASK;
-    }
-
-    private int getCacheIndex(long key) {
-        return (int) key & (cache.length - 1);
-    }
-
-    private long searchTree(long key) {
+    private int searchTreeOutOfLine(long key) {
         int levelCount = tree.getLevelCount();
-        if (cache.length < Math.min(levelCount, MAX_CACHED_LEVEL_COUNT)) {
-            cache = new long[2 * cache.length];
+        if (cache.length < Math.min((long) CACHE_SLOTS_PER_LEVEL * levelCount, MAX_CACHED_LEVEL_COUNT)) {
+            cache = new int[2 * cache.length];
         }
-        long level = tree.findOrAddLevel(key);
+        int index = tree.findOrAddLevel(side, key);
         emptyLevelCount += tree.getLevelCount() - levelCount;
-        cache[getCacheIndex(key)] = level | getCacheTag(key);
-        return level;
+        cache[(int) key & (cache.length - 1)] = index;
+        return index;
     }
 
-    private void updateBestKey(long previousBestLevel) {
-        long level = PriceTree.findOccupiedLevelInLeaf(previousBestLevel);
-        bestKey = level != NO_LEVEL ? getLong(level) : findBestKeyAfterLeaf(bestKey);
+    private void onSegmentEmptiedOutOfLine(int index, long segment) {
+        if (LevelSegments.getNextIndex(segment) != index) {
+            tree.removeSegment(index);
+            return;
+        }
+        long key = LevelSegments.getKey(segment);
+        emptyLevelCount++;
+        if (key == bestKey) {
+            long level = tree.findOccupiedLevelInLeaf(tree.findLevel(key));
+            bestKey = level != NO_LEVEL ? getLong(level) : findBestKeyAfterLeaf(key);
+        }
+        if (emptyLevelCount > MAX_EMPTY_LEVEL_COUNT) {
+            removeExcessLevel(key);
+        }
     }
 
     /** Removes the empty leaves that it passes, so that it passes each only once. */
@@ -142,7 +151,7 @@ final class BookSide {
             if (start == NO_LEVEL) {
                 return NO_KEY;
             }
-            long level = PriceTree.findOccupiedLevelInLeaf(start);
+            long level = tree.findOccupiedLevelInLeaf(start);
             if (level != NO_LEVEL) {
                 return getLong(level);
             }

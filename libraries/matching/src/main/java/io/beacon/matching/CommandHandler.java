@@ -7,7 +7,8 @@ import io.beacon.protocol.codec.OutcomeReason;
  * only started here, in the IncomingOrder or the AccountScans.
  *
  * <p>The virtual call makes the JIT compile each handler separately. Inlined into one method, they exceed its inlining
- * limit, and even single memory accesses become calls.
+ * limit, and even single memory accesses become calls. For the same reason, the JVM options forbid inlining of each method
+ * of this package whose name ends in OutOfLine.
  */
 abstract class CommandHandler {
     final PairControls controls;

@@ -3,48 +3,61 @@ package io.beacon.matching;
 import static io.beacon.matching.EntryRecord.BUY;
 import static io.beacon.matching.EntryRecord.SELL;
 import static io.beacon.matching.NativeMemory.getInt;
+import static io.beacon.matching.RecordPool.NO_RECORD;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
 /**
- * Loads the lines that a group of entries will probably use. One entry follows a chain of dependent steps: bucket,
- * record, neighbors, level. One pass over the group for each step makes the cache misses of different entries overlap.
+ * Fetches the lines that a group of entries will probably use. One entry follows a chain of dependent steps: bucket,
+ * record, neighbors. One pass over the group for each step makes the cache misses of different entries overlap.
  * It changes no state. Entries are not validated yet, so any field can have any value.
+ *
+ * <p>The passes avoid unpredictable branches. A list gets every element, and its length grows only for those that count.
+ * The line of NO_RECORD is a page header, which may be prefetched.
  */
 final class EntryPrefetcher {
     static final int GROUP_SIZE = 128;
 
-    /** While all pairs of the thread use less memory, they stay in the level 2 cache, and extra loads only cost time. */
-    private static final long MIN_UNCACHED_BYTES = 768 << 10;
+    /** While all pairs of the thread use less memory, their cache misses cost less than the passes. */
+    private static final long MIN_UNCACHED_BYTES = 2 << 20;
+
     /** The processor overlaps the cache misses of fewer entries by itself. */
     private static final int MIN_ENTRY_COUNT = 3;
+
+    private static final int MAX_PROBE_COUNT = 3;
+
+    /** Trades remove the best orders, so a group gets one of each side for this many entries. */
+    private static final int ENTRIES_PER_MAKER = 32;
+
+    /** Those of the entries and of the makers. */
+    static final int MAX_KEY_COUNT = GROUP_SIZE + 2 * GROUP_SIZE / ENTRIES_PER_MAKER;
 
     private final PageAllocator allocator;
     private final SessionTable sessions;
     private final OrderBook book;
     private final HashIndex orderIndex;
-    /** The largest pass adds 4 neighbors per entry, their undo lists, and the levels. */
-    private final LineLoader loader = new LineLoader(8 * GROUP_SIZE + LevelPrefetcher.MAX_KEY_COUNT);
+
     /** Bids, then asks. */
     private final LevelPrefetcher[] levelPrefetchers;
 
-    private final long[] orderLocators = new long[GROUP_SIZE];
-    private final int[] orderCandidates = new int[GROUP_SIZE];
-    private final int[] sessionIndexes = new int[GROUP_SIZE];
-    /** The positions in the group of the entries with an order candidate, and of the other entries. */
-    private final int[] changePositions = new int[GROUP_SIZE];
+    private final long[] locators = new long[MAX_KEY_COUNT];
 
-    private final int[] additionPositions = new int[GROUP_SIZE];
-    private final int[] overflowPositions = new int[GROUP_SIZE];
+    /** The address of each entry's session. */
+    private final long[] entrySessions = new long[GROUP_SIZE];
+
+    /** The addresses of the orders that may leave the book. */
+    private final long[] removedOrders = new long[MAX_KEY_COUNT];
+
+    /** The prices of the entries that have one, and so may add an order, and the addresses of their cached segments. */
+    private final long[] prices = new long[GROUP_SIZE];
+
+    private final long[] segments = new long[GROUP_SIZE];
 
     EntryPrefetcher(PageAllocator allocator, SessionTable sessions, OrderBook book) {
         this.allocator = allocator;
         this.sessions = sessions;
         this.book = book;
         orderIndex = book.getOrdersByClientId();
-        levelPrefetchers = new LevelPrefetcher[] {
-            new LevelPrefetcher(book, book.getBookSide(BUY), loader),
-            new LevelPrefetcher(book, book.getBookSide(SELL), loader)
-        };
+        levelPrefetchers = new LevelPrefetcher[] {new LevelPrefetcher(book, BUY), new LevelPrefetcher(book, SELL)};
     }
 
     void prefetchEntries(long firstEntry, int entryCount) {
@@ -52,146 +65,142 @@ final class EntryPrefetcher {
         if (entryCount < MIN_ENTRY_COUNT || usedBytes < MIN_UNCACHED_BYTES || orderIndex.getPageCount() == 0) {
             return;
         }
+        prefetchSessions(firstEntry, entryCount);
         if (usedBytes - sessions.getSizeBytes() < MIN_UNCACHED_BYTES) {
-            addSessions(firstEntry, entryCount);
-            loader.loadLines();
             return;
         }
-        loadEntries(firstEntry, entryCount);
-        addSessions(firstEntry, entryCount);
-        locateOrders(firstEntry, entryCount);
-        addBuckets(entryCount);
-        loader.loadLines();
-        findCandidates(entryCount);
-        loadBookLines(firstEntry, entryCount);
-    }
-
-    private static long getEntry(long firstEntry, int index) {
-        return firstEntry + (long) index * ENTRY_LENGTH;
-    }
-
-    /** Another core may have written the entries. */
-    private void loadEntries(long firstEntry, int entryCount) {
-        for (int offset = 0; offset < entryCount * ENTRY_LENGTH; offset += PageAllocator.LINE_LENGTH) {
-            loader.addAddress(firstEntry + offset);
-        }
-        loader.loadLines();
-    }
-
-    private void locateOrders(long firstEntry, int entryCount) {
-        for (int index = 0; index < entryCount; index++) {
-            long entry = getEntry(firstEntry, index);
-            orderLocators[index] =
-                    orderIndex.locateKey(EntryRecord.getAccountId(entry), EntryRecord.getClientOrderId(entry));
-        }
-    }
-
-    private void addBuckets(int entryCount) {
-        for (int index = 0; index < entryCount; index++) {
-            orderIndex.prefetchHomeBucket(orderLocators[index], loader);
-        }
-    }
-
-    /** The address of NO_RECORD is a page header, which is readable. */
-    private void addSessions(long firstEntry, int entryCount) {
-        for (int index = 0; index < entryCount; index++) {
-            sessionIndexes[index] = sessions.findCachedSession(EntryRecord.getSessionId(getEntry(firstEntry, index)));
-        }
-        for (int index = 0; index < entryCount; index++) {
-            loader.addAddress(sessions.getAddress(sessionIndexes[index]));
-        }
-    }
-
-    /** Searches each key's home bucket, and the next one if the key may have overflowed. */
-    private void findCandidates(int entryCount) {
-        int overflowCount = 0;
-        for (int index = 0; index < entryCount; index++) {
-            int candidate = orderIndex.findCandidate(orderLocators[index]);
-            orderCandidates[index] = candidate;
-            overflowPositions[overflowCount] = index;
-            overflowCount +=
-                    countPositive(orderIndex.getOverflowCount(orderLocators[index])) & ~countPositive(candidate);
-        }
-        for (int index = 0; index < overflowCount; index++) {
-            int position = overflowPositions[index];
-            orderLocators[position] = HashIndex.getNextLocator(orderLocators[position]);
-            orderIndex.prefetchHomeBucket(orderLocators[position], loader);
-        }
-        loader.loadLines();
-        for (int index = 0; index < overflowCount; index++) {
-            int position = overflowPositions[index];
-            orderCandidates[position] = orderIndex.findCandidate(orderLocators[position]);
-        }
-    }
-
-    private void loadBookLines(long firstEntry, int entryCount) {
-        int changeCount = partitionEntries(entryCount);
-        for (int index = 0; index < changeCount; index++) {
-            book.prefetchLine(orderCandidates[changePositions[index]], loader);
-        }
-        for (int index = 0; index < entryCount - changeCount; index++) {
-            int position = additionPositions[index];
-            addAppendedLines(getEntry(firstEntry, position), sessionIndexes[position]);
-        }
-        loadLinesAndLevels();
-        for (int index = 0; index < changeCount; index++) {
-            int position = changePositions[index];
-            addChangedLines(getEntry(firstEntry, position), book.getAddress(orderCandidates[position]));
-        }
-        loadLinesAndLevels();
-        loader.loadLines();
-    }
-
-    /** Leaves the last orders of the levels in the loader, for the next pass. */
-    private void loadLinesAndLevels() {
+        int makerCount = findMakers(entryCount / ENTRIES_PER_MAKER);
+        prefetchBuckets(firstEntry, entryCount, makerCount);
+        int additionCount = prefetchAccountEnds(firstEntry, entryCount);
+        int removalCount = prefetchOrders(entryCount + makerCount);
+        prefetchSegments(additionCount);
+        prefetchNeighbors(removalCount);
+        prefetchLevelEnds(additionCount);
         for (LevelPrefetcher levelPrefetcher : levelPrefetchers) {
-            levelPrefetcher.locateLevels();
-        }
-        loader.loadLines();
-        for (LevelPrefetcher levelPrefetcher : levelPrefetchers) {
-            levelPrefetcher.addLastOrders();
+            levelPrefetcher.loadPaths();
         }
     }
 
-    /** Fills changePositions and additionPositions without a branch, and returns the length of the first. */
-    private int partitionEntries(int entryCount) {
-        int changeCount = 0;
-        for (int index = 0; index < entryCount; index++) {
-            changePositions[changeCount] = index;
-            additionPositions[index - changeCount] = index;
-            changeCount += countPositive(orderCandidates[index]);
+    private static long getEntry(long firstEntry, int position) {
+        return firstEntry + (long) position * ENTRY_LENGTH;
+    }
+
+    private void prefetchSessions(long firstEntry, int entryCount) {
+        for (int position = 0; position < entryCount; position++) {
+            int sessionId = EntryRecord.getSessionId(getEntry(firstEntry, position));
+            entrySessions[position] = sessions.prefetchLine(sessions.findCachedSession(sessionId));
         }
-        return changeCount;
     }
 
-    /** Adds the lines that a cancel or a replace of order writes. */
-    private void addChangedLines(long entry, long order) {
-        int previous = getInt(order + OrderRecord.PREVIOUS_IN_LEVEL);
-        int next = getInt(order + OrderRecord.NEXT_IN_LEVEL);
-        book.prefetchLine(previous, loader);
-        book.prefetchLine(next, loader);
-        book.prefetchLine(getInt(order + OrderRecord.PREVIOUS_IN_ACCOUNT), loader);
-        book.prefetchLine(getInt(order + OrderRecord.NEXT_IN_ACCOUNT), loader);
-        int side = OrderRecord.getSide(order);
-        addLevel(side, OrderRecord.getPrice(order), 1);
-        addLevel(side, EntryRecord.getPrice(entry), countPositive(EntryRecord.getPrice(entry)));
-    }
-
-    /** Adds the lines that a new order writes. */
-    private void addAppendedLines(long entry, int sessionIndex) {
-        if (sessionIndex != RecordPool.NO_RECORD) {
-            book.prefetchLine(getInt(sessions.getAddress(sessionIndex) + SessionTable.ACCOUNT_LAST_ORDER), loader);
+    /** Puts the best orders of each side in removedOrders, and returns their number. */
+    private int findMakers(int maxCountPerSide) {
+        int makerCount = 0;
+        for (int side = BUY; side <= SELL && maxCountPerSide > 0; side++) {
+            int index = book.hasOrderWithin(side, 0) ? book.getBestOrder(side) : NO_RECORD;
+            for (int count = 0; count < maxCountPerSide && index != NO_RECORD; count++) {
+                long maker = book.getAddress(index);
+                sessions.prefetchLine(OrderRecord.getSessionIndex(maker));
+                removedOrders[makerCount++] = maker;
+                index = getInt(maker + OrderRecord.NEXT_IN_SEGMENT);
+            }
         }
-        addLevel(EntryRecord.getSide(entry), EntryRecord.getPrice(entry), countPositive(EntryRecord.getPrice(entry)));
+        return makerCount;
     }
 
-    private void addLevel(int side, long price, int increment) {
-        int validSide = SELL - (side & 1);
-        levelPrefetchers[validSide - BUY].addKey(OrderBook.getKey(validSide, price), increment);
+    /** Fills locators, for the entries and then for the makers. */
+    private void prefetchBuckets(long firstEntry, int entryCount, int makerCount) {
+        for (int position = 0; position < entryCount; position++) {
+            long entry = getEntry(firstEntry, position);
+            prefetchBucket(
+                    position,
+                    orderIndex.locateKey(EntryRecord.getAccountId(entry), EntryRecord.getClientOrderId(entry)));
+        }
+        for (int position = 0; position < makerCount; position++) {
+            prefetchBucket(entryCount + position, book.locateOrder(removedOrders[position]));
+        }
     }
 
-    /** Returns 1 if value is positive, and 0 otherwise, without a branch. */
-    private static int countPositive(long value) {
-        return (int) ((-value & ~value) >>> 63);
+    private void prefetchBucket(int position, long locator) {
+        locators[position] = locator;
+        orderIndex.prefetchLine(HashIndex.getHomeIndex(locator));
+    }
+
+    /** Fills prices and returns its length. */
+    private int prefetchAccountEnds(long firstEntry, int entryCount) {
+        int additionCount = 0;
+        for (int position = 0; position < entryCount; position++) {
+            long price = EntryRecord.getPrice(getEntry(firstEntry, position));
+            int positiveMask = (int) ((-price & ~price) >> 63);
+            book.prefetchLine(getInt(entrySessions[position] + SessionTable.ACCOUNT_LAST_ORDER) & positiveMask);
+            prices[additionCount] = price;
+            additionCount -= positiveMask;
+        }
+        return additionCount;
+    }
+
+    /** Fills removedOrders and returns its length. Each round repeats the search for the keys that may have overflowed. */
+    private int prefetchOrders(int keyCount) {
+        int removalCount = 0;
+        int locatorCount = keyCount;
+        for (int round = 0; round < MAX_PROBE_COUNT && locatorCount > 0; round++) {
+            int overflowCount = 0;
+            for (int position = 0; position < locatorCount; position++) {
+                long locator = locators[position];
+                int candidate = orderIndex.findCandidate(locator);
+                int overflowedKeyCount = orderIndex.getOverflowCount(locator);
+                removedOrders[removalCount] = book.prefetchLine(candidate);
+                removalCount += -candidate >>> 31;
+                locators[overflowCount] = locator;
+                overflowCount += (-overflowedKeyCount & (candidate - 1)) >>> 31;
+            }
+            for (int position = 0; position < overflowCount; position++) {
+                prefetchBucket(position, HashIndex.getNextLocator(locators[position]));
+            }
+            locatorCount = overflowCount;
+        }
+        return removalCount;
+    }
+
+    private void prefetchSegments(int additionCount) {
+        long bestBid = book.getBestPrice(BUY);
+        for (int position = 0; position < additionCount; position++) {
+            int side = predictSide(prices[position], bestBid);
+            int index = book.getBookSide(side).findCachedSegment(OrderBook.getKey(side, prices[position]));
+            segments[position] = book.segments.prefetchLine(index);
+        }
+    }
+
+    private void prefetchNeighbors(int removalCount) {
+        for (int position = 0; position < removalCount; position++) {
+            long order = removedOrders[position];
+            int previous = getInt(order + OrderRecord.PREVIOUS_IN_SEGMENT);
+            int next = getInt(order + OrderRecord.NEXT_IN_SEGMENT);
+            book.prefetchLine(previous);
+            book.prefetchLine(next);
+            book.prefetchLine(getInt(order + OrderRecord.PREVIOUS_IN_ACCOUNT));
+            book.prefetchLine(getInt(order + OrderRecord.NEXT_IN_ACCOUNT));
+            book.segments.prefetchLine(OrderRecord.getSegmentIndex(order));
+            if ((previous | next) == NO_RECORD) {
+                levelPrefetchers[OrderRecord.getSide(order) - BUY].addKey(OrderBook.getOrderKey(order));
+            }
+        }
+    }
+
+    private void prefetchLevelEnds(int additionCount) {
+        long bestBid = book.getBestPrice(BUY);
+        for (int position = 0; position < additionCount; position++) {
+            int side = predictSide(prices[position], bestBid);
+            long key = OrderBook.getKey(side, prices[position]);
+            if (LevelSegments.isLastOfLevel(segments[position], side, key)) {
+                book.prefetchLine(getInt(segments[position] + LevelSegments.LAST_ORDER));
+            } else {
+                levelPrefetchers[side - BUY].addKey(key);
+            }
+        }
+    }
+
+    /** A REPLACE has no side, but few orders that rest improve the best bid. */
+    private static int predictSide(long price, long bestBid) {
+        return BUY + (int) ((bestBid - price) >>> 63);
     }
 }

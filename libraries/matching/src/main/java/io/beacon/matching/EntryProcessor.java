@@ -57,11 +57,17 @@ final class EntryProcessor {
     int applyEntries(long firstEntry, int entryCount, int workBudget) {
         long end = firstEntry + (long) entryCount * Records.ENTRY_LENGTH;
         int remainingBudget = workBudget;
-        for (long entry = firstEntry; entry != end && remainingBudget > 0; entry += Records.ENTRY_LENGTH) {
-            remainingBudget--;
-            if (startEntry(entry)) {
-                remainingBudget = resumeEntry(remainingBudget);
+        long entry = firstEntry;
+        while (entry != end && remainingBudget > 0) {
+            long nextEntry = book.scanQueue.isEmpty()
+                    ? startRoutineCommands(entry, Math.min(end, entry + (long) remainingBudget * Records.ENTRY_LENGTH))
+                    : entry;
+            if (nextEntry == entry) {
+                startEntry(entry);
+                nextEntry += Records.ENTRY_LENGTH;
             }
+            remainingBudget = resumeEntry(remainingBudget - (int) (nextEntry - entry) / Records.ENTRY_LENGTH);
+            entry = nextEntry;
         }
         return remainingBudget;
     }
@@ -76,48 +82,63 @@ final class EntryProcessor {
         return remainingBudget;
     }
 
-    /** Does the constant-time part of an entry, which is not read again afterward. Returns false if nothing is left. */
-    private boolean startEntry(long entry) {
+    /**
+     * Starts commands of known sessions until one has work left, and returns the address of the first entry that it has not
+     * started. All other cases are outside this method, which keeps it within the JIT's inlining limit.
+     */
+    private long startRoutineCommands(long firstEntry, long end) {
+        for (long entry = firstEntry; entry != end; entry += Records.ENTRY_LENGTH) {
+            int type = EntryRecord.getRawEntryType(entry);
+            int sessionIndex = sessions.findCachedSession(EntryRecord.getSessionId(entry));
+            if (type == 0 || type > MAX_COMMAND_TYPE || sessionIndex == NO_RECORD) {
+                return entry;
+            }
+            long session = sessions.getAddress(sessionIndex);
+            if (!sessions.tryAdmitRoutineCommand(entry, sessionIndex, session)) {
+                return entry;
+            }
+            outcomes.beginEntry(entry);
+            if (applyCommand(entry, sessionIndex, session, EntryRecord.getAccountId(entry))) {
+                return entry + Records.ENTRY_LENGTH;
+            }
+        }
+        return end;
+    }
+
+    /** Does the constant-time part of any entry, which is not read again afterward. */
+    private void startEntry(long entry) {
         int type = EntryRecord.getRawEntryType(entry);
         if (type == 0 || type > MAX_COMMAND_TYPE) {
             startControlEntry(EntryRecord.getEntryType(entry), entry);
-            return true;
+            return;
         }
         outcomes.beginEntry(entry);
-        long locator = book.locateKey(EntryRecord.getAccountId(entry), EntryRecord.getClientOrderId(entry));
-        int sessionIndex = sessions.findCachedSession(EntryRecord.getSessionId(entry));
-        long session = sessionIndex == NO_RECORD ? 0 : sessions.getAddress(sessionIndex);
-        if (sessionIndex == NO_RECORD || SessionTable.getSessionId(session) != EntryRecord.getSessionId(entry)) {
-            sessionIndex = sessions.searchIndex(EntryRecord.getSessionId(entry), EntryRecord.getAccountId(entry));
-            session = sessions.getAddress(sessionIndex);
-        }
-        if (!sessionProcessor.admitEntry(entry, session)) {
-            return false;
+        int sessionIndex = sessionProcessor.findOrAddSession(entry);
+        long session = sessions.getAddress(sessionIndex);
+        if (!sessionProcessor.admitEntry(entry, sessionIndex, session)) {
+            return;
         }
         if (SessionTable.isRevoked(session)) {
-            return handlers[type].rejectEntry(entry, session, OutcomeReason.KEY_REVOKED);
-        }
-        if (!book.scanQueue.isEmpty()) {
+            handlers[type].rejectEntry(entry, session, OutcomeReason.KEY_REVOKED);
+        } else {
             precedingReports.holdCommand(entry, sessionIndex);
-            return true;
         }
-        // Hashing the entry's accountId does not wait for the session record, and the two are normally equal.
-        if (SessionTable.getAccountId(session) != EntryRecord.getAccountId(entry)) {
-            locator = book.locateKey(SessionTable.getAccountId(session), EntryRecord.getClientOrderId(entry));
-        }
-        return handlers[type].applyCommand(entry, sessionIndex, session, locator);
+    }
+
+    private boolean applyCommand(long entry, int sessionIndex, long session, int accountId) {
+        long locator = book.locateKey(accountId, EntryRecord.getClientOrderId(entry));
+        return handlers[EntryRecord.getRawEntryType(entry)].applyCommand(entry, sessionIndex, session, locator);
     }
 
     private int resumeHeldCommand(int workBudget) {
         int remainingBudget = workBudget;
         for (; remainingBudget > 0 && precedingReports.isActive(); remainingBudget--) {
-            if (!precedingReports.tryStep()) {
+            if (book.scanQueue.isEmpty() || !precedingReports.tryStep()) {
                 long entry = precedingReports.releaseCommand();
                 int sessionIndex = sessionProcessor.findOrAddSession(entry);
                 long session = sessions.getAddress(sessionIndex);
-                long locator = book.locateKey(SessionTable.getAccountId(session), EntryRecord.getClientOrderId(entry));
                 outcomes.reserveOutcome();
-                handlers[EntryRecord.getRawEntryType(entry)].applyCommand(entry, sessionIndex, session, locator);
+                applyCommand(entry, sessionIndex, session, SessionTable.getAccountId(session));
             }
         }
         return remainingBudget;

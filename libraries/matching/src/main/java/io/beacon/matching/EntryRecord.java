@@ -55,8 +55,17 @@ final class EntryRecord {
         return getUnsignedByte(entry + EntryDecoder.selfTradePreventionEncodingOffset());
     }
 
+    static int getRawCancelOnDisconnect(long entry) {
+        return getUnsignedByte(entry + EntryDecoder.cancelOnDisconnectEncodingOffset());
+    }
+
     static boolean hasCancelOnDisconnect(long entry) {
-        return getUnsignedByte(entry + EntryDecoder.cancelOnDisconnectEncodingOffset()) == TRUE;
+        return getRawCancelOnDisconnect(entry) == TRUE;
+    }
+
+    /** Returns accountId above sessionId. */
+    static long getSessionAndAccountIds(long entry) {
+        return getLong(entry + EntryDecoder.sessionIdEncodingOffset());
     }
 
     static int getGatewayId(long entry) {

@@ -87,9 +87,6 @@ final class FillOrKillCheck {
                 && (ownOrderCount > MAX_ORDER_COUNT || !book.scanQueue.isEmpty())) {
             return true;
         }
-        if (!book.isSummed()) {
-            return false;
-        }
         if (visitedCount == MIN_VISITED_COUNT && liquidity.isUnfillable()) {
             return true;
         }

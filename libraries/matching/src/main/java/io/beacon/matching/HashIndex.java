@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * table, which grows by splitting one page at a time.
  *
  * <p>After its header, a page has one line with its depth and prefix, and 254 buckets. A bucket is one line: 12 one-byte
- * tags (0 is a free slot), the number of keys that overflowed past it, and 12 record indexes. The directory and the key
+ * tags (0 is a free slot), two one-byte counts of the keys that overflowed past it, for even and odd tags,
+ * and 12 record indexes. The directory and the key
  * counts are derived from the pages.
  */
 final class HashIndex extends PageTable {
@@ -31,10 +32,10 @@ final class HashIndex extends PageTable {
     private static final int PAGE_BUCKETS = PAGE_DEPTH + LINE_LENGTH;
     private static final int BUCKET_COUNT = (PAGE_LENGTH - PAGE_BUCKETS) / LINE_LENGTH;
     private static final int SLOT_COUNT = 12;
-    private static final int BUCKET_OVERFLOW_COUNT = 12;
+    private static final int BUCKET_OVERFLOW_COUNTS = 12;
+    private static final int BUCKET_PADDING = 15;
     private static final int BUCKET_RECORDS = 16;
     private static final int MAX_PAGE_KEY_COUNT = BUCKET_COUNT * SLOT_COUNT * 3 / 4;
-    private static final int SPLIT_BATCH_SIZE = 128;
     private static final int POSITION_BITS = 31;
     private static final long LOW_BITS = 0x0101010101010101L;
     private static final long HIGH_BITS = 0x8080808080808080L;
@@ -54,12 +55,16 @@ final class HashIndex extends PageTable {
     private int foundIndex;
 
     private long foundTag;
+
+    /** The locator of the last findOrder, and the address of its home bucket. */
+    private long searchedLocator;
+
+    private long searchedBucket;
     private int directoryDepth;
     private int[] directory = new int[1];
     private int[] keyCounts = new int[1];
     private int[] splitRecords = new int[0];
     private long[] splitHashes = new long[0];
-    private final LineLoader splitLoader = new LineLoader(SPLIT_BATCH_SIZE);
 
     HashIndex(PageStore store, RecordPool records, int intKeyOffset, int longKeyOffset, long seed) {
         this(store, records, intKeyOffset, longKeyOffset, seed, null);
@@ -72,7 +77,7 @@ final class HashIndex extends PageTable {
             int longKeyOffset,
             long seed,
             @Nullable SessionTable keySessions) {
-        super(store);
+        super(store, BUCKET_PADDING);
         this.keySessions = keySessions;
         this.records = records;
         this.intKeyOffset = intKeyOffset;
@@ -88,31 +93,34 @@ final class HashIndex extends PageTable {
 
     /** Returns the index of the record with the key, or NO_RECORD. */
     int findRecord(long locator, int intKey, long longKey) {
-        return findRecord(locator, intKey, longKey, keySessions == null ? intKey : NO_RECORD);
+        return getPageCount() == 0 ? NO_RECORD : probeBucketsOutOfLine(locator, intKey, longKey);
     }
 
-    /** A record whose field at intKeyOffset is likelyField is known to have intKey, which saves reading its session. */
-    int findRecord(long locator, int intKey, long longKey, int likelyField) {
+    /** A faster findRecord for the index of orders. sessionIndex is a session of the account intKey, or NO_RECORD. */
+    int findOrder(long locator, int intKey, long longKey, int sessionIndex) {
         if (getPageCount() == 0) {
             return NO_RECORD;
         }
         long bucket = getHomeBucket(locator);
+        searchedLocator = locator;
+        searchedBucket = bucket;
         long slots = findSlots(bucket, getTag(locator));
         if (slots != 0) {
             int index = getRecordIndex(bucket, getFirstSlot(slots));
             long record = records.getAddress(index);
-            if (getLongKey(record) == longKey && getInt(record + intKeyOffset) == likelyField) {
+            if (OrderRecord.getClientOrderId(record) == longKey
+                    && OrderRecord.getSessionIndex(record) == sessionIndex) {
                 foundIndex = index;
                 foundTag = bucket + getFirstSlot(slots);
                 return index;
             }
-        } else if (getInt(bucket + BUCKET_OVERFLOW_COUNT) == 0) {
+        } else if (getOverflowCount(bucket, locator) == 0) {
             return NO_RECORD;
         }
-        return probeBuckets(locator, intKey, longKey);
+        return probeBucketsOutOfLine(locator, intKey, longKey);
     }
 
-    private int probeBuckets(long locator, int intKey, long longKey) {
+    private int probeBucketsOutOfLine(long locator, int intKey, long longKey) {
         long bucket = getHomeBucket(locator);
         for (int probeCount = 0; probeCount < BUCKET_COUNT; probeCount++) {
             for (long slots = findSlots(bucket, getTag(locator)); slots != 0; slots &= slots - 1) {
@@ -121,7 +129,7 @@ final class HashIndex extends PageTable {
                     return index;
                 }
             }
-            if (getInt(bucket + BUCKET_OVERFLOW_COUNT) == 0) {
+            if (getOverflowCount(bucket, locator) == 0) {
                 break;
             }
             bucket = getNextBucket(bucket);
@@ -132,11 +140,11 @@ final class HashIndex extends PageTable {
     /** Adds a record whose key is absent. This can invalidate all locators. */
     void addRecord(long locator, int index) {
         if (getPageCount() == 0) {
-            addPage();
+            addPageOutOfLine();
         }
         insertIntoPage(locator, index);
         if (keyCounts[getPageNumber(locator)] >= MAX_PAGE_KEY_COUNT) {
-            splitPage(getPageNumber(locator));
+            splitPageOutOfLine(getPageNumber(locator));
         }
     }
 
@@ -147,11 +155,11 @@ final class HashIndex extends PageTable {
             prepareLineWrite(getHomeIndex(locator));
             putByte(foundTag, 0);
         } else {
-            probeAndRemove(locator, index);
+            probeAndRemoveOutOfLine(locator, index);
         }
     }
 
-    private void probeAndRemove(long locator, int index) {
+    private void probeAndRemoveOutOfLine(long locator, int index) {
         long bucket = getHomeBucket(locator);
         for (int probeCount = 0; probeCount < BUCKET_COUNT; probeCount++) {
             prepareLineWrite(getBucketIndex(locator, bucket));
@@ -162,7 +170,7 @@ final class HashIndex extends PageTable {
                     return;
                 }
             }
-            putInt(bucket + BUCKET_OVERFLOW_COUNT, getInt(bucket + BUCKET_OVERFLOW_COUNT) - 1);
+            addToOverflowCount(bucket, locator, -1);
             bucket = getNextBucket(bucket);
         }
         throw new IllegalStateException("record is not in the index: locator=" + locator + ", index=" + index);
@@ -173,10 +181,6 @@ final class HashIndex extends PageTable {
         return getAddress(getHomeIndex(locator));
     }
 
-    void prefetchHomeBucket(long locator, LineLoader loader) {
-        prefetchLine(getHomeIndex(locator), loader);
-    }
-
     /** Returns the first record in the home bucket with the tag, or NO_RECORD. It compares no key, so it can be wrong. */
     int findCandidate(long locator) {
         long bucket = getHomeBucket(locator);
@@ -185,9 +189,19 @@ final class HashIndex extends PageTable {
         return getRecordIndex(bucket, getFirstSlot(slots | Long.MIN_VALUE)) & (int) ((slots | -slots) >> 63);
     }
 
-    /** Returns the number of keys that passed the home bucket because it was full. */
+    /** Returns the number of keys with a similar tag that passed the home bucket because it was full. */
     int getOverflowCount(long locator) {
-        return getInt(getHomeBucket(locator) + BUCKET_OVERFLOW_COUNT);
+        return getOverflowCount(getHomeBucket(locator), locator);
+    }
+
+    private static int getOverflowCount(long bucket, long locator) {
+        return NativeMemory.getUnsignedByte(bucket + BUCKET_OVERFLOW_COUNTS + (locator & 1));
+    }
+
+    /** A count that has reached its maximum stays there until the page splits. */
+    private static void addToOverflowCount(long bucket, long locator, int increment) {
+        int count = getOverflowCount(bucket, locator);
+        putByte(bucket + BUCKET_OVERFLOW_COUNTS + (locator & 1), count == 0xFF ? count : count + increment);
     }
 
     /** Returns the locator with the same tag whose home bucket is the next one in the order of probing. */
@@ -239,7 +253,7 @@ final class HashIndex extends PageTable {
         return (pageNumber << PAGE_NUMBER_SHIFT | bucketNumber) << Byte.SIZE | Math.max(MIN_TAG, (int) hash & 0xFF);
     }
 
-    private static int getHomeIndex(long locator) {
+    static int getHomeIndex(long locator) {
         return (int) (locator >>> Byte.SIZE);
     }
 
@@ -284,11 +298,11 @@ final class HashIndex extends PageTable {
 
     private void insertIntoPage(long locator, int index) {
         keyCounts[getPageNumber(locator)]++;
-        long bucket = getHomeBucket(locator);
+        long bucket = locator == searchedLocator ? searchedBucket : getHomeBucket(locator);
         long freeSlots = findSlots(bucket, 0);
         prepareLineWrite(getHomeIndex(locator));
         if (freeSlots == 0) {
-            bucket = findOverflowBucket(locator);
+            bucket = findOverflowBucketOutOfLine(locator);
             freeSlots = findSlots(bucket, 0);
         }
         int slot = getFirstSlot(freeSlots);
@@ -297,17 +311,17 @@ final class HashIndex extends PageTable {
     }
 
     /** Returns the first bucket with a free slot after the full home bucket, and makes it writable. */
-    private long findOverflowBucket(long locator) {
+    private long findOverflowBucketOutOfLine(long locator) {
         long bucket = getHomeBucket(locator);
         do {
-            putInt(bucket + BUCKET_OVERFLOW_COUNT, getInt(bucket + BUCKET_OVERFLOW_COUNT) + 1);
+            addToOverflowCount(bucket, locator, 1);
             bucket = getNextBucket(bucket);
             prepareLineWrite(getBucketIndex(locator, bucket));
         } while (findSlots(bucket, 0) == 0);
         return bucket;
     }
 
-    private void splitPage(int pageNumber) {
+    private void splitPageOutOfLine(int pageNumber) {
         long page = getPageAddress(pageNumber);
         foundIndex = NO_RECORD;
         int keyCount = collectKeys(page);
@@ -316,7 +330,7 @@ final class HashIndex extends PageTable {
         prepareRangeWrite(page + PAGE_DEPTH, PAGE_LENGTH - PAGE_DEPTH);
         NativeMemory.clearBytes(page + PAGE_DEPTH, PAGE_LENGTH - PAGE_DEPTH);
         initializePage(pageNumber, depth, prefix);
-        initializePage(addPage(), depth, prefix | 1);
+        initializePage(addPageOutOfLine(), depth, prefix | 1);
         for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
             insertIntoPage(locateHash(splitHashes[keyIndex]), splitRecords[keyIndex]);
         }
@@ -332,23 +346,15 @@ final class HashIndex extends PageTable {
         for (long bucket = page + PAGE_BUCKETS; bucket < page + PAGE_LENGTH; bucket += LINE_LENGTH) {
             for (long slots = findSlots(bucket, 0) ^ ALL_SLOTS; slots != 0; slots &= slots - 1) {
                 splitRecords[keyCount++] = getRecordIndex(bucket, getFirstSlot(slots));
+                records.prefetchLine(splitRecords[keyCount - 1]);
             }
         }
-        for (int startIndex = 0; startIndex < keyCount; startIndex += SPLIT_BATCH_SIZE) {
-            hashSplitRecords(startIndex, Math.min(keyCount, startIndex + SPLIT_BATCH_SIZE));
-        }
-        return keyCount;
-    }
 
-    private void hashSplitRecords(int startIndex, int endIndex) {
-        for (int keyIndex = startIndex; keyIndex < endIndex; keyIndex++) {
-            splitLoader.addAddress(records.getAddress(splitRecords[keyIndex]));
-        }
-        splitLoader.loadLines();
-        for (int keyIndex = startIndex; keyIndex < endIndex; keyIndex++) {
+        for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
             long record = records.getAddress(splitRecords[keyIndex]);
             splitHashes[keyIndex] = hashKey(getIntKey(record), getLongKey(record));
         }
+        return keyCount;
     }
 
     private void initializePage(int pageNumber, int depth, int prefix) {

@@ -1,73 +1,111 @@
 package io.beacon.matching;
 
 import static io.beacon.matching.NativeMemory.getInt;
+import static io.beacon.matching.NativeMemory.getLong;
 import static io.beacon.matching.NativeMemory.putInt;
-import static io.beacon.matching.RecordPool.NO_RECORD;
+import static io.beacon.matching.NativeMemory.putLong;
 
 /**
- * Divides a long level into runs of consecutive orders, each with its {@link QuantitySum}, so that the quantity ahead of
- * an order is known without visiting the level. The orders at the front of a level, at most MAX_ORDER_COUNT, have no
- * segment, so a short level has none.
+ * A price level is a circular list of segments, each with the list and the {@link QuantitySum} of up to MAX_ORDER_COUNT
+ * consecutive orders. A segment never moves and each order names its own, so most commands need no {@link PriceTree}.
+ * Only a level's sole segment can be empty. Parameters named segment are addresses.
  */
 final class LevelSegments extends RecordPool {
     static final int MAX_ORDER_COUNT = 1_024;
+    static final int FIRST_ORDER = 8;
+    static final int LAST_ORDER = 12;
+    static final int SEGMENT_SUM = 16;
+    static final int ORDER_COUNT = 28;
+
+    /** 1 if the tree must learn of the next change of the sum, and 0 if it has marked the level as stale. */
+    static final int INCLUDED_FLAG = 44;
 
     private static final int PREVIOUS_SEGMENT = 0;
     private static final int NEXT_SEGMENT = 4;
-    private static final int SEGMENT_SUM = 8;
+    private static final int LEVEL_KEY = 32;
+    private static final int PADDING = 48;
 
-    private final RecordPool orders;
+    /** The level's side in its last segment, and NO_SIDE in any other, in a free record and in a page header. */
+    private static final int SIDE_IF_LAST = 40;
 
-    LevelSegments(PageStore store, RecordPool orders) {
-        super(store, PageAllocator.LINE_LENGTH);
-        this.orders = orders;
+    LevelSegments(PageStore store) {
+        super(store, PageAllocator.LINE_LENGTH, PADDING);
     }
 
-    /** Adds an order after one whose segment is lastIndex, which may be NO_RECORD, and returns its segment. */
-    int addOrder(int lastIndex, long quantity) {
-        int index = lastIndex;
-        if (index == NO_RECORD || QuantitySum.getOrderCount(getAddress(index) + SEGMENT_SUM) >= MAX_ORDER_COUNT) {
-            index = allocateRecord();
-            QuantitySum.clearStored(getWritableAddress(index) + SEGMENT_SUM);
+    static long getKey(long segment) {
+        return getLong(segment + LEVEL_KEY);
+    }
+
+    static boolean isLastOfLevel(long segment, int side, long key) {
+        return getLong(segment + LEVEL_KEY) == key && getInt(segment + SIDE_IF_LAST) == side;
+    }
+
+    static boolean isLast(long segment) {
+        return getInt(segment + SIDE_IF_LAST) != EntryRecord.NO_SIDE;
+    }
+
+    /** The first segment follows the last. */
+    static int getNextIndex(long segment) {
+        return getInt(segment + NEXT_SEGMENT);
+    }
+
+    static int getPreviousIndex(long segment) {
+        return getInt(segment + PREVIOUS_SEGMENT);
+    }
+
+    /** Returns an empty segment after lastIndex, which is NO_RECORD for a new level. */
+    int appendSegmentOutOfLine(int lastIndex, int side, long key) {
+        int index = allocateRecord();
+        long segment = getWritableAddress(index);
+        NativeMemory.clearBytes(segment, PageAllocator.LINE_LENGTH);
+        putLong(segment + LEVEL_KEY, key);
+        putInt(segment + SIDE_IF_LAST, side);
+        putInt(segment + INCLUDED_FLAG, 1);
+        if (lastIndex == NO_RECORD) {
+            linkSegments(index, index);
+        } else {
+            linkSegments(index, getNextIndex(getAddress(lastIndex)));
             linkSegments(lastIndex, index);
-            linkSegments(index, NO_RECORD);
+            putInt(getAddress(lastIndex) + SIDE_IF_LAST, EntryRecord.NO_SIDE);
         }
-        addToSegment(index, quantity, 1);
         return index;
     }
 
-    /** Frees the segment with its last order. */
-    void addToSegment(int index, long quantity, int orderCount) {
+    void removeSegment(int index) {
         long segment = getWritableAddress(index);
-        QuantitySum.addToStored(segment + SEGMENT_SUM, quantity, orderCount);
-        if (QuantitySum.getOrderCount(segment + SEGMENT_SUM) == 0) {
-            linkSegments(getInt(segment + PREVIOUS_SEGMENT), getInt(segment + NEXT_SEGMENT));
-            freeRecord(index, segment);
+        linkSegments(getPreviousIndex(segment), getNextIndex(segment));
+        if (isLast(segment)) {
+            putInt(getAddress(getPreviousIndex(segment)) + SIDE_IF_LAST, getInt(segment + SIDE_IF_LAST));
+            putInt(segment + SIDE_IF_LAST, EntryRecord.NO_SIDE);
         }
+        freeRecord(index, segment);
     }
 
-    /** The quantity ahead of order in its level is what this adds to minuend, less what it adds to subtrahend. */
-    void sumQuantityAhead(long level, long order, QuantitySum minuend, QuantitySum subtrahend) {
-        int segmentIndex = OrderRecord.getSegmentIndex(order);
-        int index = getInt(order + OrderRecord.PREVIOUS_IN_LEVEL);
-        while (index != NO_RECORD && OrderRecord.getSegmentIndex(orders.getAddress(index)) == segmentIndex) {
-            minuend.addQuantity(OrderRecord.getRemainingQuantity(orders.getAddress(index)));
-            index = getInt(orders.getAddress(index) + OrderRecord.PREVIOUS_IN_LEVEL);
+    /** Adds the level that starts with firstIndex to sum, and sets the INCLUDED_FLAG of its segments. */
+    void includeLevel(int firstIndex, QuantitySum sum) {
+        int index = firstIndex;
+        do {
+            long segment = getWritableAddress(index);
+            sum.addStored(segment + SEGMENT_SUM);
+            putInt(segment + INCLUDED_FLAG, 1);
+            index = getNextIndex(segment);
+        } while (index != firstIndex);
+    }
+
+    /** Adds the quantity ahead of order in its level to sum. */
+    void sumQuantityAhead(RecordPool orders, long order, QuantitySum sum) {
+        int index = getInt(order + OrderRecord.PREVIOUS_IN_SEGMENT);
+        for (; index != NO_RECORD; index = getInt(orders.getAddress(index) + OrderRecord.PREVIOUS_IN_SEGMENT)) {
+            sum.addQuantity(OrderRecord.getRemainingQuantity(orders.getAddress(index)));
         }
-        if (segmentIndex != NO_RECORD) {
-            minuend.addStored(level + PriceTree.LEVEL_SUM);
-        }
-        for (; segmentIndex != NO_RECORD; segmentIndex = getInt(getAddress(segmentIndex) + NEXT_SEGMENT)) {
-            subtrahend.addStored(getAddress(segmentIndex) + SEGMENT_SUM);
+        long segment = getAddress(getPreviousIndex(getAddress(OrderRecord.getSegmentIndex(order))));
+        for (; !isLast(segment); segment = getAddress(getPreviousIndex(segment))) {
+            sum.addStored(segment + SEGMENT_SUM);
         }
     }
 
     private void linkSegments(int previousIndex, int nextIndex) {
-        if (previousIndex != NO_RECORD) {
-            putInt(getWritableAddress(previousIndex) + NEXT_SEGMENT, nextIndex);
-        }
-        if (nextIndex != NO_RECORD) {
-            putInt(getWritableAddress(nextIndex) + PREVIOUS_SEGMENT, previousIndex);
-        }
+        putInt(getWritableAddress(previousIndex) + NEXT_SEGMENT, nextIndex);
+        putInt(getWritableAddress(nextIndex) + PREVIOUS_SEGMENT, previousIndex);
     }
 }

@@ -2,7 +2,7 @@ package io.beacon.matching;
 
 /**
  * Finds from the book's sums and the taker's own orders that a FILL_OR_KILL order cannot be filled. It finds every such
- * order, unless cancelled orders whose reports are pending hide the shortfall. The book must be summed.
+ * order, unless cancelled orders whose reports are pending hide the shortfall.
  */
 final class LiquidityCheck {
     private static final long NO_ORDER = 0;
@@ -46,7 +46,7 @@ final class LiquidityCheck {
         }
     }
 
-    /** Considers the own orders that have been added. With any of them, it ends the check. */
+    /** Considers the own orders that have been added. */
     boolean isUnfillable() {
         BookSide bookSide = book.getBookSide(makerSide);
         available.clear();
@@ -55,7 +55,7 @@ final class LiquidityCheck {
         } else {
             long key = OrderBook.getOrderKey(blockingOrder);
             bookSide.getTree().sumLevelsFrom(key + 1, available);
-            book.segments.sumQuantityAhead(bookSide.findOrAddLevel(key), blockingOrder, available, required);
+            book.segments.sumQuantityAhead(book, blockingOrder, available);
         }
         return available.isBelow(required);
     }

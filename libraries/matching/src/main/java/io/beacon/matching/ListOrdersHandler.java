@@ -37,7 +37,7 @@ final class ListOrdersHandler extends CommandHandler {
             scans.listAccountOrders(sessionIndex);
         } else {
             OutcomeWriter.setRemainingQuantity(ack, 1);
-            outcomes.appendReportFor(session, OutcomeType.OPEN_ORDER, NONE, book.getAddress(index), true);
+            outcomes.appendReportFor(sessionIndex, OutcomeType.OPEN_ORDER, NONE, book.getAddress(index), true);
         }
         return true;
     }

@@ -4,15 +4,13 @@ import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.matching.NativeMemory.putInt;
 import static io.beacon.matching.NativeMemory.putLong;
 import static io.beacon.matching.OrderRecord.NEXT_IN_ACCOUNT;
-import static io.beacon.matching.OrderRecord.NEXT_IN_LEVEL;
+import static io.beacon.matching.OrderRecord.NEXT_IN_SEGMENT;
 import static io.beacon.matching.OrderRecord.PREVIOUS_IN_ACCOUNT;
-import static io.beacon.matching.OrderRecord.PREVIOUS_IN_LEVEL;
+import static io.beacon.matching.OrderRecord.PREVIOUS_IN_SEGMENT;
 import static io.beacon.matching.OrderRecord.getClientOrderId;
 import static io.beacon.matching.OrderRecord.getPrice;
 import static io.beacon.matching.OrderRecord.getSide;
 import static io.beacon.matching.OrderRecord.hashOrder;
-import static io.beacon.matching.PriceTree.LEVEL_FIRST_ORDER;
-import static io.beacon.matching.PriceTree.LEVEL_LAST_ORDER;
 import static io.beacon.matching.RecordPool.NO_RECORD;
 import static io.beacon.matching.SessionTable.ACCOUNT_FIRST_ORDER;
 import static io.beacon.matching.SessionTable.ACCOUNT_LAST_ORDER;
@@ -25,8 +23,6 @@ import java.nio.ByteBuffer;
  * (accountId, clientOrderId). Parameters named index are record indexes; order and account are addresses.
  */
 final class OrderBook extends RecordPool {
-    /** A FILL_OR_KILL order visits a smaller book faster than its other commands could maintain the sums. */
-    static final int MIN_SUMMED_ORDER_COUNT = 8_192;
 
     final SessionTable sessions;
     final LevelSegments segments;
@@ -38,30 +34,26 @@ final class OrderBook extends RecordPool {
     private final BookSide[] bookSides;
 
     private long orderCount;
-    private boolean summed;
     private long orderHashSum;
     /** Priority follows orderId except for replaced orders, so the state hash also covers each loss of priority. */
     private long priorityHash;
 
     OrderBook(PageStore store, SessionTable sessions, long hashSeed) {
-        super(store, OrderRecord.LENGTH);
+        super(store, OrderRecord.LENGTH, OrderRecord.PADDING);
         this.store = store;
         this.sessions = sessions;
         treeNodes = new TreeNodes(store);
         ordersByClientId =
                 new HashIndex(store, this, OrderRecord.SESSION_INDEX, OrderRecord.CLIENT_ORDER_ID, hashSeed, sessions);
-        segments = new LevelSegments(store, this);
+        segments = new LevelSegments(store);
         scanQueue = new ScanQueue(sessions.extensions);
-        bookSides = new BookSide[] {new BookSide(new PriceTree(treeNodes)), new BookSide(new PriceTree(treeNodes))};
+        bookSides = new BookSide[] {
+            new BookSide(EntryRecord.BUY, treeNodes, segments), new BookSide(EntryRecord.SELL, treeNodes, segments)
+        };
     }
 
     long getOrderCount() {
         return orderCount;
-    }
-
-    /** Returns whether the levels and segments have sums. */
-    boolean isSummed() {
-        return summed;
     }
 
     long getStateHash() {
@@ -79,7 +71,7 @@ final class OrderBook extends RecordPool {
 
     /** Returns the index of the open order, or NO_RECORD. sessionIndex is a session of the account, or NO_RECORD. */
     int findOrder(long locator, int sessionIndex, int accountId, long clientOrderId) {
-        return ordersByClientId.findRecord(locator, accountId, clientOrderId, sessionIndex);
+        return ordersByClientId.findOrder(locator, accountId, clientOrderId, sessionIndex);
     }
 
     int findOrder(int accountId, long clientOrderId) {
@@ -132,12 +124,14 @@ final class OrderBook extends RecordPool {
 
     /** Returns the index of the order that follows order in price-time priority, or NO_RECORD. */
     int findNextOrder(long order) {
-        int next = getInt(order + NEXT_IN_LEVEL);
+        int next = getInt(order + NEXT_IN_SEGMENT);
         if (next != NO_RECORD) {
             return next;
         }
-        int side = getSide(order);
-        return getBookSide(side).findFirstOrderAfter(getKey(side, getPrice(order)));
+        long segment = segments.getAddress(OrderRecord.getSegmentIndex(order));
+        return LevelSegments.isLast(segment)
+                ? getBookSide(getSide(order)).findFirstOrderAfter(LevelSegments.getKey(segment))
+                : getInt(segments.getAddress(LevelSegments.getNextIndex(segment)) + LevelSegments.FIRST_ORDER);
     }
 
     BookSide getBookSide(int side) {
@@ -220,7 +214,7 @@ final class OrderBook extends RecordPool {
 
     @Override
     void writeFields(ByteBuffer fields) {
-        fields.putLong(orderCount).putLong(orderHashSum).putLong(priorityHash).putInt(summed ? 1 : 0);
+        fields.putLong(orderCount).putLong(orderHashSum).putLong(priorityHash);
         super.writeFields(fields);
         treeNodes.writeFields(fields);
         segments.writeFields(fields);
@@ -236,7 +230,6 @@ final class OrderBook extends RecordPool {
         orderCount = fields.getLong();
         orderHashSum = fields.getLong();
         priorityHash = fields.getLong();
-        summed = fields.getInt() != 0;
         super.readFields(fields);
         treeNodes.readFields(fields);
         segments.readFields(fields);
@@ -247,7 +240,7 @@ final class OrderBook extends RecordPool {
         }
     }
 
-    private long locateOrder(long order) {
+    long locateOrder(long order) {
         return locateKey(getAccountId(order), getClientOrderId(order));
     }
 
@@ -266,106 +259,81 @@ final class OrderBook extends RecordPool {
         int side = getSide(order);
         BookSide bookSide = getBookSide(side);
         long key = getKey(side, getPrice(order));
-        long level = bookSide.findOrAddLevel(key);
-        int lastInLevel = getInt(level + LEVEL_LAST_ORDER);
+        int segmentIndex = bookSide.findOrAddLevel(key);
+        long segment = segments.getAddress(segmentIndex);
+        int segmentOrderCount = getInt(segment + LevelSegments.ORDER_COUNT);
+        bookSide.onOrderAdded(key, (segmentOrderCount - 1) >>> 31);
+        if (segmentOrderCount == LevelSegments.MAX_ORDER_COUNT) {
+            segmentIndex = segments.appendSegmentOutOfLine(segmentIndex, side, key);
+            segment = segments.getAddress(segmentIndex);
+            segmentOrderCount = 0;
+        }
+        int lastInSegment = getInt(segment + LevelSegments.LAST_ORDER);
         int lastInAccount = getInt(account + ACCOUNT_LAST_ORDER);
         if (store.hasOpenSnapshot()) {
-            treeNodes.prepareWrite(level);
-            prepareListWrites(account, lastInLevel, NO_RECORD, lastInAccount, NO_RECORD);
+            prepareListWritesOutOfLine(account, segmentIndex, lastInSegment, lastInAccount);
         }
-        putInt(order + OrderRecord.SEGMENT_AND_PARITY, SessionTable.getListingParity(account));
-        putInt(order + PREVIOUS_IN_LEVEL, lastInLevel);
-        putInt(order + NEXT_IN_LEVEL, NO_RECORD);
-        replaceLink(lastInLevel, NEXT_IN_LEVEL, level + LEVEL_FIRST_ORDER, NO_RECORD, index);
-        putInt(level + LEVEL_LAST_ORDER, index);
-        bookSide.onOrderAdded(key, (lastInLevel - 1) >>> 31);
-        putInt(order + PREVIOUS_IN_ACCOUNT, lastInAccount);
-        putInt(order + NEXT_IN_ACCOUNT, NO_RECORD);
+        putInt(order + OrderRecord.SEGMENT_AND_PARITY, segmentIndex | SessionTable.getListingParity(account));
+        // Each of these also sets the next link to NO_RECORD.
+        putLong(order + PREVIOUS_IN_SEGMENT, lastInSegment);
+        putLong(order + PREVIOUS_IN_ACCOUNT, lastInAccount);
+
         replaceLink(lastInAccount, NEXT_IN_ACCOUNT, account + ACCOUNT_FIRST_ORDER, NO_RECORD, index);
         putInt(account + ACCOUNT_LAST_ORDER, index);
         putInt(account + ACCOUNT_ORDER_COUNT, getInt(account + ACCOUNT_ORDER_COUNT) + 1);
-        if (summed) {
-            addToSums(order, level);
-        } else if (orderCount >= MIN_SUMMED_ORDER_COUNT) {
-            computeSums();
-        }
-    }
 
-    private void computeSums() {
-        summed = true;
-        for (int side = EntryRecord.BUY; side <= EntryRecord.SELL; side++) {
-            int index = hasOrderWithin(side, 0) ? getBestOrder(side) : NO_RECORD;
-            for (; index != NO_RECORD; index = findNextOrder(getAddress(index))) {
-                long order = getWritableAddress(index);
-                long level = getBookSide(side).findOrAddLevel(getOrderKey(order));
-                addToSums(order, treeNodes.prepareWrite(level));
-            }
-        }
-    }
-
-    /** order and level are writable, and no later order of the level is in the sums. */
-    private void addToSums(long order, long level) {
-        int side = getSide(order);
-        long quantity = OrderRecord.getRemainingQuantity(order);
-        // The address of NO_RECORD is a page header, which has zeros here.
-        int segmentIndex = OrderRecord.getSegmentIndex(getAddress(getInt(order + PREVIOUS_IN_LEVEL)));
-        if (segmentIndex != NO_RECORD
-                || QuantitySum.getOrderCount(level + PriceTree.LEVEL_SUM) >= LevelSegments.MAX_ORDER_COUNT) {
-            long field = order + OrderRecord.SEGMENT_AND_PARITY;
-            putInt(field, getInt(field) | segments.addOrder(segmentIndex, quantity));
-        }
-        getBookSide(side).getTree().addToLevel(level, quantity, 1);
-    }
-
-    private void reduceQuantity(long order, long quantity) {
-        if (summed) {
-            long level = getBookSide(getSide(order)).findOrAddLevel(getOrderKey(order));
-            subtractFromSums(order, treeNodes.prepareWrite(level), quantity, 0);
-        }
-    }
-
-    private void subtractFromSums(long order, long level, long quantity, int orderCount) {
-        getBookSide(getSide(order)).getTree().addToLevel(level, -quantity, -orderCount);
-        if (OrderRecord.getSegmentIndex(order) != NO_RECORD) {
-            segments.addToSegment(OrderRecord.getSegmentIndex(order), -quantity, -orderCount);
-        }
+        replaceLink(lastInSegment, NEXT_IN_SEGMENT, segment + LevelSegments.FIRST_ORDER, NO_RECORD, index);
+        putInt(segment + LevelSegments.LAST_ORDER, index);
+        putInt(segment + LevelSegments.ORDER_COUNT, segmentOrderCount + 1);
+        bookSide.getTree().addQuantity(segment, OrderRecord.getRemainingQuantity(order));
     }
 
     /** Removes an order from the lists of its level and of its account. */
     private void unlinkOrder(int index, long order, long account) {
-        BookSide bookSide = getBookSide(getSide(order));
-        long key = getOrderKey(order);
-        long level = bookSide.findOrAddLevel(key);
-        int previous = getInt(order + PREVIOUS_IN_LEVEL);
-        int next = getInt(order + NEXT_IN_LEVEL);
-        int previousInAccount = getInt(order + PREVIOUS_IN_ACCOUNT);
-        int nextInAccount = getInt(order + NEXT_IN_ACCOUNT);
-        if (store.hasOpenSnapshot()) {
-            treeNodes.prepareWrite(level);
-            prepareListWrites(account, previous, next, previousInAccount, nextInAccount);
+        int segmentIndex = OrderRecord.getSegmentIndex(order);
+        if (store.hasOpenSnapshot() || !scanQueue.isEmpty()) {
+            prepareUnlinkOutOfLine(index, order, account);
         }
-        replaceLink(previousInAccount, NEXT_IN_ACCOUNT, account + ACCOUNT_FIRST_ORDER, index, nextInAccount);
-        replaceLink(nextInAccount, PREVIOUS_IN_ACCOUNT, account + ACCOUNT_LAST_ORDER, index, previousInAccount);
+        int previous = getInt(order + PREVIOUS_IN_ACCOUNT);
+        int next = getInt(order + NEXT_IN_ACCOUNT);
+        replaceLink(previous, NEXT_IN_ACCOUNT, account + ACCOUNT_FIRST_ORDER, index, next);
+        replaceLink(next, PREVIOUS_IN_ACCOUNT, account + ACCOUNT_LAST_ORDER, index, previous);
         putInt(account + ACCOUNT_ORDER_COUNT, getInt(account + ACCOUNT_ORDER_COUNT) - 1);
-        if (!scanQueue.isEmpty()) {
-            sessions.extensions.excludeFromScan(
-                    SessionTable.getAccountIndex(account), index, previousInAccount, nextInAccount);
-        }
-        if (summed) {
-            subtractFromSums(order, level, OrderRecord.getRemainingQuantity(order), 1);
-        }
-        replaceLink(previous, NEXT_IN_LEVEL, level + LEVEL_FIRST_ORDER, index, next);
-        replaceLink(next, PREVIOUS_IN_LEVEL, level + LEVEL_LAST_ORDER, index, previous);
-        bookSide.onOrderRemoved(level, key, ((previous | next) - 1) >>> 31);
+
+        long segment = segments.getAddress(segmentIndex);
+        previous = getInt(order + PREVIOUS_IN_SEGMENT);
+        next = getInt(order + NEXT_IN_SEGMENT);
+        replaceLink(previous, NEXT_IN_SEGMENT, segment + LevelSegments.FIRST_ORDER, index, next);
+        replaceLink(next, PREVIOUS_IN_SEGMENT, segment + LevelSegments.LAST_ORDER, index, previous);
+        putInt(segment + LevelSegments.ORDER_COUNT, getInt(segment + LevelSegments.ORDER_COUNT) - 1);
+        BookSide bookSide = getBookSide(getSide(order));
+        bookSide.getTree().addQuantity(segment, -OrderRecord.getRemainingQuantity(order));
+        bookSide.onOrderRemoved(segmentIndex, segment, ((previous | next) - 1) >>> 31);
     }
 
-    /** Makes an account and four orders writable. An index may be NO_RECORD. */
-    private void prepareListWrites(long account, int firstIndex, int secondIndex, int thirdIndex, int fourthIndex) {
-        sessions.prepareWrite(account);
+    private void prepareUnlinkOutOfLine(int index, long order, long account) {
+        int previous = getInt(order + PREVIOUS_IN_ACCOUNT);
+        int next = getInt(order + NEXT_IN_ACCOUNT);
+        prepareListWritesOutOfLine(account, OrderRecord.getSegmentIndex(order), previous, next);
+        prepareLineWrite(getInt(order + PREVIOUS_IN_SEGMENT));
+        prepareLineWrite(getInt(order + NEXT_IN_SEGMENT));
+        if (!scanQueue.isEmpty()) {
+            sessions.extensions.excludeFromScan(SessionTable.getAccountIndex(account), index, previous, next);
+        }
+    }
+
+    private void reduceQuantity(long order, long quantity) {
+        getBookSide(getSide(order))
+                .getTree()
+                .addQuantity(segments.getWritableAddress(OrderRecord.getSegmentIndex(order)), -quantity);
+    }
+
+    /** Makes an account, a segment and two orders writable. An order's index may be NO_RECORD. */
+    private void prepareListWritesOutOfLine(long account, int segmentIndex, int firstIndex, int secondIndex) {
+        sessions.prepareLineWrite(SessionTable.getAccountIndex(account));
+        segments.prepareLineWrite(segmentIndex);
         prepareLineWrite(firstIndex);
         prepareLineWrite(secondIndex);
-        prepareLineWrite(thirdIndex);
-        prepareLineWrite(fourthIndex);
     }
 
     /**

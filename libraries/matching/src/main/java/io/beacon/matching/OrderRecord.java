@@ -8,8 +8,8 @@ import static io.beacon.matching.NativeMemory.putLong;
 /** The layout of an order: one 64-byte line. Accessors take its address. Links are indexes of order records. */
 final class OrderRecord {
     static final int LENGTH = 64;
-    static final int PREVIOUS_IN_LEVEL = 0;
-    static final int NEXT_IN_LEVEL = 4;
+    static final int PREVIOUS_IN_SEGMENT = 0;
+    static final int NEXT_IN_SEGMENT = 4;
     static final int PREVIOUS_IN_ACCOUNT = 8;
     static final int NEXT_IN_ACCOUNT = 12;
     /** NO_RECORD in a free record. */
@@ -21,10 +21,11 @@ final class OrderRecord {
     static final int PRICE = 32;
     static final int QUANTITY = 40;
     static final int FILLED_QUANTITY = 48;
+    static final int PADDING = 62;
     /** The bytes of side, orderType and selfTradePrevention in the first word of an entry or an outcome. */
     static final long ATTRIBUTE_BYTES_MASK = 0xFFFFFF00L;
 
-    /** From the lowest bit: orderId (56 bits), side (2), orderType (3), selfTradePrevention (2). */
+    /** From the lowest bit: orderId (48 bits), PADDING (8), side (2), orderType (3), selfTradePrevention (2). */
     private static final int ID_AND_ATTRIBUTES = 56;
 
     private static final int SIDE_SHIFT = 56;
@@ -60,11 +61,12 @@ final class OrderRecord {
 
     /** Hashes all fields except the links. A session's index is its rank by first entry, so it is logical state. */
     static long hashOrder(long order) {
+        // Factors of 32 bits fit in the instruction.
         return Hashes.mixBits(getLong(order + ID_AND_ATTRIBUTES) * 0xD6E8FEB86659FD93L
-                + getClientOrderId(order) * 0xA0761D6478BD642FL
-                + getPrice(order) * 0xE7037ED1A0B428DBL
-                + getQuantity(order) * 0x8EBC6AF09C88C6E3L
-                + getFilledQuantity(order) * 0x589965CC75374CC3L
+                + getClientOrderId(order) * 0x78BD642F
+                + getPrice(order) * 0x60B428DB
+                + getQuantity(order) * 0x5C88C6E3
+                + getFilledQuantity(order) * 0x75374CC3
                 + getSessionIndex(order));
     }
 

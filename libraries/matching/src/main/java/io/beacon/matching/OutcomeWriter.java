@@ -117,10 +117,11 @@ final class OutcomeWriter {
 
     /** Appends a report about order for the session that placed it. */
     long appendReport(OutcomeType type, OutcomeReason reason, long order, boolean resting) {
-        return appendReportFor(sessions.getAddress(OrderRecord.getSessionIndex(order)), type, reason, order, resting);
+        return appendReportFor(OrderRecord.getSessionIndex(order), type, reason, order, resting);
     }
 
-    long appendReportFor(long session, OutcomeType type, OutcomeReason reason, long order, boolean resting) {
+    long appendReportFor(int sessionIndex, OutcomeType type, OutcomeReason reason, long order, boolean resting) {
+        long session = sessions.getWritableAddress(sessionIndex);
         reserveOutcome();
         long outcome = claimOutcome();
         setRecipient(
@@ -132,7 +133,6 @@ final class OutcomeWriter {
         setRelatedId(outcome, 0);
         putLong(outcome + OutcomeEncoder.clientOrderIdEncodingOffset(), OrderRecord.getClientOrderId(order));
         setOrderFields(outcome, entryType | packType(type, reason), order, resting);
-        sessions.prepareWrite(session);
         setPreviousSessionSequence(outcome, sessions.extendChain(session, outcomeSequence));
         return outcome;
     }
@@ -205,9 +205,12 @@ final class OutcomeWriter {
 
     /** Must precede a head outcome that is not the first outcome of its entry. */
     void reserveOutcome() {
-        if (nextOutcome != claimedEnd) {
-            return;
+        if (nextOutcome == claimedEnd) {
+            claimChunkOutOfLine();
         }
+    }
+
+    private void claimChunkOutOfLine() {
         RecordQueue outcomes = Objects.requireNonNull(queue);
         long sequence = outcomes.getNextSequence();
         nextOutcome = outcomes.claimRestOfChunk().addressOffset() + outcomes.getOffset(sequence);

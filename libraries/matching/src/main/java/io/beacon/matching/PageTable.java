@@ -19,8 +19,12 @@ class PageTable {
     /** The first line of a page is in no snapshot. */
     static final int PAGE_HEADER_LENGTH = LINE_LENGTH;
 
+    /** For a table whose lines are never passed to prefetchLine. */
+    static final int NO_PADDING = -1;
+
     private static final int HEADER_PAGE_NUMBER = PAGE_HEADER_LENGTH - Integer.BYTES;
 
+    private final int paddingOffset;
     private final PageAllocator allocator;
     private long[] addresses = new long[0];
     private int pageCount;
@@ -33,7 +37,9 @@ class PageTable {
 
     private int frozenEndIndex;
 
-    PageTable(PageStore store) {
+    /** paddingOffset is that of a byte which is 0 in every line, or NO_PADDING. */
+    PageTable(PageStore store, int paddingOffset) {
+        this.paddingOffset = paddingOffset;
         allocator = store.getAllocator();
         store.addTable(this);
     }
@@ -66,7 +72,7 @@ class PageTable {
     }
 
     /** Appends a zeroed page and returns its number. */
-    final int addPage() {
+    final int addPageOutOfLine() {
         NativeMemory.clearBytes(appendPage() + PAGE_HEADER_LENGTH, PAGE_LENGTH - PAGE_HEADER_LENGTH);
         return pageCount - 1;
     }
@@ -96,7 +102,7 @@ class PageTable {
     final void prepareLineWrite(int index) {
         if (index < frozenEndIndex && index >= frozenStartIndex) {
             Objects.requireNonNull(undoLog)
-                    .preserveLine(firstSnapshotPage + (index >>> PAGE_NUMBER_SHIFT), getAddress(index));
+                    .preserveLineOutOfLine(firstSnapshotPage + (index >>> PAGE_NUMBER_SHIFT), getAddress(index));
         }
     }
 
@@ -118,15 +124,19 @@ class PageTable {
         }
     }
 
-    /** Adds the line with index to loader, and what prepareLineWrite will read for it. */
-    final void prefetchLine(int index, LineLoader loader) {
+    /**
+     * Starts to fetch the line with index, and what prepareLineWrite will read for it. Returns its address.
+     *
+     * <p>Java has no prefetch instruction, and a load holds up all later instructions until its line arrives. A store does
+     * not, so this writes 0 to the line's padding byte. The content is unchanged, also for a concurrent snapshot encoder.
+     */
+    final long prefetchLine(int index) {
         long address = getAddress(index);
-        loader.addAddress(address);
-        if (frozenEndIndex > 0) {
-            int frozenIndex = Math.min(Math.max(index, frozenStartIndex), frozenEndIndex - 1);
-            Objects.requireNonNull(undoLog)
-                    .prefetchList(firstSnapshotPage + (frozenIndex >>> PAGE_NUMBER_SHIFT), loader);
+        NativeMemory.putByte(address + paddingOffset, 0);
+        if (index < frozenEndIndex && index >= frozenStartIndex) {
+            Objects.requireNonNull(undoLog).prefetchLists(firstSnapshotPage + (index >>> PAGE_NUMBER_SHIFT));
         }
+        return address;
     }
 
     /** Starts copy-on-write for all present pages. */

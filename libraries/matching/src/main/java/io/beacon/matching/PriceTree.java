@@ -8,7 +8,6 @@ import static io.beacon.matching.RecordPool.NO_RECORD;
 import static io.beacon.matching.TreeNodes.MAX_SLOT_COUNT;
 import static io.beacon.matching.TreeNodes.SLOT_CHILD;
 import static io.beacon.matching.TreeNodes.SLOT_LENGTH;
-import static io.beacon.matching.TreeNodes.SLOT_SUM;
 import static io.beacon.matching.TreeNodes.getLastSlot;
 import static io.beacon.matching.TreeNodes.getNode;
 import static io.beacon.matching.TreeNodes.getSlot;
@@ -21,14 +20,9 @@ import java.util.Arrays;
 /**
  * The price levels of one side, in a B+ tree. Keys are from 0 to MAX_KEY, and a better price has a higher key.
  * No node is empty, except a leaf that is the root. {@link TreeNodes} has the layout.
- *
- * <p>A freed leaf has only unused slots, and is reused only as a leaf of the same tree. The key at a past address of a
- * level thus tells whether the level is still there.
  */
 final class PriceTree {
-    static final int LEVEL_FIRST_ORDER = 8;
-    static final int LEVEL_LAST_ORDER = 12;
-    static final int LEVEL_SUM = SLOT_SUM;
+
     static final long NO_LEVEL = 0;
     static final long MAX_KEY = Long.MAX_VALUE - 1;
 
@@ -42,42 +36,46 @@ final class PriceTree {
     private static final int MAX_UNCACHED_HEIGHT = 2;
 
     private final TreeNodes nodes;
+    private final LevelSegments segments;
     private final TreeSums sums;
-    /** The inner slot at each height, from 1, through which the last findSlot passed. */
+    /** The slot at each height through which the last findSlot passed. */
     private final long[] path = new long[MAX_HEIGHT + 1];
 
-    /** The key of path, or NO_PATH after a change of the inner nodes. */
+    /** The key of path, or NO_PATH after a change that has moved its slots. */
     private long pathKey = NO_PATH;
 
     private int root;
     private int height;
     private int levelCount;
-    private int firstFreeLeaf;
 
-    PriceTree(TreeNodes nodes) {
+    PriceTree(TreeNodes nodes, LevelSegments segments) {
+        this.segments = segments;
         this.nodes = nodes;
-        sums = new TreeSums(nodes, path);
+        sums = new TreeSums(nodes, segments, path);
     }
 
     int getLevelCount() {
         return levelCount;
     }
 
-    /** Returns whether an address that a tree once returned is still that of its level with key. */
-    static boolean isLevel(long address, long key) {
-        return getLong(address) == key;
+    /** Returns the level's first order, or NO_RECORD. */
+    int getFirstOrder(long level) {
+        return getInt(segments.getAddress(getInt(level + SLOT_CHILD)) + LevelSegments.FIRST_ORDER);
     }
 
     /** Returns the best level with an order among start and the worse levels of its leaf, or NO_LEVEL. */
-    static long findOccupiedLevelInLeaf(long start) {
-        long level = start;
-        while (getInt(level + LEVEL_FIRST_ORDER) == NO_RECORD) {
-            if (level == getNode(level)) {
-                return NO_LEVEL;
+    long findOccupiedLevelInLeaf(long start) {
+        for (long level = start; level >= getNode(start); level -= SLOT_LENGTH) {
+            if (getFirstOrder(level) != NO_RECORD) {
+                return level;
             }
-            level -= SLOT_LENGTH;
         }
-        return level;
+        return NO_LEVEL;
+    }
+
+    /** Returns the address of the existing level with key, valid until a level is added or removed. */
+    long findLevel(long key) {
+        return key == pathKey ? path[0] : findSlot(key);
     }
 
     /** Returns the address of the level that precedes level, or NO_LEVEL. */
@@ -101,7 +99,7 @@ final class PriceTree {
      * Loads the nodes on the paths to the first keyCount keys. All keys descend one height at a time, so that their cache
      * misses overlap. pathNodes is scratch space.
      */
-    void loadPaths(long[] keys, int keyCount, long[] pathNodes, LineLoader loader) {
+    void loadPaths(long[] keys, int keyCount, long[] pathNodes) {
         if (height == 0) {
             return;
         }
@@ -111,28 +109,31 @@ final class PriceTree {
                 pathNodes[index] = nodes.getChild(searchNode(pathNodes[index], keys[index]));
             }
             if (childHeight <= MAX_UNCACHED_HEIGHT) {
-                loader.loadNodes(pathNodes, keyCount);
+                nodes.loadNodes(pathNodes, keyCount);
             }
         }
     }
 
-    /** Returns the address of the level with key. A new level has no orders. */
-    long findOrAddLevel(long key) {
+    /** Returns the index of the last segment of the level with key. A new level has no orders. */
+    int findOrAddLevel(int side, long key) {
         if (root == NO_RECORD) {
-            root = createNode(0);
+            root = createNode();
         }
         long slot = findSlot(key);
         long slotKey = getLong(slot);
         if (slotKey == key) {
-            return slot;
+            return LevelSegments.getPreviousIndex(segments.getAddress(getInt(slot + SLOT_CHILD)));
         }
         levelCount++;
-        return insertSlot(0, slotKey < key ? slot + SLOT_LENGTH : slot, key, 0);
+        int segmentIndex = segments.appendSegmentOutOfLine(NO_RECORD, side, key);
+        path[0] = insertSlot(0, slotKey < key ? slot + SLOT_LENGTH : slot, key, segmentIndex);
+        return segmentIndex;
     }
 
     /** Removes the level with key, which must exist and have an empty sum. */
     void removeLevel(long key) {
-        long slot = findSlot(key);
+        long slot = findLevel(key);
+        segments.removeSegment(getInt(slot + SLOT_CHILD));
         levelCount--;
         nodes.removeSlot(slot);
         mergeNodes(getNode(slot));
@@ -146,11 +147,11 @@ final class PriceTree {
         nodes.prepareWriteFrom(leaf);
         for (int slotIndex = 0; slotIndex < slotCount; slotIndex++) {
             long slot = getSlot(leaf, slotIndex);
-            long orders = getLong(slot + LEVEL_FIRST_ORDER);
-            for (int offset = 0; offset < SLOT_LENGTH; offset += Long.BYTES) {
-                putLong(getSlot(leaf, keptCount) + offset, getLong(slot + offset));
+            if (getFirstOrder(slot) == NO_RECORD) {
+                segments.removeSegment(getInt(slot + SLOT_CHILD));
+            } else {
+                NativeMemory.copyBytes(slot, getSlot(leaf, keptCount++), SLOT_LENGTH);
             }
-            keptCount += Long.signum(orders);
         }
         nodes.truncateNode(leaf, keptCount);
         levelCount -= slotCount - keptCount;
@@ -158,10 +159,31 @@ final class PriceTree {
         return slotCount - keptCount;
     }
 
-    /** Changes the sum of a writable level. */
-    void addToLevel(long level, long quantity, int orderCount) {
-        if (QuantitySum.addToStored(level + LEVEL_SUM, quantity, orderCount)) {
-            updateAncestors(level, quantity, orderCount);
+    /** Removes an empty segment from a level that has another. */
+    void removeSegment(int index) {
+        long segment = segments.getAddress(index);
+        long level = findLevel(LevelSegments.getKey(segment));
+        if (getInt(level + SLOT_CHILD) == index) {
+            putInt(nodes.prepareWrite(level) + SLOT_CHILD, LevelSegments.getNextIndex(segment));
+        }
+        segments.removeSegment(index);
+    }
+
+    /** Adds quantity, which may be negative, to the sums of a writable segment. */
+    void addQuantity(long segment, long quantity) {
+        QuantitySum.addToStored(segment + LevelSegments.SEGMENT_SUM, quantity);
+        if (getInt(segment + LevelSegments.INCLUDED_FLAG) != 0) {
+            updatePathOutOfLine(segment, quantity);
+        }
+    }
+
+    private void updatePathOutOfLine(long segment, long quantity) {
+        findLevel(LevelSegments.getKey(segment));
+        if (levelCount > TreeSums.MAX_LAZY_LEVEL_COUNT) {
+            sums.addToPath(height, quantity);
+        } else {
+            putInt(segment + LevelSegments.INCLUDED_FLAG, 0);
+            sums.markPathStale(height);
         }
     }
 
@@ -179,25 +201,13 @@ final class PriceTree {
     }
 
     void writeFields(ByteBuffer fields) {
-        fields.putInt(root).putInt(height).putInt(levelCount).putInt(firstFreeLeaf);
+        fields.putInt(root).putInt(height).putInt(levelCount);
     }
 
     void readFields(ByteBuffer fields) {
         root = fields.getInt();
         height = fields.getInt();
         levelCount = fields.getInt();
-        firstFreeLeaf = fields.getInt();
-    }
-
-    private void updateAncestors(long level, long quantity, int orderCount) {
-        if (getLong(level) != pathKey) {
-            findSlot(getLong(level));
-        }
-        if (levelCount > TreeSums.MAX_LAZY_LEVEL_COUNT) {
-            sums.addToPath(level, height, quantity, orderCount);
-        } else {
-            sums.markPathStale(height);
-        }
     }
 
     /** Returns the last slot of key's leaf whose key is not above key, or its slot 0. Sets path. */
@@ -208,6 +218,7 @@ final class PriceTree {
             path[slotHeight] = slot;
             slot = searchNode(nodes.getAddress(getInt(slot + SLOT_CHILD)), key);
         }
+        path[0] = slot;
         return slot;
     }
 
@@ -219,25 +230,10 @@ final class PriceTree {
         return slot;
     }
 
-    private int createNode(int nodeHeight) {
-        int index = nodeHeight == 0 ? allocateLeaf() : nodes.allocateRecord();
+    private int createNode() {
+        int index = nodes.allocateRecord();
         nodes.truncateNode(nodes.getAddress(index), 0);
         return index;
-    }
-
-    private int allocateLeaf() {
-        int index = firstFreeLeaf;
-        if (index == NO_RECORD) {
-            return nodes.appendRecord();
-        }
-        firstFreeLeaf = getInt(nodes.getAddress(index) + SLOT_CHILD);
-        return index;
-    }
-
-    private void freeLeaf(int index) {
-        nodes.truncateNode(nodes.getAddress(index), 0);
-        putInt(nodes.getAddress(index) + SLOT_CHILD, firstFreeLeaf);
-        firstFreeLeaf = index;
     }
 
     /** Inserts at the address slot, in the node of the current path at slotHeight. Returns the new slot. */
@@ -255,7 +251,10 @@ final class PriceTree {
     private long splitAndInsert(int slotHeight, long slot, long key, int childIndex) {
         pathKey = NO_PATH;
         long left = getNode(slot);
-        int rightIndex = createNode(slotHeight);
+        if (slotHeight == 0 && levelCount > TreeSums.MAX_LAZY_LEVEL_COUNT) {
+            sums.recomputeStaleSlots(left, 0);
+        }
+        int rightIndex = createNode();
         long right = nodes.getAddress(rightIndex);
         int leftCount = (MAX_SLOT_COUNT + 1) / 2;
         long middle = getSlot(left, leftCount);
@@ -264,7 +263,7 @@ final class PriceTree {
         long insertedSlot = insertSlot(slotHeight, slot <= middle ? slot : right + (slot - middle), key, childIndex);
         if (slotHeight == height) {
             int oldRoot = root;
-            root = createNode(height + 1);
+            root = createNode();
             height++;
             path[height] = nodes.getAddress(root);
             insertSlot(height, path[height], 0, oldRoot);
@@ -283,7 +282,7 @@ final class PriceTree {
             long slot = path[slotHeight];
             long parent = getNode(slot);
             if (getSlotCount(node) == 0) {
-                removeChild(slot, slotHeight);
+                removeChild(slot);
             } else if (slot != parent && canMergeWithPrevious(slot)) {
                 mergeWithPrevious(slot, slotHeight);
             } else if (slot != getLastSlot(parent) && canMergeWithPrevious(slot + SLOT_LENGTH)) {
@@ -312,15 +311,11 @@ final class PriceTree {
         }
         nodes.appendSlots(right, getSlotCount(right), nodes.getChild(slot - SLOT_LENGTH));
         sums.recomputeSlot(slot - SLOT_LENGTH, slotHeight);
-        removeChild(slot, slotHeight);
+        removeChild(slot);
     }
 
-    private void removeChild(long slot, int slotHeight) {
-        if (slotHeight == 1) {
-            freeLeaf(getInt(slot + SLOT_CHILD));
-        } else {
-            nodes.freeRecord(getInt(slot + SLOT_CHILD), nodes.getChild(slot));
-        }
+    private void removeChild(long slot) {
+        nodes.freeRecord(getInt(slot + SLOT_CHILD), nodes.getChild(slot));
         nodes.removeSlot(slot);
     }
 }

@@ -18,8 +18,8 @@ class RecordPool extends PageTable {
     private int endIndex;
 
     /** recordLength is a power of two, and at least one line. */
-    RecordPool(PageStore store, int recordLength) {
-        super(store);
+    RecordPool(PageStore store, int recordLength, int paddingOffset) {
+        super(store, paddingOffset);
         linesPerRecord = recordLength / PageAllocator.LINE_LENGTH;
     }
 
@@ -59,9 +59,9 @@ class RecordPool extends PageTable {
     }
 
     /** Returns the index of a zeroed record that has never been used. */
-    int appendRecord() {
+    private int appendRecord() {
         if (isPageHeader(endIndex)) {
-            addPage();
+            addPageOutOfLine();
             endIndex += linesPerRecord;
         }
         int index = endIndex;

@@ -22,7 +22,7 @@ final class SessionExtensions extends PageTable {
     private static final int SIDE_CANCELLATIONS = 8;
 
     SessionExtensions(PageStore store) {
-        super(store);
+        super(store, NO_PADDING);
     }
 
     static int getCancellationOffset(int side) {

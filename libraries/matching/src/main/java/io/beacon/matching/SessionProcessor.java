@@ -29,7 +29,7 @@ final class SessionProcessor {
         int index = findOrAddSession(entry);
         long session = sessions.getAddress(index);
         boolean hadCancelOnDisconnect = SessionTable.hasCancelOnDisconnect(session);
-        if (admitEntry(entry, session)) {
+        if (admitEntry(entry, index, session)) {
             long outcome = outcomes.appendControl(entry, OutcomeReason.NONE);
             OutcomeWriter.setPreviousSessionSequence(outcome, SessionTable.getChainEnd(session));
             if (hadCancelOnDisconnect) {
@@ -40,7 +40,7 @@ final class SessionProcessor {
 
     void applyEnd(long entry) {
         int index = findOrAddSession(entry);
-        if (admitEntry(entry, sessions.getAddress(index))) {
+        if (admitEntry(entry, index, sessions.getAddress(index))) {
             outcomes.appendControl(entry, OutcomeReason.NONE);
             if (EntryRecord.hasCancelOnDisconnect(entry)) {
                 disconnectSession(index, OutcomeReason.DISCONNECTED);
@@ -105,11 +105,11 @@ final class SessionProcessor {
     }
 
     /** Returns false if the entry is superseded or a duplicate. Otherwise session becomes writable. */
-    boolean admitEntry(long entry, long session) {
+    boolean admitEntry(long entry, int sessionIndex, long session) {
         long requestSequence = EntryRecord.getRequestSequence(entry);
         long storedSequence = SessionTable.getRequestSequence(session);
         if (requestSequence > storedSequence) {
-            sessions.prepareWrite(session);
+            sessions.prepareLineWrite(sessionIndex);
             sessions.setRequestSequence(session, requestSequence);
             sessions.setConnection(session, EntryRecord.getGatewayId(entry), EntryRecord.hasCancelOnDisconnect(entry));
             return true;

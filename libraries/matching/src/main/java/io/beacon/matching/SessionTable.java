@@ -35,6 +35,10 @@ final class SessionTable extends RecordPool {
     private static final int GATEWAY_ID = 40;
     private static final int FLAGS = 44;
     private static final int ACCOUNT_INDEX = 48;
+
+    /** A byte of FLAGS that has no flag. */
+    private static final int PADDING = FLAGS + 2;
+
     private static final int FLAG_CANCEL_ON_DISCONNECT = 1;
     private static final int FLAG_HAS_NONCE = 2;
     private static final int FLAG_REVOKED = 4;
@@ -61,7 +65,7 @@ final class SessionTable extends RecordPool {
     private int[] cache = new int[MIN_CACHE_LENGTH];
 
     SessionTable(PageStore store, long hashSeed) {
-        super(store, RECORD_LENGTH);
+        super(store, RECORD_LENGTH, PADDING);
         extensions = new SessionExtensions(store);
         sessionsById = new HashIndex(store, this, SESSION_ID, HashIndex.NO_LONG_KEY, hashSeed);
         accountsById = new HashIndex(store, this, ACCOUNT_ID, HashIndex.NO_LONG_KEY, hashSeed);
@@ -90,7 +94,7 @@ final class SessionTable extends RecordPool {
         int index = findCachedSession(sessionId);
         return index != NO_RECORD && getSessionId(getAddress(index)) == sessionId
                 ? index
-                : searchIndex(sessionId, accountId);
+                : searchIndexOutOfLine(sessionId, accountId);
     }
 
     /** Returns the index of the record with the account's fields, or NO_RECORD. */
@@ -146,6 +150,23 @@ final class SessionTable extends RecordPool {
 
     static boolean isRevoked(long session) {
         return (getInt(session + FLAGS) & FLAG_REVOKED) != 0;
+    }
+
+    /**
+     * Admits a command that changes only the requestSequence of session, which may be any record. Returns false, with no
+     * effect, for any other command.
+     */
+    boolean tryAdmitRoutineCommand(long entry, int index, long session) {
+        long difference = (getLong(session + SESSION_ID) ^ EntryRecord.getSessionAndAccountIds(entry))
+                | (getGatewayId(session) ^ EntryRecord.getGatewayId(entry))
+                | ((getInt(session + FLAGS) & FLAG_CANCEL_ON_DISCONNECT) ^ EntryRecord.getRawCancelOnDisconnect(entry))
+                | (getInt(session + FLAGS) & FLAG_REVOKED);
+        if (difference != 0 || EntryRecord.getRequestSequence(entry) <= getRequestSequence(session)) {
+            return false;
+        }
+        prepareLineWrite(index);
+        setRequestSequence(session, EntryRecord.getRequestSequence(entry));
+        return true;
     }
 
     void setRevoked(long session) {
@@ -214,7 +235,7 @@ final class SessionTable extends RecordPool {
     }
 
     /** Does what findOrAddSession does for a session that is not cached. */
-    int searchIndex(int sessionId, int accountId) {
+    private int searchIndexOutOfLine(int sessionId, int accountId) {
         if (cache.length < Math.min(2L * getEndIndex(), MAX_CACHE_LENGTH)) {
             cache = new int[2 * cache.length];
         }
@@ -229,7 +250,7 @@ final class SessionTable extends RecordPool {
     private int addSession(int sessionId, int accountId) {
         int index = allocateRecord();
         if (extensions.getPageCount() < getPageCount()) {
-            extensions.addPage();
+            extensions.addPageOutOfLine();
         }
         long session = getWritableAddress(index);
         long weight = Hashes.appendValue(Hashes.appendValue(index, sessionId), accountId) | 1;

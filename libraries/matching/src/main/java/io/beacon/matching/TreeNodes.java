@@ -9,8 +9,8 @@ import static io.beacon.matching.NativeMemory.putLong;
  * The nodes of a pair's two {@link PriceTree}s. Parameters named node and slot are addresses.
  *
  * <p>A node has 15 slots of 32 bytes in ascending key order, then one slot with the count. Unused slots have the key
- * Long.MAX_VALUE. A leaf slot is a level: key, first order, last order, {@link QuantitySum}. An inner slot is a lower bound,
- * a child, a stale flag and the sum of the child; the bound of its slot 0 is ignored.
+ * Long.MAX_VALUE. A slot is a key, a child, a stale flag and the child's {@link QuantitySum}. A leaf's slot is a price level,
+ * whose child is its first segment. In an inner slot the key is a lower bound, which is ignored in slot 0.
  */
 final class TreeNodes extends RecordPool {
     static final int NODE_LENGTH = 512;
@@ -23,8 +23,12 @@ final class TreeNodes extends RecordPool {
     private static final int NODE_SLOT_COUNT = MAX_SLOT_COUNT * SLOT_LENGTH + 8;
     private static final long UNUSED_KEY = Long.MAX_VALUE;
 
+    /** Consumes the values of loadNodes, so that the compiler keeps the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private int loadedValueSum;
+
     TreeNodes(PageStore store) {
-        super(store, NODE_LENGTH);
+        super(store, NODE_LENGTH, NO_PADDING);
     }
 
     /** A search without branches, in two rounds of independent loads. It never reads slot 0. */
@@ -99,5 +103,16 @@ final class TreeNodes extends RecordPool {
     /** Returns 1 if the key at distance slots after slot is below bound, and 0 otherwise. */
     private static long isBelow(long slot, long distance, long bound) {
         return (getLong(slot + distance * SLOT_LENGTH) - bound) >>> 63;
+    }
+
+    /** Reads every line of the tree nodes at the first nodeCount addresses of nodes. */
+    void loadNodes(long[] nodes, int nodeCount) {
+        int sum = 0;
+        for (int index = 0; index < nodeCount; index++) {
+            for (int offset = 0; offset < TreeNodes.NODE_LENGTH; offset += PageAllocator.LINE_LENGTH) {
+                sum += NativeMemory.getInt(nodes[index] + offset);
+            }
+        }
+        loadedValueSum += sum;
     }
 }

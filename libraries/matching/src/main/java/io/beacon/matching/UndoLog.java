@@ -61,7 +61,7 @@ final class UndoLog {
     }
 
     /** Matcher thread: keeps the content of the line at the address line, unless it has been kept already. */
-    void preserveLine(int pageNumber, long line) {
+    void preserveLineOutOfLine(int pageNumber, long line) {
         long directoryPage = directoryPages.getPlain(pageNumber >>> DIRECTORY_SHIFT);
         if (directoryPage == 0) {
             directoryPage = addDirectoryPage(pageNumber);
@@ -87,11 +87,11 @@ final class UndoLog {
         VarHandle.storeStoreFence();
     }
 
-    /** Matcher thread: adds the list headers of a page to loader. */
-    void prefetchList(int pageNumber, LineLoader loader) {
+    /** Matcher thread: starts to fetch the list headers of a page. The highest byte of an address is always 0. */
+    void prefetchLists(int pageNumber) {
         long directoryPage = directoryPages.getPlain(pageNumber >>> DIRECTORY_SHIFT);
         if (directoryPage != 0) {
-            loader.addAddress(getFirstList(directoryPage, pageNumber));
+            NativeMemory.putByte(getFirstList(directoryPage, pageNumber) + LIST_HEAD + Long.BYTES - 1, 0);
         }
     }
 

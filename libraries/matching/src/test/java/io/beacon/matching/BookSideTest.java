@@ -13,6 +13,7 @@ import net.jqwik.api.lifecycle.BeforeTry;
 
 /** Each occupied level has one order, so that every removal leaves an empty level. */
 class BookSideTest {
+    private LevelSegments segments;
     private PriceTree tree;
     private BookSide side;
     private TreeMap<Long, Integer> expectedOrders;
@@ -20,8 +21,10 @@ class BookSideTest {
 
     @BeforeTry
     void createSide() {
-        tree = new PriceTree(new TreeNodes(new PageStore(new PageAllocator())));
-        side = new BookSide(tree);
+        PageStore store = new PageStore(new PageAllocator());
+        segments = new LevelSegments(store);
+        side = new BookSide(EntryRecord.BUY, new TreeNodes(store), segments);
+        tree = side.getTree();
         expectedOrders = new TreeMap<>();
     }
 
@@ -68,16 +71,17 @@ class BookSideTest {
 
     private void addOrder(long key) {
         if (expectedOrders.putIfAbsent(key, ++lastOrder) == null) {
-            NativeMemory.putInt(side.findOrAddLevel(key) + PriceTree.LEVEL_FIRST_ORDER, lastOrder);
+            NativeMemory.putInt(segments.getAddress(side.findOrAddLevel(key)) + LevelSegments.FIRST_ORDER, lastOrder);
             side.onOrderAdded(key, 1);
         }
     }
 
     private void removeOrder(long key) {
-        long level = side.findOrAddLevel(key);
-        assertThat(NativeMemory.getInt(level + PriceTree.LEVEL_FIRST_ORDER)).isEqualTo(expectedOrders.remove(key));
-        NativeMemory.putInt(level + PriceTree.LEVEL_FIRST_ORDER, RecordPool.NO_RECORD);
-        side.onOrderRemoved(level, key, 1);
+        int index = side.findOrAddLevel(key);
+        long level = segments.getAddress(index);
+        assertThat(NativeMemory.getInt(level + LevelSegments.FIRST_ORDER)).isEqualTo(expectedOrders.remove(key));
+        NativeMemory.putInt(level + LevelSegments.FIRST_ORDER, RecordPool.NO_RECORD);
+        side.onOrderRemoved(index, level, 1);
     }
 
     private void assertOrdersAround(long key) {

@@ -32,7 +32,7 @@ class HashIndexTest {
     @MethodSource("createPatterns")
     void shouldStayCompactAndFindEveryKey(KeyPattern pattern) {
         PageStore store = new PageStore(new PageAllocator());
-        RecordPool records = new RecordPool(store, PageAllocator.LINE_LENGTH);
+        RecordPool records = new RecordPool(store, PageAllocator.LINE_LENGTH, PageTable.NO_PADDING);
         HashIndex index = new HashIndex(store, records, INT_KEY_OFFSET, LONG_KEY_OFFSET, 0);
         int[] intKeys = IntStream.range(0, KEY_COUNT).map(pattern.intKeys()).toArray();
         long[] longKeys = IntStream.range(0, KEY_COUNT)

@@ -33,11 +33,10 @@ class LiquidityCheckTest {
         try (PairState state = new PairState(1, new PageAllocator())) {
             for (int sequence = 100; sequence <= ENTRY_COUNT; sequence += random.nextInt(1 << random.nextInt(1, 14))) {
                 Journals.applyUntil(state, journal, sequence);
-                if (state.getBook().isSummed() && !state.hasQueuedScans()) {
+                if (!state.hasQueuedScans()) {
                     verifyRandomTaker(state.getBook(), profile, random);
                 }
             }
-            assertThat(state.getBook().isSummed()).isTrue();
         }
     }
 

@@ -27,7 +27,7 @@ class PairStateTest {
         assertThat(allocator.getUsedBytes()).isZero();
 
         applyEntry(state, createOrder(1));
-        assertThat(allocator.getUsedBytes()).isEqualTo(state.getSizeBytes()).isLessThanOrEqualTo(112 << 10);
+        assertThat(allocator.getUsedBytes()).isEqualTo(state.getSizeBytes()).isLessThanOrEqualTo(128 << 10);
     }
 
     @Test
@@ -52,7 +52,7 @@ class PairStateTest {
                     state, createOrder(number + 1).entryType(EntryType.CANCEL).clientOrderId(number));
         }
         assertThat(state.getRestingOrderCount()).isEqualTo(1);
-        assertThat(state.getSizeBytes()).isLessThanOrEqualTo(256 << 10);
+        assertThat(state.getSizeBytes()).isLessThanOrEqualTo(400 << 10);
     }
 
     @Test

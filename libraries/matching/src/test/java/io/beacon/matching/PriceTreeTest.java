@@ -15,13 +15,15 @@ import net.jqwik.api.lifecycle.BeforeTry;
 
 class PriceTreeTest {
     private PageStore store;
+    private LevelSegments segments;
     private PriceTree tree;
     private TreeMap<Long, Integer> expectedLevels;
 
     @BeforeTry
     void createTree() {
         store = new PageStore(new PageAllocator());
-        tree = new PriceTree(new TreeNodes(store));
+        segments = new LevelSegments(new PageStore(new PageAllocator()));
+        tree = new PriceTree(new TreeNodes(store), segments);
         expectedLevels = new TreeMap<>();
     }
 
@@ -61,30 +63,31 @@ class PriceTreeTest {
     private void addLevel(long key) {
         int order = 1 + expectedLevels.size();
         if (expectedLevels.putIfAbsent(key, order) == null) {
-            NativeMemory.putInt(tree.findOrAddLevel(key) + PriceTree.LEVEL_FIRST_ORDER, order);
+            NativeMemory.putInt(
+                    segments.getAddress(tree.findOrAddLevel(EntryRecord.BUY, key)) + LevelSegments.FIRST_ORDER, order);
         }
     }
 
     private void removeLevel(long key) {
-        long level = tree.findOrAddLevel(key);
-        NativeMemory.putInt(level + PriceTree.LEVEL_FIRST_ORDER, RecordPool.NO_RECORD);
+        long level = segments.getAddress(tree.findOrAddLevel(EntryRecord.BUY, key));
+        NativeMemory.putInt(level + LevelSegments.FIRST_ORDER, RecordPool.NO_RECORD);
         if (key % 2 == 0) {
             tree.removeLevel(key);
         } else {
             assertThat(tree.removeEmptyLevels(key)).isEqualTo(1);
         }
-        assertThat(PriceTree.isLevel(level, key)).isFalse();
+        assertThat(LevelSegments.isLastOfLevel(level, EntryRecord.BUY, key)).isFalse();
         expectedLevels.remove(key);
         assertThat(tree.getLevelCount()).isEqualTo(expectedLevels.size());
     }
 
     private void assertEqualLevels() {
         List<Map.Entry<Long, Integer>> levels = new ArrayList<>();
-        long level = expectedLevels.isEmpty() ? PriceTree.NO_LEVEL : tree.findOrAddLevel(expectedLevels.lastKey());
+        long level = expectedLevels.isEmpty() ? PriceTree.NO_LEVEL : tree.findLevel(expectedLevels.lastKey());
         while (level != PriceTree.NO_LEVEL) {
             long key = NativeMemory.getLong(level);
-            assertThat(tree.findOrAddLevel(key)).isEqualTo(level);
-            levels.add(Map.entry(key, NativeMemory.getInt(level + PriceTree.LEVEL_FIRST_ORDER)));
+            assertThat(tree.findLevel(key)).isEqualTo(level);
+            levels.add(Map.entry(key, tree.getFirstOrder(level)));
             level = tree.findNextWorseLevel(level);
         }
         assertThat(levels)

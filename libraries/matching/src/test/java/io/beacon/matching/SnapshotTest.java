@@ -148,13 +148,13 @@ class SnapshotTest {
         List<byte[]> extended = new ArrayList<>(chunks);
         extended.add(chunks.get(1));
         byte[] newerVersion = chunks.get(0).clone();
-        new UnsafeBuffer(newerVersion).putInt(SnapshotFormat.VERSION_OFFSET, 7);
+        new UnsafeBuffer(newerVersion).putInt(SnapshotFormat.VERSION_OFFSET, 8);
 
         assertRejected(PAIR_ID + 1, chunks, "pairId differs");
         assertRejected(PAIR_ID, swapped, "chunkIndex differs");
         assertRejected(PAIR_ID, mixed, "previousChecksum differs");
         assertRejected(PAIR_ID, extended, "complete or closed");
-        assertRejected(PAIR_ID, List.of(newerVersion), "version differs: expected=6, actual=7");
+        assertRejected(PAIR_ID, List.of(newerVersion), "version differs: expected=7, actual=8");
     }
 
     /** The checksums cannot detect memory that was damaged before it was encoded. */
@@ -164,7 +164,7 @@ class SnapshotTest {
         Journals.applyUntil(state, createSparseJournal(100), 50);
         OrderBook book = state.getBook();
         long order = book.getAddress(book.getBestOrder(EntryRecord.BUY));
-        NativeMemory.putInt(order + OrderRecord.NEXT_IN_LEVEL, 1 << 20);
+        NativeMemory.putInt(order + OrderRecord.NEXT_IN_SEGMENT, 1 << 20);
         OrderBook loadedBook = Snapshots.loadState(PAIR_ID, allocator, Snapshots.encodeState(state))
                 .getBook();
 

@@ -9,15 +9,25 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import net.jqwik.api.lifecycle.BeforeTry;
 
 class TreeSumsTest {
     private static final int LEVEL_COUNT = 6 * TreeSums.MAX_LAZY_LEVEL_COUNT;
+
+    private LevelSegments segments;
+    private PriceTree tree;
+
+    @BeforeTry
+    void createTree() {
+        PageStore store = new PageStore(new PageAllocator());
+        segments = new LevelSegments(store);
+        tree = new PriceTree(new TreeNodes(store), segments);
+    }
 
     /** The tree passes MAX_LAZY_LEVEL_COUNT in both directions. */
     @Property(tries = 3, shrinking = ShrinkingMode.OFF)
     void shouldEqualSumOfSortedMapWhileGrowingAndShrinking(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        PriceTree tree = createTree();
         TreeMap<Long, Long> quantities = new TreeMap<>();
         for (int targetCount : new int[] {LEVEL_COUNT / 3, 1, LEVEL_COUNT / 3}) {
             while (quantities.size() != targetCount) {
@@ -25,10 +35,10 @@ class TreeSumsTest {
                 if (quantities.isEmpty() || (quantities.size() < targetCount) == (random.nextInt(5) > 0)) {
                     long quantity = random.nextLong(1, 1L << 40);
                     quantities.merge(key, quantity, Long::sum);
-                    tree.addToLevel(tree.findOrAddLevel(key), quantity, 0);
+                    addQuantity(key, quantity);
                 } else {
                     key = Objects.requireNonNullElse(quantities.floorKey(key), quantities.lastKey());
-                    tree.addToLevel(tree.findOrAddLevel(key), -Objects.requireNonNull(quantities.remove(key)), 0);
+                    addQuantity(key, -Objects.requireNonNull(quantities.remove(key)));
                     tree.removeLevel(key);
                 }
                 if (random.nextInt(2_000) == 0) {
@@ -46,19 +56,19 @@ class TreeSumsTest {
     @Example
     void shouldRecomputeOnlyLeavesThatWereStaleInSmallTree() {
         SplittableRandom random = new SplittableRandom(1);
-        PriceTree tree = createTree();
         for (int count = 0; count < LEVEL_COUNT; count++) {
-            tree.addToLevel(tree.findOrAddLevel(random.nextLong(PriceTree.MAX_KEY)), 1, 1);
+            addQuantity(random.nextLong(PriceTree.MAX_KEY), 1);
         }
 
+        long previousCount = tree.getRecomputedLeafCount();
         verifySum(tree, 0, LEVEL_COUNT);
 
-        assertThat(tree.getRecomputedLeafCount())
+        assertThat(tree.getRecomputedLeafCount() - previousCount)
                 .isLessThan(TreeSums.MAX_LAZY_LEVEL_COUNT / (TreeNodes.MAX_SLOT_COUNT / 2));
     }
 
-    private static PriceTree createTree() {
-        return new PriceTree(new TreeNodes(new PageStore(new PageAllocator())));
+    private void addQuantity(long key, long quantity) {
+        tree.addQuantity(segments.getAddress(tree.findOrAddLevel(EntryRecord.BUY, key)), quantity);
     }
 
     private static void verifySum(PriceTree tree, long minKey, long expectedQuantity) {

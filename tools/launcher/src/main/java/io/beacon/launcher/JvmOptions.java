@@ -87,6 +87,9 @@ public final class JvmOptions {
         options.add("-XX:CICompilerCount=" + (largeMachine ? 3 : 2));
         // Compiles branches that have not run yet. A cutover otherwise discards the hot methods' compiled code.
         options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+        // Rare paths otherwise use up the inlining limit of the matcher's commands. The beacon script has a copy.
+        options.addAll(
+                List.of("-XX:CompileCommand=quiet", "-XX:CompileCommand=dontinline,io.beacon.matching.*::*OutOfLine"));
         options.addAll(createSchedulingOptions(machine));
         long hostHeapMebibytes = file.getCatalog().members().stream()
                 .filter(other ->

@@ -16,6 +16,9 @@ import org.openjdk.jmh.annotations.State;
             "-Xmx4g",
             "-XX:MaxDirectMemorySize=8g",
             "-XX:+UseParallelGC",
+            // As for nodes and the beacon command.
+            "-XX:CompileCommand=quiet",
+            "-XX:CompileCommand=dontinline,io.beacon.matching.*::*OutOfLine",
             // Only exchange-core allocates, and it would otherwise pay for the first touch of the heap.
             "-XX:+AlwaysPreTouch",
             "-XX:+UseTransparentHugePages"
