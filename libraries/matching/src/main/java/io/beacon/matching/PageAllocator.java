@@ -13,6 +13,9 @@ import org.agrona.BufferUtil;
  * -XX:MaxDirectMemorySize}, and returns to the operating system when the allocator is garbage collected. Thread safe.
  */
 public final class PageAllocator {
+    /** Whole huge pages, of which at least 32 MiB are usable. */
+    public static final int LARGE_SLAB_BYTES = 34 << 20;
+
     static final int PAGE_SHIFT = 14;
     static final int PAGE_LENGTH = 1 << PAGE_SHIFT;
     static final int LINE_SHIFT = 6;
@@ -26,6 +29,7 @@ public final class PageAllocator {
     private static final int ON_DEMAND_SLAB_PAGE_COUNT = 16;
 
     private static final int MAX_SLAB_PAGE_COUNT = 2048;
+    private static final int MALLOC_OVERHEAD_BYTES = 1024;
 
     /** Keeps the memory reachable. */
     private final List<ByteBuffer> slabs = new ArrayList<>();
@@ -59,11 +63,12 @@ public final class PageAllocator {
     }
 
     /**
-     * Adds 32 MiB in one allocation, which can get huge pages. If another thread takes pages meanwhile, reserveBytes
-     * ends with ever smaller allocations, which cannot.
+     * Adds nearly LARGE_SLAB_BYTES in one allocation. Linux aligns a mapping of whole huge pages, so all of it can get them.
+     * If another thread takes pages meanwhile, reserveBytes ends with ever smaller allocations, which cannot.
      */
     public void addLargeSlab() {
-        addSlab(MAX_SLAB_PAGE_COUNT);
+        ByteBuffer slab = ByteBuffer.allocateDirect(LARGE_SLAB_BYTES - MALLOC_OVERHEAD_BYTES);
+        registerSlab(slab, slab.capacity() / PAGE_LENGTH - 1);
     }
 
     public synchronized long getFreeBytes() {

@@ -43,6 +43,9 @@ public interface Environment extends LatencyRecorder {
     /** Pollers run in the order in which they were added. Connections are flushed after each round of pollers. */
     Cancellable addPoller(Poller poller);
 
+    /** Flushes the links to other nodes as the end of a round does, so that what has been sent does not wait for the rest of it. */
+    default void flushConnections() {}
+
     /** Makes one attempt. The handler receives either onOpen and later onClose, or onConnectFailed. */
     void connect(Address address, ConnectionKind kind, ConnectionHandler handler);
 

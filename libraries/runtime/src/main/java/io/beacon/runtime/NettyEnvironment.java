@@ -172,6 +172,11 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
+    public void flushConnections() {
+        network.flushInternalConnections();
+    }
+
+    @Override
     public void connect(Address address, ConnectionKind kind, ConnectionHandler handler) {
         network.connect(address, kind, handler);
     }

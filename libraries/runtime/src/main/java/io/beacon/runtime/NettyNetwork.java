@@ -172,6 +172,15 @@ final class NettyNetwork {
         return setupQueue.runTasks() || hasDrained;
     }
 
+    /** They stay dirty, so that the end of the round reports a drained queue. */
+    void flushInternalConnections() {
+        for (int count = dirtyConnections.size(); count > 0; count--) {
+            NettyConnection connection = dirtyConnections.remove();
+            dirtyConnections.add(connection);
+            connection.flush();
+        }
+    }
+
     /** A link to another node does not wait for the clients. */
     private void scheduleSetup(ConnectionKind kind, Runnable task) {
         if (kind == ConnectionKind.INTERNAL) {

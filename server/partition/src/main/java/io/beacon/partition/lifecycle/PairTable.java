@@ -99,6 +99,7 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
                 replica.submitCommittedEntries();
             }
         }
+        services.context().getEnvironment().flushConnections(); // The appends do not wait for the matcher.
         services.matcher().exchangeWork();
         for (PairLifecycle pair : pairs) {
             pair.recordWork();

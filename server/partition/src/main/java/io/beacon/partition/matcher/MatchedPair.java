@@ -2,6 +2,7 @@ package io.beacon.partition.matcher;
 
 import io.beacon.matching.PairState;
 import io.beacon.matching.Snapshot;
+import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -106,12 +107,14 @@ final class MatchedPair {
     }
 
     /** Applies at most workUnits. An exception stops only this pair, and none of that turn's outcomes is published. */
-    void runTurn(int workUnits, TurnResult result) {
+    void runTurn(int workUnits, RecordQueue scratchOutcomes, TurnResult result) {
         moveResponses(result);
         if (hasEntries()) {
             try {
                 applySlice(
-                        state.hasOpenSnapshot() ? Math.min(workUnits, SNAPSHOT_SLICE_WORK_UNITS) : workUnits, result);
+                        state.hasOpenSnapshot() ? Math.min(workUnits, SNAPSHOT_SLICE_WORK_UNITS) : workUnits,
+                        scratchOutcomes,
+                        result);
                 result.handlers.add(entriesHandler);
             } catch (RuntimeException e) {
                 stopped = true;
@@ -121,7 +124,7 @@ final class MatchedPair {
         }
     }
 
-    private void applySlice(int workUnits, TurnResult result) {
+    private void applySlice(int workUnits, RecordQueue scratchOutcomes, TurnResult result) {
         long startNanos = clock.getAsLong();
         EntryRange range = ranges.getFirst();
         long hashSequence = HashHistory.getNextSequence(state.getAppliedSequence());
@@ -129,7 +132,9 @@ final class MatchedPair {
                 ? 1
                 : (int) Math.min(range.entryCount, Math.min(probeSequence, hashSequence) - state.getAppliedSequence());
         result.outcomes.reset(state.getOutcomeSequence() + 1);
-        int completedCount = state.applyEntries(range.chunk, range.offset, entryCount, workUnits, result.outcomes);
+        scratchOutcomes.reset(state.getOutcomeSequence() + 1);
+        int completedCount = state.applyEntries(range.chunk, range.offset, entryCount, workUnits, scratchOutcomes);
+        result.outcomes.appendLaterRecords(scratchOutcomes);
         range.offset += completedCount * Records.ENTRY_LENGTH;
         range.entryCount -= completedCount;
         if (range.entryCount == 0) {

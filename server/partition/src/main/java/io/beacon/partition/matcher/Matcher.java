@@ -28,6 +28,12 @@ final class Matcher {
     /** A stack, so that a lightly loaded partition reuses memory that is still cached. */
     private final ArrayDeque<TurnResult> freeResults = new ArrayDeque<>();
 
+    /**
+     * Receives a turn's outcomes, which are then copied to its result at once. The event loop's core has read a result's
+     * memory, so single stores to it would each wait for that core, and delay the stores to the book behind them.
+     */
+    private final RecordQueue scratchOutcomes;
+
     private final ArrayDeque<MatchedPair> scheduledPairs = new ArrayDeque<>();
     private final int sliceWorkUnits;
     private final int roundWorkUnits;
@@ -35,8 +41,9 @@ final class Matcher {
     Matcher(PartitionSettings settings) {
         sliceWorkUnits = settings.sliceWorkUnits();
         roundWorkUnits = settings.roundWorkUnits();
-        RecordQueue.ChunkPool pool = new RecordQueue.ChunkPool(
-                Records.OUTCOME_LENGTH, Math.min(settings.queueChunkShift(), MAX_CHUNK_SHIFT));
+        int chunkShift = Math.min(settings.queueChunkShift(), MAX_CHUNK_SHIFT);
+        scratchOutcomes = new RecordQueue(new RecordQueue.ChunkPool(Records.OUTCOME_LENGTH, chunkShift), 0);
+        RecordQueue.ChunkPool pool = new RecordQueue.ChunkPool(Records.OUTCOME_LENGTH, chunkShift);
         if (settings.reserveMebibytes() > 0) {
             pool.addMemory(pool.allocateMemory(RESULT_COUNT * (3 << MAX_CHUNK_SHIFT)));
         }
@@ -67,7 +74,7 @@ final class Matcher {
             MatchedPair pair = scheduledPairs.removeFirst();
             pair.scheduled = false;
             TurnResult result = freeResults.pop();
-            pair.runTurn(sliceWorkUnits, result);
+            pair.runTurn(sliceWorkUnits, scratchOutcomes, result);
             remainingUnits -= result.workUnitCount;
             results.add(result);
             schedulePair(pair);

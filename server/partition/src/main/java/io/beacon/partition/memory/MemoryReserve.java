@@ -23,7 +23,7 @@ public final class MemoryReserve {
     }
 
     private static final long MEBIBYTE = 1 << 20;
-    private static final long STEP_BYTES = 16 * MEBIBYTE;
+    private static final long MIN_LARGE_STEP_RESERVE_BYTES = 16 * MEBIBYTE;
     /** Queue records reserved per mebibyte of page reserve; the queues then take about a quarter as much again. */
     private static final int RECORDS_PER_MEBIBYTE = 1024;
 
@@ -80,10 +80,12 @@ public final class MemoryReserve {
             return;
         }
         reserving = true;
-        long stepTargetBytes = Math.min(
-                allocator.getFreeBytes() + Math.min(STEP_BYTES, Math.max(baseBytes, 1)),
-                budgetBytes - allocator.getUsedBytes());
-        worker.submit(() -> allocator.reserveBytes(stepTargetBytes), failure -> {
+        long maxFreeBytes = budgetBytes - allocator.getUsedBytes();
+        long stepBytes = Math.min(Math.max(baseBytes, 1), maxFreeBytes - allocator.getFreeBytes());
+        long stepTargetBytes = allocator.getFreeBytes() + stepBytes;
+        boolean largeStep = baseBytes >= MIN_LARGE_STEP_RESERVE_BYTES
+                && allocator.getFreeBytes() + PageAllocator.LARGE_SLAB_BYTES <= maxFreeBytes;
+        worker.submit(largeStep ? allocator::addLargeSlab : () -> allocator.reserveBytes(stepTargetBytes), failure -> {
             reserving = false;
             refill();
         });

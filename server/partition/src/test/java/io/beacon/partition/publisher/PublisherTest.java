@@ -1,0 +1,217 @@
+package io.beacon.partition.publisher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.journal.JournalClientSettings;
+import io.beacon.partition.PartitionSettings;
+import io.beacon.partition.context.PartitionContext;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.OutcomeCodec;
+import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.ShortAcks;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OutcomeBatchDecoder;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeEncoder;
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
+import io.beacon.protocol.codec.SubscriptionRejection;
+import io.beacon.runtime.Connection;
+import io.beacon.simulatedruntime.SimulatedWorld;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A publisher with recording connections. The test plays the matcher. */
+class PublisherTest {
+    private final SimulatedWorld world = new SimulatedWorld(1);
+    private final RecordQueue outcomes = new RecordQueue(new RecordQueue.ChunkPool(Records.OUTCOME_LENGTH, 4), 1);
+    private Publisher publisher;
+
+    @BeforeEach
+    void createPublisher() {
+        Member member = new Member(Role.PARTITION, 0, "partition-0", 9000, false);
+        Catalog catalog = new Catalog(0, List.of(member), List.of(), 0, List.of(), List.of());
+        world.startProcess(member.host(), environment -> {
+            PartitionContext context = new PartitionContext(
+                    environment,
+                    catalog,
+                    member,
+                    PartitionSettings.createDefault(),
+                    JournalClientSettings.createDefault(),
+                    new CoordinatorClient.Listener() {});
+            publisher =
+                    new Publisher(context, new PublisherResources(context, new RouteAnnouncer(1000)), 1, outcomes, 1);
+        });
+        world.runFor(TimeUnit.MILLISECONDS.toNanos(10));
+    }
+
+    @Test
+    void shouldDoNoWorkForAGatewayWithoutOutcomes() {
+        Subscriber idle = addSubscriber(1, 0);
+        Subscriber active = addSubscriber(2, 0);
+        int idleCallCount = idle.callCount;
+
+        publishOutcomes(2, 2, 3, 2);
+
+        assertThat(active.sequences).containsExactly(1L, 2L, 4L);
+        assertThat(idle.callCount).isEqualTo(idleCallCount);
+        publisher.publishOutcomes(true);
+        assertThat(idle.cursor).isEqualTo(4);
+    }
+
+    @Test
+    void shouldSendShortAcksToGatewaysAndWholeAcksToFeeds() {
+        Subscriber gateway = addSubscriber(1, 0);
+        Subscriber feed = addSubscriber(Records.NO_GATEWAY_ID, 0);
+
+        publishOutcomes(1, 2, 1);
+
+        assertThat(gateway.shortAckCount).isEqualTo(2);
+        assertThat(feed.sequences).isEmpty();
+        world.runFor(TimeUnit.MILLISECONDS.toNanos(10));
+        assertThat(feed.sequences).containsExactly(1L, 2L, 3L);
+        assertThat(feed.shortAckCount).isZero();
+    }
+
+    @Test
+    void shouldResumeBlockedSubscribersWithoutDelayingOthers() {
+        Subscriber gateway = addSubscriber(1, 0);
+        Subscriber feed = addSubscriber(Records.NO_GATEWAY_ID, 0);
+        Subscriber other = addSubscriber(2, 0);
+        publishOutcomes(1, 2);
+        gateway.queuedBytes = Long.MAX_VALUE;
+        feed.queuedBytes = Long.MAX_VALUE;
+        for (int round = 0; round < 10_000; round++) {
+            publishOutcomes(1, 2);
+        }
+        assertThat(gateway.sequences).containsExactly(1L);
+        assertThat(other.sequences).hasSize(10_001);
+
+        gateway.queuedBytes = 0;
+        feed.queuedBytes = 0;
+        for (int round = 0; round < 5; round++) {
+            publishOutcomes(1, 2);
+        }
+        publisher.publishOutcomes(true);
+
+        assertThat(feed.sequences)
+                .isEqualTo(LongStream.rangeClosed(1, 20_012).boxed().toList());
+        assertThat(gateway.sequences)
+                .isEqualTo(feed.sequences.stream()
+                        .filter(sequence -> sequence % 2 == 1)
+                        .toList());
+    }
+
+    @Test
+    void shouldRejectOnlyTheSubscriberWhoseOutcomesWereReleased() {
+        Subscriber blocked = addSubscriber(1, 0);
+        Subscriber idle = addSubscriber(2, 0);
+        blocked.queuedBytes = Long.MAX_VALUE;
+        publishOutcomes(1, 1, 1);
+        outcomes.removeBefore(3);
+
+        publishOutcomes(2);
+
+        assertThat(blocked.rejection).isEqualTo(SubscriptionRejection.CURSOR_NOT_RETAINED);
+        assertThat(idle.sequences).containsExactly(4L);
+    }
+
+    @Test
+    void shouldSendNothingUpToACursorThatIsAheadOfTheOwner() {
+        Subscriber ahead = addSubscriber(1, 3);
+
+        publishOutcomes(1, 1);
+        publishOutcomes(1, 1, 1);
+
+        assertThat(ahead.sequences).containsExactly(4L, 5L);
+    }
+
+    private Subscriber addSubscriber(int gatewayId, long cursor) {
+        Subscriber subscriber = new Subscriber();
+        subscriber.cursor = cursor;
+        publisher.addSubscription(subscriber, 1, gatewayId, cursor);
+        publisher.publishOutcomes(false);
+        return subscriber;
+    }
+
+    /** Appends one ack for each of gatewayIds, and runs one round. */
+    private void publishOutcomes(int... gatewayIds) {
+        UnsafeBuffer outcome = new UnsafeBuffer(new byte[Records.OUTCOME_LENGTH]);
+        for (int gatewayId : gatewayIds) {
+            new OutcomeEncoder()
+                    .wrap(outcome, 0)
+                    .entryType(EntryType.NEW_ORDER)
+                    .outcomeType(OutcomeType.ACCEPTED)
+                    .gatewayId(gatewayId)
+                    .clientOrderId(77)
+                    .sequence(outcomes.getNextSequence());
+            outcomes.appendRecords(outcome, 0, 1);
+        }
+        publisher.publishOutcomes(false);
+    }
+
+    private static final class Subscriber implements Connection {
+        private final OutcomeCodec.Decoder decoder = new OutcomeCodec.Decoder();
+        private final List<Long> sequences = new ArrayList<>();
+        private long cursor;
+        private long queuedBytes;
+        private int callCount;
+        private int shortAckCount;
+        private SubscriptionRejection rejection;
+
+        @Override
+        public void send(DirectBuffer message, int length) {
+            send(message, length, message, 0, 0);
+        }
+
+        @Override
+        public void send(DirectBuffer message, int length, DirectBuffer payload, int payloadOffset, int payloadLength) {
+            callCount++;
+            if (Messages.getTemplateId(message, 0) == SubscriptionRejectedDecoder.TEMPLATE_ID) {
+                rejection = Messages.wrapMessage(new SubscriptionRejectedDecoder(), message, 0)
+                        .reason();
+                return;
+            }
+            OutcomeBatchDecoder batch = Messages.wrapMessage(new OutcomeBatchDecoder(), message, 0);
+            assertThat(batch.previousCursor()).isEqualTo(cursor);
+            cursor = batch.cursor();
+            int outcomeCount = decoder.decodePayload(payload, payloadOffset, payloadLength);
+            for (int offset = 0; offset < outcomeCount * Records.OUTCOME_LENGTH; offset += Records.OUTCOME_LENGTH) {
+                sequences.add(
+                        new OutcomeDecoder().wrap(decoder.getOutcomes(), offset).sequence());
+                shortAckCount += ShortAcks.isShortAck(decoder.getOutcomes(), offset) ? 1 : 0;
+            }
+        }
+
+        @Override
+        public long getQueuedBytes() {
+            callCount++;
+            return queuedBytes;
+        }
+
+        @Override
+        public boolean isOpen() {
+            return true;
+        }
+
+        @Override
+        public void flush() {}
+
+        @Override
+        public void setReadPaused(boolean paused) {}
+
+        @Override
+        public void close() {}
+    }
+}
