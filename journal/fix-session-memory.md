@@ -55,3 +55,14 @@ later small session could then place no order at all. The logout stays: the sess
 
 In a budget of 2 MiB the two large sessions and one order of a third also caused it. The suspected cause is the buffer of a
 large session's periodic checkpoint, which is charged; writing checkpoints in parts would remove it.
+
+## Logouts caused by other sessions: fixed
+
+With five sessions in 2 MiB, `TenfoldLoadTest` lost the largest one. Three changes:
+
+- The uncommitted entries of a checkpoint are direct memory, and were charged to the heap's budget. They have their own
+  16 MiB per thread, above which the next checkpoint waits. Without this change the other two still left a logout.
+- Above seven eighths, a session may grow only while its orders and buffers are less than a quarter of what is free, so orders
+  never fill the budget. A first version compared all of its memory with half of what is free, and rejected the small session's order.
+- A load that does not fit ends its own connection. Any other excess ends the session with the most buffered data, not the one
+  with the most orders.

@@ -35,3 +35,26 @@ second, and a client that alternates between two gateways with one FIX thread ea
 
 Checkpoints also became smaller, which moved their positions; that alone explains the rows up to 8,000. The others succeed on the
 third attempt, the first that returns to a gateway. With more gateways or threads, more attempts precede such a return.
+
+## The second failure: 27 s
+
+A later run of the check still had a logon of 26.6 s. Two causes were found in the code and reproduced in simulated time.
+
+1. The kept state belongs to one thread. With three gateways of two FIX threads each, a client can abandon six logons of 5 s
+   before it reaches a thread for the second time.
+2. A journal reader left a replica after 100 ms, and reset that timeout after every response. With a longer round trip it
+   asked two or three replicas for each batch, and waited for the last of them.
+
+Sharing the state between a gateway's threads would only halve the attempts, and was not built. Instead, a logon no longer
+depends on the replay: every transaction ends with the sequence numbers, so `LogTail` takes them from one small read. The session
+then sends heartbeats and holds its input while it loads, as it does during a resume. The reader's timeout follows its last
+response time, and a session reads 16,384 entries per round trip.
+
+Same network as above, one seed per row. The three changes were measured only together.
+
+| Earlier orders | Logon, before | After | First response to a request, before | After |
+|---|---|---|---|---|
+| 100 | 2.3 s | 2.5 s | 2.7 s | 3.1 s |
+| 6,000 | 3.5 s | 2.4 s | 3.9 s | 2.8 s |
+| 10,000 | 11.7 s | 1.7 s | 12.3 s | 2.8 s |
+| 20,000 | 13.9 s | 1.8 s | 14.4 s | 4.5 s |

@@ -1,5 +1,6 @@
 package io.beacon.cluster;
 
+import io.beacon.protocol.codec.TradingStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param pairs every log, including the session registry
  * @param feedCopyCount how many feed nodes store each pair
  * @param feedIndexesByPairId the feeds that store each pair, the preferred one first
+ * @param tradingStatusesByPairId what the owners have reported, for pair lists; an absent pair is open
  */
 public record Catalog(
         long version,
@@ -26,7 +28,8 @@ public record Catalog(
         List<Integer> revokedSessionIds,
         List<Integer> disabledAccountIds,
         KeyState keys,
-        MemberChanges memberChanges) {
+        MemberChanges memberChanges,
+        Map<Integer, TradingStatus> tradingStatusesByPairId) {
     public static final int JOURNAL_GROUP_SIZE = 3;
     public static final int MAX_PAIR_COUNT = 10_000;
     public static final int MAX_MEMBER_COUNT = 1_000;
@@ -37,8 +40,9 @@ public record Catalog(
     public static final long MIN_COMMITTED_VERSION = 2;
     public static final Catalog EMPTY = new Catalog(0, List.of(), List.of(), 0, List.of(), List.of());
 
-    /** A stored document may lack memberChanges. */
+    /** A stored document may lack the last two components. */
     public Catalog {
+        tradingStatusesByPairId = Objects.requireNonNullElse(tradingStatusesByPairId, Map.of());
         memberChanges = Objects.requireNonNullElse(memberChanges, MemberChanges.EMPTY);
     }
 
@@ -59,7 +63,8 @@ public record Catalog(
                 revokedSessionIds,
                 disabledAccountIds,
                 KeyState.EMPTY,
-                MemberChanges.EMPTY);
+                MemberChanges.EMPTY,
+                Map.of());
     }
 
     public boolean isCommitted() {
@@ -76,7 +81,8 @@ public record Catalog(
                 revokedSessionIds,
                 disabledAccountIds,
                 keys,
-                memberChanges);
+                memberChanges,
+                tradingStatusesByPairId);
     }
 
     /** Sorts newMembers by role and index. */
@@ -93,7 +99,8 @@ public record Catalog(
                 revokedSessionIds,
                 disabledAccountIds,
                 keys,
-                memberChanges);
+                memberChanges,
+                tradingStatusesByPairId);
     }
 
     /** A node's own cluster file decides the address of each member that it lists, unless a command has changed it. */
@@ -119,7 +126,8 @@ public record Catalog(
                         revokedSessionIds,
                         disabledAccountIds,
                         keys,
-                        memberChanges.recordChange(removed, added))
+                        memberChanges.recordChange(removed, added),
+                        tradingStatusesByPairId)
                 .withMembers(Stream.concat(remaining, added.stream()).toList());
     }
 
@@ -133,7 +141,8 @@ public record Catalog(
                 revokedSessionIds,
                 disabledAccountIds,
                 keys,
-                memberChanges);
+                memberChanges,
+                tradingStatusesByPairId);
     }
 
     public Catalog withFeeds(int copyCount, Map<Integer, List<Integer>> assignments) {
@@ -146,7 +155,8 @@ public record Catalog(
                 revokedSessionIds,
                 disabledAccountIds,
                 keys,
-                memberChanges);
+                memberChanges,
+                tradingStatusesByPairId);
     }
 
     public Catalog withRevokedSessions(List<Integer> sessionIds) {
@@ -159,7 +169,8 @@ public record Catalog(
                 sessionIds,
                 disabledAccountIds,
                 keys,
-                memberChanges);
+                memberChanges,
+                tradingStatusesByPairId);
     }
 
     public Catalog withDisabledAccounts(List<Integer> accountIds) {
@@ -172,7 +183,8 @@ public record Catalog(
                 revokedSessionIds,
                 accountIds,
                 keys,
-                memberChanges);
+                memberChanges,
+                tradingStatusesByPairId);
     }
 
     public Catalog withKeys(KeyState newKeys) {
@@ -185,7 +197,26 @@ public record Catalog(
                 revokedSessionIds,
                 disabledAccountIds,
                 newKeys,
-                memberChanges);
+                memberChanges,
+                tradingStatusesByPairId);
+    }
+
+    public Catalog withTradingStatuses(Map<Integer, TradingStatus> statuses) {
+        return new Catalog(
+                version,
+                members,
+                pairs,
+                feedCopyCount,
+                feedIndexesByPairId,
+                revokedSessionIds,
+                disabledAccountIds,
+                keys,
+                memberChanges,
+                statuses);
+    }
+
+    public TradingStatus getTradingStatus(int pairId) {
+        return tradingStatusesByPairId.getOrDefault(pairId, TradingStatus.OPEN);
     }
 
     /** Returns the members of a role, in index order. */

@@ -2,6 +2,7 @@ package io.beacon.cluster;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.beacon.protocol.codec.TradingStatus;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,8 @@ public record CatalogChange(
         List<Integer> enabledAccountIds,
         int sessionIdLimit,
         @Nullable KeyState keys,
-        @Nullable MemberChanges memberChanges) {
+        @Nullable MemberChanges memberChanges,
+        @Nullable Map<Integer, TradingStatus> tradingStatusesByPairId) {
 
     public static CatalogChange computeChange(Catalog base, Catalog target) {
         Map<Integer, List<Integer>> assignments = new TreeMap<>(target.feedIndexesByPairId());
@@ -49,7 +51,10 @@ public record CatalogChange(
                 subtractList(base.disabledAccountIds(), target.disabledAccountIds()),
                 sessionIdLimit,
                 base.keys().withSessionIdLimit(sessionIdLimit).equals(target.keys()) ? null : target.keys(),
-                base.memberChanges().equals(target.memberChanges()) ? null : target.memberChanges());
+                base.memberChanges().equals(target.memberChanges()) ? null : target.memberChanges(),
+                base.tradingStatusesByPairId().equals(target.tradingStatusesByPairId())
+                        ? null
+                        : target.tradingStatusesByPairId());
     }
 
     public Catalog applyTo(Catalog base) {
@@ -70,7 +75,8 @@ public record CatalogChange(
                 concatenateLists(base.revokedSessionIds(), revokedSessionIds),
                 concatenateLists(subtractList(base.disabledAccountIds(), enabledAccountIds), disabledAccountIds),
                 requireNonNullElse(keys, base.keys()).withSessionIdLimit(sessionIdLimit),
-                requireNonNullElse(memberChanges, base.memberChanges()));
+                requireNonNullElse(memberChanges, base.memberChanges()),
+                requireNonNullElse(tradingStatusesByPairId, base.tradingStatusesByPairId()));
     }
 
     private static <T> List<T> subtractList(List<T> elements, List<T> excluded) {

@@ -1,9 +1,15 @@
 package io.beacon.cluster;
 
+import io.beacon.protocol.codec.TradingStatus;
+
 /** A trading pair with the units that convert its ticks and lots to and from decimal text. */
-public record DecimalPair(PairDefinition definition, DecimalUnit tick, DecimalUnit lot) {
+public record DecimalPair(PairDefinition definition, DecimalUnit tick, DecimalUnit lot, TradingStatus tradingStatus) {
     public DecimalPair(PairDefinition definition) {
-        this(definition, new DecimalUnit(definition.tickSize()), new DecimalUnit(definition.lotSize()));
+        this(definition, TradingStatus.OPEN);
+    }
+
+    public DecimalPair(PairDefinition definition, TradingStatus tradingStatus) {
+        this(definition, new DecimalUnit(definition.tickSize()), new DecimalUnit(definition.lotSize()), tradingStatus);
     }
 
     public int getPairId() {

@@ -38,7 +38,7 @@ public final class PairIndex {
         return Collections.unmodifiableCollection(pairsBySymbol.values());
     }
 
-    /** A later catalog only adds pairs. */
+    /** A later catalog removes no pair. */
     @SuppressWarnings("ReferenceEquality") // It runs for every message, and a catalog is immutable.
     private void updateIndexes() {
         Catalog catalog = catalogSource.get();
@@ -47,7 +47,7 @@ public final class PairIndex {
         }
         indexedCatalog = catalog;
         for (PairDefinition definition : catalog.getTradingPairs()) {
-            DecimalPair pair = new DecimalPair(definition);
+            DecimalPair pair = new DecimalPair(definition, catalog.getTradingStatus(definition.pairId()));
             pairsBySymbol.put(definition.symbol(), pair);
             pairsById.put(definition.pairId(), pair);
         }

@@ -75,6 +75,9 @@ final class CatalogKeeper {
 
     void synchronizeCatalog() {
         boolean recovering = context.view.getCatalog().version() > getLatest().version();
+        if (merged && !recovering) {
+            TradingStatusPublisher.publishStatuses(context, this);
+        }
         if ((merged && !recovering) || !haveNodesReported() || (recovering && isWaitingForLegacyCopies())) {
             return;
         }

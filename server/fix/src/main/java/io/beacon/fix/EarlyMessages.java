@@ -2,6 +2,7 @@ package io.beacon.fix;
 
 import io.beacon.fixprotocol.InboundMessage;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import quickfix.MessageUtils;
 import quickfix.field.MsgType;
@@ -11,8 +12,11 @@ final class EarlyMessages {
     private static final int MAX_APPLICATION_BYTES = 1 << 20;
     private static final int MAX_BYTES = 2 * MAX_APPLICATION_BYTES;
 
-    /** The queue is processed without flow control, and a mass cancel becomes one request per pair. */
-    private static final int MASS_CANCEL_BYTES = MAX_APPLICATION_BYTES / 4;
+    /** The queue is processed without flow control, and each of these has a response per pair or order. */
+    private static final Set<String> MASS_REQUEST_TYPES =
+            Set.of(MsgType.ORDER_MASS_CANCEL_REQUEST, MsgType.ORDER_MASS_STATUS_REQUEST, MsgType.SECURITY_LIST_REQUEST);
+
+    private static final int MASS_REQUEST_BYTES = MAX_APPLICATION_BYTES / 4;
 
     private final TreeMap<Integer, Integer> bytesByNumber = new TreeMap<>();
     private long heapBytes;
@@ -30,8 +34,8 @@ final class EarlyMessages {
                 && !MessageUtils.isAdminMessage(message.getType())) {
             return false;
         }
-        int messageBytes = message.getHeapBytes()
-                + (message.getType().equals(MsgType.ORDER_MASS_CANCEL_REQUEST) ? MASS_CANCEL_BYTES : 0);
+        int messageBytes =
+                message.getHeapBytes() + (MASS_REQUEST_TYPES.contains(message.getType()) ? MASS_REQUEST_BYTES : 0);
         Integer replacedBytes = bytesByNumber.put(message.getSequenceNumber(), messageBytes);
         heapBytes += messageBytes - (replacedBytes == null ? 0 : replacedBytes);
         return true;

@@ -264,12 +264,7 @@ final class FixConnection implements ConnectionHandler {
         if (!logon.getHeaderValue(TargetCompID.FIELD).equals(acceptor.settings.compId())) {
             throw new LogonHandler.LogonException("TargetCompID is not " + acceptor.settings.compId(), false);
         }
-        if (!hasCurrentTime(logon)) {
-            throw new LogonHandler.LogonException(
-                    "SendingTime is not within " + QuickFixSessions.MAX_CLOCK_OFFSET_SECONDS
-                            + " seconds of the gateway's clock",
-                    false);
-        }
+        checkSendingTime(logon);
         String interval = logon.getValue(HeartBtInt.FIELD);
         if (!interval.matches("0{0,6}[1-9][0-9]{0,2}") || Integer.parseInt(interval) > MAX_HEARTBEAT_SECONDS) {
             throw new LogonHandler.LogonException(
@@ -277,15 +272,24 @@ final class FixConnection implements ConnectionHandler {
         }
     }
 
-    private static boolean hasCurrentTime(InboundMessage logon) {
+    private static void checkSendingTime(InboundMessage logon) throws LogonHandler.LogonException {
+        LocalDateTime sendingTime;
         try {
-            LocalDateTime sendingTime = logon.getHeader().getUtcTimeStamp(SendingTime.FIELD);
-            return Duration.between(sendingTime, SystemTime.getLocalDateTime())
-                            .abs()
-                            .toSeconds()
-                    < QuickFixSessions.MAX_CLOCK_OFFSET_SECONDS;
+            sendingTime = logon.getHeader().getUtcTimeStamp(SendingTime.FIELD);
         } catch (FieldNotFound | FieldException e) {
-            return false;
+            throw new LogonHandler.LogonException(
+                    "PROTOCOL_ERROR retryable=false: SendingTime (52) must be YYYYMMDD-HH:MM:SS with 0, 3, 6, 9 or 12"
+                            + " fractional digits",
+                    true);
+        }
+        long offsetSeconds = Duration.between(SystemTime.getLocalDateTime(), sendingTime)
+                .abs()
+                .toSeconds();
+        if (offsetSeconds >= QuickFixSessions.MAX_CLOCK_OFFSET_SECONDS) {
+            throw new LogonHandler.LogonException(
+                    "SendingTime is not within " + QuickFixSessions.MAX_CLOCK_OFFSET_SECONDS
+                            + " seconds of the gateway's clock: offsetSeconds=" + offsetSeconds,
+                    false);
         }
     }
 }

@@ -58,6 +58,9 @@ public final class FixGateway {
     /** What each session's writer keeps for a lagging replica. A pair's default would take 4 MiB per session. */
     private static final int RETAINED_ENTRY_COUNT = 1024;
 
+    /** The most that a replica sends at once. A load takes one round trip per read. */
+    private static final int READ_ENTRY_COUNT = 16_384;
+
     private final Environment environment;
     private final Context context;
     private final int threadIndex;
@@ -105,10 +108,7 @@ public final class FixGateway {
     private static JournalClientSettings createJournalSettings() {
         JournalClientSettings defaults = JournalClientSettings.createDefault();
         return new JournalClientSettings(
-                RETAINED_ENTRY_COUNT,
-                defaults.maxQueuedBytes(),
-                defaults.readEntryCount(),
-                defaults.memoryChunkShift());
+                RETAINED_ENTRY_COUNT, defaults.maxQueuedBytes(), READ_ENTRY_COUNT, defaults.memoryChunkShift());
     }
 
     private final class Logons implements LogonHandler {

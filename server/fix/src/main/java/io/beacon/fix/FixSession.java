@@ -54,7 +54,8 @@ final class FixSession {
     private final int heartbeatSeconds;
     private long heldMillis;
     private long journalSilenceMillis;
-    private boolean recovered;
+    private boolean logonAnswered;
+    private boolean stateLoaded;
     private boolean closing;
 
     FixSession(FixAcceptor acceptor, FixConnection connection, int sessionId, InboundMessage logon) {
@@ -130,7 +131,7 @@ final class FixSession {
 
     /** Sends a Logout and closes the connection, without waiting for the client's Logout. */
     void logOut(String text) {
-        if (!recovered) {
+        if (!logonAnswered) {
             connection.abortConnection(text);
         } else if (!closing) {
             LOG.info("logging out sessionId={}: {}", sessionId, text);
@@ -142,7 +143,7 @@ final class FixSession {
 
     /** Returns whether the session waits for the journal or for its output, and is subject to the logon timeout. */
     boolean isWaiting() {
-        return !recovered || closing || output.isResendActive();
+        return !stateLoaded || closing || output.isResendActive();
     }
 
     /** A session at its memory limit proceeds one message at a time, so that a burst is delayed and not rejected. */
@@ -178,13 +179,13 @@ final class FixSession {
 
     /** Commits what this round has produced. Returns true if other pollers now have work. */
     boolean poll() {
-        if (!recovered) {
+        if (!logonAnswered) {
             return false;
         }
         boolean workCreated = application.poll();
         output.throttleResend();
         store.commitChanges();
-        if (log.isCheckpointDue()) {
+        if (stateLoaded && log.isCheckpointDue() && stored.canWriteCheckpoint()) {
             stored.state.encodeState(log.beginRecord(RecordType.TRADING_CHECKPOINT));
             store.writeCheckpoint();
             log.commitCheckpoint();
@@ -195,13 +196,13 @@ final class FixSession {
     /** A client is not silent while this gateway does not read its messages, unless the client does not read either. */
     void onTick(boolean inputHeld) {
         application.onTick();
-        if (!recovered) {
+        if (!logonAnswered) {
             checkJournal();
         }
-        if (isWaiting()) {
+        if (!logonAnswered || closing || output.isResendActive()) {
             return;
         }
-        if (!inputHeld || output.getQueuedBytes() >= MAX_BACKLOG_BYTES) {
+        if (stateLoaded && (!inputHeld || output.getQueuedBytes() >= MAX_BACKLOG_BYTES)) {
             heldMillis = 0;
             runProtocolTimers();
             return;
@@ -233,9 +234,9 @@ final class FixSession {
         }
     }
 
-    /** The stored state is current. */
+    /** The sequence numbers are current. Input after the Logon waits for {@link #startApplication}. */
     void answerLogon() {
-        recovered = true;
+        logonAnswered = true;
         LOG.info(
                 "logon: sessionId={}, msgSeqNum={}, expectedMsgSeqNum={}, nextSenderMsgSeqNum={}",
                 sessionId,
@@ -244,10 +245,17 @@ final class FixSession {
                 store.getNextSenderMsgSeqNum());
         protocol.setResponder(new ProtocolResponder());
         processMessage(logon);
-        if (protocol.isLoggedOn()) {
-            application.start();
-        } else {
+        if (!protocol.isLoggedOn()) {
             closeAfterOutput();
+        }
+    }
+
+    /** The stored state is current. */
+    void startApplication() {
+        stateLoaded = true;
+        output.enableResends();
+        if (!closing) {
+            application.start();
         }
     }
 
@@ -292,7 +300,8 @@ final class FixSession {
             LogMessageStore.Range range = store.takeRequestedRange();
             if (range != null) {
                 output.startResend(
-                        new Resend(protocol.getSessionID(), range, connection::writeText), store.findEntries(range));
+                        new Resend(protocol.getSessionID(), range, connection::writeText),
+                        () -> store.findEntries(range));
             }
             // The store returned no message, so QuickFIX/J fills the whole range. The resend replaces that gap fill.
             if (range == null || !MsgType.SEQUENCE_RESET.equals(MessageUtils.getStringField(message, MsgType.FIELD))) {

@@ -34,6 +34,7 @@ import quickfix.field.SecurityType;
 import quickfix.field.SettlCurrency;
 import quickfix.field.SettlType;
 import quickfix.field.SolicitedFlag;
+import quickfix.field.SubscriptionRequestType;
 import quickfix.field.Text;
 import quickfix.field.TradeOriginationDate;
 import quickfix.field.TransactTime;
@@ -85,7 +86,7 @@ final class IgnoredFields {
             case DeliverToCompID.FIELD, ExDestination.FIELD, SecurityExchange.FIELD -> compareValue(value, compId);
             case HandlInst.FIELD -> value.equals("3") ? "must be 1 or 2" : null;
             case SecurityType.FIELD -> compareValue(value, SecurityType.FOREIGN_EXCHANGE_CONTRACT);
-            case QtyType.FIELD, SettlType.FIELD -> compareValue(value, "0");
+            case QtyType.FIELD, SettlType.FIELD, SubscriptionRequestType.FIELD -> compareValue(value, "0");
             case CashMargin.FIELD, ContractMultiplier.FIELD -> compareValue(value, "1");
             case PriceType.FIELD -> compareValue(value, "2");
             case LocateReqd.FIELD -> compareValue(value, "N");

@@ -35,19 +35,33 @@ final class LogMessageStore implements MessageStore {
     private int nextSenderNumber = 1;
     private int nextTargetNumber = 1;
     private boolean numbersChanged;
+    private boolean loading;
+    private boolean resetWhileLoading;
     private @Nullable Range requestedRange;
 
     LogMessageStore(SessionLog log) {
         this.log = log;
     }
 
+    /** Starts a connection. Until {@link #finishLoad}, only the replay changes the index. */
+    void startConnection(LogTail tail) {
+        nextSenderNumber = tail.getNextSenderNumber();
+        nextTargetNumber = tail.getNextTargetNumber();
+        loading = true;
+        resetWhileLoading = false;
+    }
+
+    void finishLoad() {
+        loading = false;
+        if (resetWhileLoading) {
+            index.clear();
+        }
+    }
+
     /** Returns false if the record is not the store's. */
     boolean applyRecord(RecordType type, RecordBuffer record, long transactionSequence) {
         switch (type) {
-            case SEQUENCE_NUMBERS -> {
-                nextSenderNumber = record.readInt();
-                nextTargetNumber = record.readInt();
-            }
+            case SEQUENCE_NUMBERS -> {} // The numbers come from the LogTail.
             case SEQUENCE_RESET -> index.clear();
             case SENT_MESSAGE -> indexMessage(record.readInt(), transactionSequence);
             case MESSAGE_INDEX_CHECKPOINT -> {
@@ -163,7 +177,11 @@ final class LogMessageStore implements MessageStore {
     public void reset() {
         commitChanges(); // A resend reads whole transactions, so none may have messages of both numberings.
         log.beginRecord(RecordType.SEQUENCE_RESET);
-        index.clear();
+        if (loading) {
+            resetWhileLoading = true;
+        } else {
+            index.clear();
+        }
         setNextSenderMsgSeqNum(1);
         setNextTargetMsgSeqNum(1);
     }

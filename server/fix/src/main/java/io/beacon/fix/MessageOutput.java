@@ -1,6 +1,7 @@
 package io.beacon.fix;
 
 import java.util.ArrayDeque;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The outgoing messages of a session. Each leaves once it is durable, and after any resend that was requested before it. */
@@ -12,6 +13,8 @@ final class MessageOutput {
     private final ArrayDeque<Runnable> heldActions = new ArrayDeque<>();
     private long unwrittenBytes;
     private boolean resendRequested;
+    private boolean resendsEnabled;
+    private @Nullable Runnable deferredRead;
 
     /** Null unless a resend is reading the log. */
     private @Nullable TransactionDecoder resendDecoder;
@@ -41,25 +44,20 @@ final class MessageOutput {
     }
 
     /** Requires that no resend is active. */
-    void startResend(Resend resend, LogMessageStore.@Nullable EntryRange range) {
+    void startResend(Resend resend, Supplier<LogMessageStore.@Nullable EntryRange> rangeSource) {
         resendRequested = true;
         runInOrder(() -> {
-            if (range == null) {
-                finishResend(resend);
-                return;
-            }
             TransactionDecoder decoder = new TransactionDecoder(resend);
             resendDecoder = decoder;
-            SessionLog.EntryHandler handler = (sequence, entries, offset) -> {
-                connection.recordProgress();
-                decoder.onEntry(sequence, entries, offset);
-            };
-            log.readEntries(
-                    range.firstSequence(),
-                    Math.min(range.lastSequence(), log.getCommittedSequence()),
-                    handler,
-                    () -> finishResend(resend));
+            deferredRead = () -> readMessages(resend, decoder, rangeSource.get());
+            startDeferredRead();
         });
+    }
+
+    /** The index of the sent messages is loaded, and the log's reader is free. */
+    void enableResends() {
+        resendsEnabled = true;
+        startDeferredRead();
     }
 
     boolean isResendActive() {
@@ -89,5 +87,29 @@ final class MessageOutput {
         while (!heldActions.isEmpty()) {
             heldActions.removeFirst().run();
         }
+    }
+
+    private void startDeferredRead() {
+        Runnable read = deferredRead;
+        if (resendsEnabled && read != null) {
+            deferredRead = null;
+            read.run();
+        }
+    }
+
+    private void readMessages(Resend resend, TransactionDecoder decoder, LogMessageStore.@Nullable EntryRange range) {
+        if (range == null) {
+            finishResend(resend);
+            return;
+        }
+        SessionLog.EntryHandler handler = (sequence, entries, offset) -> {
+            connection.recordProgress();
+            decoder.onEntry(sequence, entries, offset);
+        };
+        log.readEntries(
+                range.firstSequence(),
+                Math.min(range.lastSequence(), log.getCommittedSequence()),
+                handler,
+                () -> finishResend(resend));
     }
 }

@@ -21,6 +21,10 @@ final class Order {
     final int pairId;
 
     String clOrdId;
+
+    /** Account (1) of its NewOrderSingle, or "". */
+    String account = "";
+
     char status = OrdStatus.PENDING_NEW;
     long clientOrderId;
 
@@ -49,7 +53,8 @@ final class Order {
 
     static Order decodeOrder(RecordBuffer record) {
         Order order = new Order(record.readLong(), record.readInt(), record.readString());
-        order.status = (char) record.readByte();
+        int statusByte = record.readByte();
+        order.status = (char) (statusByte & ~RecordBuffer.EXTENSION_FLAG);
         order.clientOrderId = record.readLong();
         order.orderId = record.readLong();
         order.side = Side.get((short) record.readByte());
@@ -59,17 +64,24 @@ final class Order {
         order.filledQuantity = record.readLong();
         order.observedNotional = new BigInteger(record.readArray());
         order.observedQuantity = record.readLong();
+        order.account = statusByte == order.status ? "" : record.readString();
         return order;
     }
 
     void encodeOrder(RecordBuffer record) {
-        record.writeLong(number).writeInt(pairId).writeString(clOrdId).writeByte(status);
+        record.writeLong(number)
+                .writeInt(pairId)
+                .writeString(clOrdId)
+                .writeByte(account.isEmpty() ? status : status | RecordBuffer.EXTENSION_FLAG);
         record.writeLong(clientOrderId)
                 .writeLong(orderId)
                 .writeByte(side.value())
                 .writeByte(orderType.value());
         record.writeLong(price).writeLong(quantity).writeLong(filledQuantity);
         record.writeArray(observedNotional.toByteArray()).writeLong(observedQuantity);
+        if (!account.isEmpty()) {
+            record.writeString(account);
+        }
     }
 
     /** Returns the value of OrderID (37). */

@@ -2,8 +2,11 @@ package io.beacon.fix;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +18,7 @@ final class OrderTable {
     private static final int OPEN_ORDER_BYTES = 288;
     private static final int ACTIVE_ID_BYTES = 176;
     private static final int HASH_SLOT_BYTES = 24;
+    private static final int STRING_BYTES = 64;
 
     private static final int MIN_SHRINK_ENTRY_COUNT = 256;
 
@@ -27,6 +31,8 @@ final class OrderTable {
 
     /** Determines the capacity of the two maps, which never shrink by themselves. */
     private int peakEntryCount;
+
+    private long accountBytes;
 
     OrderTable(int retainedIdCount) {
         retiredIds = new RetiredIds(retainedIdCount);
@@ -70,7 +76,16 @@ final class OrderTable {
         return (long) OPEN_ORDER_BYTES * openOrders.size()
                 + (long) ACTIVE_ID_BYTES * activeIds.size()
                 + (long) HASH_SLOT_BYTES * Math.max(peakEntryCount, openOrders.size() + activeIds.size())
+                + accountBytes
                 + retiredIds.getHeapBytes();
+    }
+
+    /** Returns the open orders that filter accepts, oldest first. */
+    List<Order> listOpenOrders(Predicate<Order> filter) {
+        return openOrders.values().stream()
+                .filter(filter)
+                .sorted(Comparator.comparingLong(order -> order.number))
+                .toList();
     }
 
     @Nullable
@@ -81,13 +96,14 @@ final class OrderTable {
     /** Call after each change of an order's status. */
     void updateOrder(Order order) {
         if (order.isClosed()) {
-            openOrders.remove(new Order.Key(order.pairId, order.orderId));
+            accountBytes -= computeAccountBytes(openOrders.remove(new Order.Key(order.pairId, order.orderId)));
             if (order.equals(activeIds.get(order.clOrdId))) {
                 retireId(order.clOrdId);
             }
             shrinkMaps();
         } else if (order.orderId != 0) {
-            openOrders.put(new Order.Key(order.pairId, order.orderId), order);
+            Order previous = openOrders.put(new Order.Key(order.pairId, order.orderId), order);
+            accountBytes += computeAccountBytes(order) - computeAccountBytes(previous);
         }
     }
 
@@ -102,6 +118,7 @@ final class OrderTable {
     void decodeTable(RecordType type, CheckpointOrders orders, RecordBuffer record) {
         retiredIds.clearIds(record.readByte() != 0);
         openOrders.clear();
+        accountBytes = 0;
         activeIds.clear();
         for (int count = record.readInt(); count > 0; count--) {
             updateOrder(requireNonNull(orders.decodeReference(record)));
@@ -118,6 +135,10 @@ final class OrderTable {
             Order order = orders.decodeReference(record);
             retiredIds.addId(clOrdId, order, order != null && order.isClosed());
         }
+    }
+
+    private static int computeAccountBytes(@Nullable Order order) {
+        return order == null || order.account.isEmpty() ? 0 : STRING_BYTES + order.account.length();
     }
 
     private void shrinkMaps() {

@@ -15,10 +15,12 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.Base64;
+import java.util.regex.Pattern;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import quickfix.Message;
+import quickfix.field.Account;
 import quickfix.field.AvgPx;
 import quickfix.field.ClOrdID;
 import quickfix.field.CumQty;
@@ -50,14 +52,19 @@ import quickfix.field.TransactTime;
 
 /** Builds the answers to requests and the reports about orders. Each is valid under the standard FIX 4.4 dictionary. */
 final class ReportEncoder implements TradingState.Listener {
+    private static final Pattern DECIMAL = Pattern.compile("-?(\\d+\\.?\\d*|\\.\\d+)");
+
     private final FixSession session;
     private final PairIndex pairs;
     private final TradingState state;
+    private final ListResponses lists;
     private final boolean outcomesIncluded;
     private int sourceTag;
     private String sourceValue = "";
 
-    ReportEncoder(FixSession session, PairIndex pairs, TradingState state, boolean outcomesIncluded) {
+    ReportEncoder(
+            FixSession session, PairIndex pairs, TradingState state, ListResponses lists, boolean outcomesIncluded) {
+        this.lists = lists;
         this.session = session;
         this.pairs = pairs;
         this.state = state;
@@ -97,9 +104,10 @@ final class ReportEncoder implements TradingState.Listener {
         if (execType == ExecType.ORDER_STATUS && !outcomesIncluded) {
             return; // FIX has no event for an order that enters the book after crossing it.
         }
-        Message report = createOrderReport(order, execType, order.pairId + "-" + outcome.sequence());
+        Message report = createOrderReport(pairs, order, execType, order.pairId + "-" + outcome.sequence());
         if (request != null) {
             setIfPresent(report, OrigClOrdID.FIELD, request.origClOrdId);
+            setIfPresent(report, Account.FIELD, order.account.isEmpty() ? request.account : "");
         }
         if (execType == ExecType.TRADE) {
             DecimalPair pair = pairs.getPair(order.pairId);
@@ -122,7 +130,7 @@ final class ReportEncoder implements TradingState.Listener {
     public void onStatus(Request request, Order order) {
         Message report = order.pairId == 0
                 ? createRejection(request, ExecType.ORDER_STATUS, "0")
-                : createOrderReport(order, ExecType.ORDER_STATUS, "0");
+                : createOrderReport(pairs, order, ExecType.ORDER_STATUS, "0");
         if (!order.clOrdId.equals(request.clOrdId)) {
             report.setString(OrigClOrdID.FIELD, request.clOrdId);
         }
@@ -136,11 +144,17 @@ final class ReportEncoder implements TradingState.Listener {
     }
 
     @Override
+    public void onListRequest(Request request) {
+        lists.startResponse(request);
+    }
+
+    @Override
     public void onFailure(Request request, Failure failure) {
         Message answer =
                 switch (request.type) {
                     case Request.NEW_ORDER, Request.STATUS -> createOrderFailure(request, failure);
                     case Request.MASS_CANCEL -> createMassCancelReport(request, "0");
+                    case Request.MASS_STATUS, Request.SECURITY_LIST -> ListResponses.createRejection(request, failure);
                     default -> createCancelReject(request, failure);
                 };
         answer.setString(Text.FIELD, failure.formatText());
@@ -154,6 +168,7 @@ final class ReportEncoder implements TradingState.Listener {
             setIfPresent(report, OrdStatusReqID.FIELD, request.qualifier);
         } else {
             report = createRejection(request, ExecType.REJECTED, createAnswerId());
+            repeatQuantityAndPrice(report, request);
         }
         report.setInt(
                 OrdRejReason.FIELD,
@@ -171,11 +186,30 @@ final class ReportEncoder implements TradingState.Listener {
         return report;
     }
 
+    private void repeatQuantityAndPrice(Message report, Request request) {
+        if (request.isCommand()) {
+            DecimalPair pair = pairs.getPair(request.pairId);
+            report.setString(OrderQty.FIELD, pair.lot().formatCount(request.quantity));
+            setIfPresent(
+                    report,
+                    Price.FIELD,
+                    request.orderType == OrderType.MARKET ? "" : pair.tick().formatCount(request.price));
+        } else {
+            // A value that is no FIX decimal would make the client reject the report.
+            setIfPresent(
+                    report,
+                    OrderQty.FIELD,
+                    DECIMAL.matcher(request.quantityText).matches() ? request.quantityText : "");
+            setIfPresent(report, Price.FIELD, DECIMAL.matcher(request.priceText).matches() ? request.priceText : "");
+        }
+    }
+
     private static Message createCancelReject(Request request, Failure failure) {
         Order order = request.order;
         Message reject = QuickFixSessions.createMessage(MsgType.ORDER_CANCEL_REJECT);
         reject.setString(OrderID.FIELD, order == null ? Order.NO_ORDER_ID : order.formatOrderId());
         reject.setString(ClOrdID.FIELD, request.clOrdId);
+        setIfPresent(reject, Account.FIELD, order == null || order.account.isEmpty() ? request.account : order.account);
         reject.setString(OrigClOrdID.FIELD, request.origClOrdId);
         reject.setChar(OrdStatus.FIELD, order == null ? OrdStatus.REJECTED : order.status);
         reject.setChar(
@@ -205,9 +239,10 @@ final class ReportEncoder implements TradingState.Listener {
         return report;
     }
 
-    private Message createOrderReport(Order order, char execType, String execId) {
+    static Message createOrderReport(PairIndex pairs, Order order, char execType, String execId) {
         DecimalPair pair = pairs.getPair(order.pairId);
         Message report = createExecutionReport(order.formatOrderId(), execId, execType, order.status, order.clOrdId);
+        setIfPresent(report, Account.FIELD, order.account);
         report.setString(Symbol.FIELD, pair.getSymbol());
         report.setChar(Side.FIELD, order.side == io.beacon.protocol.codec.Side.BUY ? Side.BUY : Side.SELL);
         report.setChar(OrdType.FIELD, order.orderType == OrderType.MARKET ? OrdType.MARKET : OrdType.LIMIT);
@@ -232,11 +267,12 @@ final class ReportEncoder implements TradingState.Listener {
         return report;
     }
 
-    private static Message createRejection(Request request, char execType, String execId) {
+    static Message createRejection(Request request, char execType, String execId) {
         Message report =
                 createExecutionReport(Order.NO_ORDER_ID, execId, execType, OrdStatus.REJECTED, request.clOrdId);
         report.setString(Symbol.FIELD, request.symbol.isEmpty() ? "[N/A]" : request.symbol);
-        report.setString(Side.FIELD, request.sideText);
+        report.setString(Side.FIELD, request.sideText.isEmpty() ? String.valueOf(Side.UNDISCLOSED) : request.sideText);
+        setIfPresent(report, Account.FIELD, request.account);
         report.setString(LeavesQty.FIELD, "0");
         report.setString(CumQty.FIELD, "0");
         report.setString(AvgPx.FIELD, "0");
@@ -250,7 +286,7 @@ final class ReportEncoder implements TradingState.Listener {
         report.setString(ExecID.FIELD, execId);
         report.setChar(ExecType.FIELD, execType);
         report.setChar(OrdStatus.FIELD, status);
-        report.setString(ClOrdID.FIELD, clOrdId);
+        setIfPresent(report, ClOrdID.FIELD, clOrdId);
         return report;
     }
 

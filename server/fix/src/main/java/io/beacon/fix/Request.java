@@ -14,6 +14,10 @@ final class Request {
     static final char REPLACE = 'G';
     static final char STATUS = 'H';
     static final char MASS_CANCEL = 'q';
+    static final char SECURITY_LIST = 'x';
+
+    /** Stands for the MsgType AF. */
+    static final char MASS_STATUS = '*';
 
     /** One of the constants above. */
     final char type;
@@ -24,8 +28,14 @@ final class Request {
     String origClOrdId = "";
     String symbol = "";
     String sideText = "";
+    String account = "";
 
-    /** OrdStatusReqID of a status request, or MassCancelRequestType. */
+    /** Like the fields above, but "" in a command, which has quantity and price instead. */
+    String quantityText = "";
+
+    String priceText = "";
+
+    /** OrdStatusReqID, MassStatusReqID, SecurityReqID or MassCancelRequestType. */
     String qualifier = "";
 
     /** Whether clOrdId is new, and from now on identifies this request. */
@@ -54,7 +64,8 @@ final class Request {
     }
 
     static Request decodeRequest(RecordBuffer record) {
-        Request request = new Request((char) record.readByte());
+        int typeByte = record.readByte();
+        Request request = new Request((char) (typeByte & ~RecordBuffer.EXTENSION_FLAG));
         request.clOrdId = record.readString();
         request.origClOrdId = record.readString();
         request.symbol = record.readString();
@@ -72,11 +83,20 @@ final class Request {
         request.clientOrderId = record.readLong();
         request.price = record.readLong();
         request.quantity = record.readLong();
+        if (typeByte != request.type) {
+            request.account = record.readString();
+            request.quantityText = record.readString();
+            request.priceText = record.readString();
+        }
         return request;
     }
 
     void encodeRequest(RecordBuffer record) {
-        record.writeByte(type).writeString(clOrdId).writeString(origClOrdId).writeString(symbol);
+        boolean extended = !account.isEmpty() || !quantityText.isEmpty() || !priceText.isEmpty();
+        record.writeByte(extended ? type | RecordBuffer.EXTENSION_FLAG : type)
+                .writeString(clOrdId)
+                .writeString(origClOrdId)
+                .writeString(symbol);
         record.writeString(sideText).writeString(qualifier);
         record.writeByte(reservesClOrdId ? 1 : 0)
                 .writeByte(statusRequested ? 1 : 0)
@@ -91,10 +111,18 @@ final class Request {
                 .writeByte(orderType.value())
                 .writeByte(selfTradePrevention.value());
         record.writeLong(clientOrderId).writeLong(price).writeLong(quantity);
+        if (extended) {
+            record.writeString(account).writeString(quantityText).writeString(priceText);
+        }
     }
 
     boolean isCommand() {
-        return failure == null && !statusRequested;
+        return failure == null && !statusRequested && !isListRequest();
+    }
+
+    /** Returns whether the response is a series of messages. */
+    boolean isListRequest() {
+        return type == MASS_STATUS || type == SECURITY_LIST;
     }
 
     EntryType getEntryType() {

@@ -15,10 +15,14 @@ import java.util.List;
 import java.util.Set;
 import quickfix.Field;
 import quickfix.UnsupportedMessageType;
+import quickfix.field.Account;
 import quickfix.field.ClOrdID;
 import quickfix.field.DeliverToCompID;
 import quickfix.field.ExecInst;
 import quickfix.field.MassCancelRequestType;
+import quickfix.field.MassStatusReqID;
+import quickfix.field.MassStatusReqType;
+import quickfix.field.MsgType;
 import quickfix.field.OrdStatusReqID;
 import quickfix.field.OrdType;
 import quickfix.field.OrderID;
@@ -27,6 +31,8 @@ import quickfix.field.OrigClOrdID;
 import quickfix.field.PossDupFlag;
 import quickfix.field.PossResend;
 import quickfix.field.Price;
+import quickfix.field.SecurityListRequestType;
+import quickfix.field.SecurityReqID;
 import quickfix.field.Symbol;
 import quickfix.field.TimeInForce;
 
@@ -50,11 +56,15 @@ final class RequestParser {
             ClOrdID.FIELD,
             ExecInst.FIELD,
             MassCancelRequestType.FIELD,
+            MassStatusReqID.FIELD,
+            MassStatusReqType.FIELD,
             OrderID.FIELD,
             OrderQty.FIELD,
             OrdType.FIELD,
             OrigClOrdID.FIELD,
             Price.FIELD,
+            SecurityListRequestType.FIELD,
+            SecurityReqID.FIELD,
             quickfix.field.Side.FIELD,
             Symbol.FIELD,
             TimeInForce.FIELD);
@@ -79,6 +89,8 @@ final class RequestParser {
         try {
             if (request.type == Request.STATUS) {
                 parseStatusRequest(request, message);
+            } else if (request.isListRequest()) {
+                parseListRequest(request, message);
             } else if (checkClOrdId(request, message)) {
                 checkIgnoredFields(request, message);
                 switch (request.type) {
@@ -92,21 +104,32 @@ final class RequestParser {
             }
         } catch (InvalidRequestException e) {
             request.failure = new Failure(e.code, e.code.equals(Failure.MEMORY_LIMIT), String.valueOf(e.getMessage()));
+            request.quantityText = getBoundedValue(message, OrderQty.FIELD);
+            request.priceText = getBoundedValue(message, Price.FIELD);
         }
         return List.of(request);
     }
 
     private static Request createRequest(InboundMessage message) throws UnsupportedMessageType {
-        if (message.getType().length() != 1 || !"DFGHq".contains(message.getType())) {
-            throw new UnsupportedMessageType();
-        }
-        Request request = new Request(message.getType().charAt(0));
+        Request request = new Request(
+                switch (message.getType()) {
+                    case "D", "F", "G", "H", "q", "x" -> message.getType().charAt(0);
+                    case MsgType.ORDER_MASS_STATUS_REQUEST -> Request.MASS_STATUS;
+                    default -> throw new UnsupportedMessageType();
+                });
+        request.account = getBoundedValue(message, Account.FIELD);
         request.clOrdId = getBoundedValue(message, ClOrdID.FIELD);
         request.origClOrdId = getBoundedValue(message, OrigClOrdID.FIELD);
         request.symbol = getBoundedValue(message, Symbol.FIELD);
         request.sideText = message.getValue(quickfix.field.Side.FIELD);
         request.qualifier = getBoundedValue(
-                message, request.type == Request.STATUS ? OrdStatusReqID.FIELD : MassCancelRequestType.FIELD);
+                message,
+                switch (request.type) {
+                    case Request.STATUS -> OrdStatusReqID.FIELD;
+                    case Request.MASS_STATUS -> MassStatusReqID.FIELD;
+                    case Request.SECURITY_LIST -> SecurityReqID.FIELD;
+                    default -> MassCancelRequestType.FIELD;
+                });
         return request;
     }
 
@@ -156,7 +179,35 @@ final class RequestParser {
         request.statusRequested = true;
     }
 
+    private void parseListRequest(Request request, InboundMessage message) throws InvalidRequestException {
+        checkIgnoredFields(request, message);
+        if (request.type == Request.MASS_STATUS) {
+            parseScope(request, message, MassStatusReqType.FIELD, "1", "7");
+        } else {
+            parseScope(request, message, SecurityListRequestType.FIELD, "0", "4");
+        }
+    }
+
+    /** Sets the request's side, and its pairId unless the value of tag selects all pairs. */
+    private void parseScope(Request request, InboundMessage message, int tag, String onePairValue, String allPairsValue)
+            throws InvalidRequestException {
+        request.side = request.sideText.isEmpty() ? Side.NONE : parseSide(request);
+        if (message.getValue(tag).equals(onePairValue)) {
+            parseSymbol(request);
+        } else if (!message.getValue(tag).equals(allPairsValue) || !request.symbol.isEmpty()) {
+            throw new InvalidRequestException(
+                    Failure.UNSUPPORTED_VALUE,
+                    formatField(tag) + " must be " + onePairValue + " with a Symbol (55), or " + allPairsValue
+                            + " without one");
+        }
+    }
+
     private void parseNewOrder(Request request, InboundMessage message) throws InvalidRequestException {
+        if (!request.account.equals(message.getValue(Account.FIELD))) {
+            throw new InvalidRequestException(
+                    Failure.UNSUPPORTED_VALUE,
+                    "Account (1) is longer than " + request.account.length() + " characters");
+        }
         request.side = parseSide(request);
         request.orderType = parseOrderType(message);
         request.selfTradePrevention = switch (message.getValue(CustomTags.SELF_TRADE_PREVENTION)) {
@@ -241,15 +292,9 @@ final class RequestParser {
 
     private List<Request> parseMassCancel(Request request, InboundMessage message)
             throws InvalidRequestException, UnsupportedMessageType {
-        request.side = request.sideText.isEmpty() ? Side.NONE : parseSide(request);
-        if (request.qualifier.equals("1")) {
-            parseSymbol(request);
+        parseScope(request, message, MassCancelRequestType.FIELD, "1", "7");
+        if (request.pairId != 0) {
             return List.of(request);
-        }
-        if (!request.qualifier.equals("7") || !request.symbol.isEmpty()) {
-            throw new InvalidRequestException(
-                    Failure.UNSUPPORTED_VALUE,
-                    "MassCancelRequestType (530) must be 1 with a Symbol (55), or 7 without one");
         }
         List<Request> requests = new ArrayList<>();
         for (DecimalPair pair : pairs.listPairs()) {

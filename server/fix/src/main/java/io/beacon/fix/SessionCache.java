@@ -22,8 +22,11 @@ final class SessionCache {
 
     private static final int EXPIRY_MILLIS = 60_000;
 
-    /** Each load buffers a checkpoint, and has a read of up to 4,096 entries in flight. */
-    private static final int MAX_CONCURRENT_LOAD_COUNT = 16;
+    /** Each load buffers a checkpoint, and has a read of up to 16,384 entries in flight. */
+    private static final int MAX_CONCURRENT_LOAD_COUNT = 8;
+
+    /** The direct memory of uncommitted checkpoints, above which further ones wait. */
+    private static final long MAX_CHECKPOINT_BYTES = 16 << 20;
 
     private final FixSettings settings;
 
@@ -34,6 +37,7 @@ final class SessionCache {
     private final Set<StoredSession> runningLoads = new LinkedHashSet<>();
     private long usedBytes;
     private long discardableBytes;
+    private long checkpointBytes;
 
     SessionCache(FixSettings settings) {
         this.settings = settings;
@@ -80,18 +84,40 @@ final class SessionCache {
     }
 
     /** The arguments are negative for released memory. */
-    void addCharge(long addedBytes, long addedDiscardableBytes) {
+    void addCharge(long addedBytes, long addedDiscardableBytes, long addedCheckpointBytes) {
+        checkpointBytes += addedCheckpointBytes;
         usedBytes += addedBytes;
         discardableBytes += addedDiscardableBytes;
     }
 
     /**
      * A session may use half of the budget, so that an empty thread can also buffer its checkpoint. Once the budget is
-     * nearly used, the share is that of one of maxConnectionCount sessions.
+     * nearly used, the share is that of one of maxConnectionCount sessions, and its variableBytes are at most a quarter of
+     * what is free, so that new orders never fill the budget.
      */
-    boolean isAboveShare(long requiredBytes) {
-        return requiredBytes
-                > settings.maxMemoryBytes() / (isNearlyFull() ? Math.max(2, settings.maxConnectionCount()) : 2);
+    boolean isAboveShare(long requiredBytes, long variableBytes) {
+        long maxBytes = settings.maxMemoryBytes();
+        long freeBytes = maxBytes - (usedBytes - discardableBytes);
+        return isNearlyFull()
+                ? requiredBytes > maxBytes / settings.maxConnectionCount() || variableBytes > freeBytes / 4
+                : requiredBytes > maxBytes / 2;
+    }
+
+    boolean isRequiredMemoryAboveBudget() {
+        return usedBytes - discardableBytes > settings.maxMemoryBytes();
+    }
+
+    boolean canWriteCheckpoint() {
+        return checkpointBytes < MAX_CHECKPOINT_BYTES;
+    }
+
+    String formatLimitText() {
+        return new Failure(
+                        Failure.MEMORY_LIMIT,
+                        true,
+                        "the session's state or buffers do not fit in a thread with maxMemoryBytes="
+                                + settings.maxMemoryBytes())
+                .formatText();
     }
 
     /** Releases memory in the order of increasing cost to clients. Must not be called during a session's callback. */
@@ -100,13 +126,7 @@ final class SessionCache {
             if (!discardOldest(StoredSession::isLoggedOff)
                     && !discardDetails()
                     && !discardOldest(session -> !session.isAttached())) {
-                findLargest(StoredSession::getRequiredBytes)
-                        .discardState(new Failure(
-                                        Failure.MEMORY_LIMIT,
-                                        true,
-                                        "the session is the largest of a thread above maxMemoryBytes="
-                                                + settings.maxMemoryBytes())
-                                .formatText());
+                findLargest(StoredSession::getUnadmittedBytes).discardState(formatLimitText());
             }
         }
     }

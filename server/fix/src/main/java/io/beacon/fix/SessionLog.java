@@ -10,7 +10,7 @@ import io.beacon.replay.LogReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,7 @@ final class SessionLog implements LogWriter.Listener {
         /** The open transaction has its first record or action, and needs {@link SessionLog#commitTransaction}. */
         void onTransactionOpen();
 
-        /** Every earlier entry can now be read. Records may be written after {@link SessionLog#findCheckpoint}. */
+        /** Every earlier entry can now be read. Records may be written after {@link SessionLog#readTail}. */
         void onTakeover();
 
         void onFenced();
@@ -46,7 +46,8 @@ final class SessionLog implements LogWriter.Listener {
     /** Checkpoints take at most a ninth of the log, and recovery reads at most ten times their size. */
     private static final int CHECKPOINT_INTERVAL_FACTOR = 8;
 
-    private static final int SEARCH_ENTRY_COUNT = 64;
+    private static final int MIN_SEARCH_ENTRY_COUNT = 64;
+    private static final int MAX_SEARCH_ENTRY_COUNT = 4096;
     private static final int APPEND_ENTRY_COUNT = 1024;
     private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 10;
 
@@ -62,6 +63,10 @@ final class SessionLog implements LogWriter.Listener {
     private int recordFieldsStart;
     private long checkpointSequence = 1;
     private long checkpointEntryCount;
+
+    /** The last entry of the last checkpoint that the current writer has appended, or 0. */
+    private long checkpointEndSequence;
+
     private boolean closed = true;
 
     SessionLog(JournalClient journal, int sessionId, int minCheckpointEntryCount, Owner owner) {
@@ -74,6 +79,7 @@ final class SessionLog implements LogWriter.Listener {
     /** Fences every other writer. {@link Owner#onTakeover} follows. Requires that the previous writer is closed. */
     void takeOver(int gatewayIndex, long incarnation) {
         closed = false;
+        checkpointEndSequence = 0;
         // A negative partitionId marks a writer that is no partition.
         writer = journal.takeOver(logId, 0, -2 - gatewayIndex, incarnation, this);
     }
@@ -109,9 +115,17 @@ final class SessionLog implements LogWriter.Listener {
         return (getTransactionSequence() - 1 - getCommittedSequence()) * ENTRY_LENGTH + transaction.position;
     }
 
-    /** Includes the uncommitted entries, although the writer holds them in direct memory. Requires a complete takeover. */
+    long getUncommittedCheckpointBytes() {
+        return closed
+                ? 0
+                : Math.max(0, Math.min(checkpointEntryCount, checkpointEndSequence - getCommittedSequence()))
+                        * ENTRY_LENGTH;
+    }
+
+    /** Includes the uncommitted entries in the writer's direct memory, except a checkpoint's. Requires a complete takeover. */
     long getMemoryBytes() {
-        return transaction.bytes.capacity() + (closed ? 0 : getUncommittedBytes() - transaction.position);
+        return transaction.bytes.capacity()
+                + (closed ? 0 : getUncommittedBytes() - getUncommittedCheckpointBytes() - transaction.position);
     }
 
     /** Appends the open transaction, which has at least one record. */
@@ -152,6 +166,7 @@ final class SessionLog implements LogWriter.Listener {
         long firstSequence = getTransactionSequence();
         commitTransaction();
         checkpointSequence = firstSequence;
+        checkpointEndSequence = getTransactionSequence() - 1;
         checkpointEntryCount = getTransactionSequence() - firstSequence;
     }
 
@@ -209,23 +224,29 @@ final class SessionLog implements LogWriter.Listener {
         owner.runGuarded(owner::onFenced);
     }
 
-    /** Searches backward from lastSequence for an entry with a payload; each one names a complete checkpoint. */
-    void findCheckpoint(long lastSequence, LongConsumer onFound) {
-        long firstSequence = Math.max(1, lastSequence - SEARCH_ENTRY_COUNT);
-        checkpointSequence = 0;
-        EntryHandler handler = (sequence, batch, offset) -> {
-            if (LogEntries.hasPayload(batch, offset)) {
-                checkpointSequence = LogEntries.getCheckpointSequence(batch, offset);
-            }
-        };
-        readEntries(firstSequence, lastSequence, handler, () -> {
-            if (checkpointSequence == 0 && firstSequence > 1) {
-                findCheckpoint(firstSequence - 1, onFound);
-            } else {
-                checkpointSequence = Math.max(1, checkpointSequence);
-                onFound.accept(checkpointSequence);
-            }
-        });
+    /** Reads backward from lastSequence to the last complete transaction. It ends the previous read. */
+    void readTail(long lastSequence, Consumer<LogTail> onComplete) {
+        readTail(new LogTail(), lastSequence, MIN_SEARCH_ENTRY_COUNT, onComplete);
+    }
+
+    private void readTail(LogTail tail, long lastSequence, int maxEntryCount, Consumer<LogTail> onComplete) {
+        long firstSequence = Math.max(1, lastSequence - maxEntryCount + 1);
+        RecordBuffer entries = new RecordBuffer();
+        readEntries(
+                firstSequence,
+                lastSequence,
+                (sequence, batch, offset) -> entries.writeBytes(batch, offset, ENTRY_LENGTH),
+                () -> {
+                    for (int offset = entries.position - ENTRY_LENGTH; offset >= 0; offset -= ENTRY_LENGTH) {
+                        tail.addPrecedingEntry(entries.bytes, offset);
+                    }
+                    if (tail.isComplete() || firstSequence == 1) {
+                        checkpointSequence = tail.getCheckpointSequence();
+                        onComplete.accept(tail);
+                    } else {
+                        readTail(tail, firstSequence - 1, MAX_SEARCH_ENTRY_COUNT, onComplete);
+                    }
+                });
     }
 
     private void notifyIfEmpty() {

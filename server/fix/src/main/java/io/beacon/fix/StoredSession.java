@@ -6,8 +6,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A session's log, and the state that results from replaying it. It outlives a connection: a client that abandons its
- * Logon after a fixed time could otherwise never load a log that takes longer. Committed entries never change, so the
+ * A session's log, and the state that results from replaying it. It outlives a connection: a client that disconnects
+ * after a fixed time could otherwise never load a log that takes longer. Committed entries never change, so the
  * state stays valid when another gateway continues the log, and the next Logon here replays only the new entries.
  */
 final class StoredSession implements SessionLog.Owner {
@@ -48,6 +48,7 @@ final class StoredSession implements SessionLog.Owner {
     private int idleMillis;
     private long chargedBytes;
     private long chargedDiscardableBytes;
+    private long chargedCheckpointBytes;
 
     StoredSession(SessionCache cache, JournalClient journal, int sessionId, FixSettings settings) {
         this.cache = cache;
@@ -62,7 +63,10 @@ final class StoredSession implements SessionLog.Owner {
         return phase != Phase.WRITING || log.getUncommittedBytes() == 0;
     }
 
-    /** Takes the log over, and calls {@link FixSession#answerLogon} once the state is current. Requires {@link #isReusable}. */
+    /**
+     * Takes the log over, calls {@link FixSession#answerLogon} once the sequence numbers are known, and {@link
+     * FixSession#startApplication} once the state is current. Requires {@link #isReusable}.
+     */
     void attachSession(FixSession newSession, int gatewayIndex, long incarnation) {
         if (phase == Phase.WRITING) {
             nextSequence = log.getTransactionSequence();
@@ -135,10 +139,26 @@ final class StoredSession implements SessionLog.Owner {
         return session == null ? 0 : getMemoryBytes() - state.orders.retiredIds.getDiscardableBytes();
     }
 
+    /** Returns the part of the required memory that no admission check has approved: a whole load, or buffers. */
+    long getUnadmittedBytes() {
+        return session == null || phase != Phase.WRITING
+                ? getRequiredBytes()
+                : log.getMemoryBytes() + session.getHeapBytes();
+    }
+
+    boolean canWriteCheckpoint() {
+        return cache.canWriteCheckpoint();
+    }
+
     void updateCharge() {
         long memoryBytes = phase == Phase.DISCARDED ? 0 : getMemoryBytes();
         long discardableBytes = phase == Phase.DISCARDED ? 0 : memoryBytes - getRequiredBytes();
-        cache.addCharge(memoryBytes - chargedBytes, discardableBytes - chargedDiscardableBytes);
+        long checkpointBytes = phase == Phase.WRITING ? log.getUncommittedCheckpointBytes() : 0;
+        cache.addCharge(
+                memoryBytes - chargedBytes,
+                discardableBytes - chargedDiscardableBytes,
+                checkpointBytes - chargedCheckpointBytes);
+        chargedCheckpointBytes = checkpointBytes;
         chargedBytes = memoryBytes;
         chargedDiscardableBytes = discardableBytes;
     }
@@ -146,7 +166,9 @@ final class StoredSession implements SessionLog.Owner {
     /** Returns whether the session must not grow. */
     boolean isMemoryLimited() {
         updateCharge();
-        return cache.isAboveShare(chargedBytes - chargedDiscardableBytes);
+        return cache.isAboveShare(
+                chargedBytes - chargedDiscardableBytes,
+                chargedBytes - FIXED_BYTES - state.orders.retiredIds.getHeapBytes());
     }
 
     void startLoad() {
@@ -187,9 +209,13 @@ final class StoredSession implements SessionLog.Owner {
             throw new IllegalStateException(
                     "session log has lost entries: lastSequence=" + lastSequence + ", nextSequence=" + nextSequence);
         }
-        log.findCheckpoint(lastSequence, checkpointSequence -> {
-            if (checkpointSequence > nextSequence) {
-                nextSequence = checkpointSequence;
+        log.readTail(lastSequence, tail -> {
+            if (session != null && takeoverComplete) {
+                store.startConnection(tail);
+                session.getConnection().runGuarded(session::answerLogon);
+            }
+            if (tail.getCheckpointSequence() > nextSequence) {
+                nextSequence = tail.getCheckpointSequence();
                 decoder = new TransactionDecoder(this::applyRecord);
             }
             if (lastSequence - nextSequence < SHORT_LOAD_ENTRY_COUNT) {
@@ -225,8 +251,14 @@ final class StoredSession implements SessionLog.Owner {
         phase = Phase.IDLE;
         cache.endLoad(this);
         if (session != null && takeoverComplete) {
+            updateCharge();
+            if (cache.isRequiredMemoryAboveBudget()) {
+                discardState(cache.formatLimitText());
+                return;
+            }
             phase = Phase.WRITING;
-            runGuarded(session::answerLogon);
+            store.finishLoad();
+            runGuarded(session::startApplication);
         }
     }
 

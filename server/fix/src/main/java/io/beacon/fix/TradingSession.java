@@ -37,6 +37,7 @@ final class TradingSession implements FixApplication, SessionTransport {
     private final TradingState state;
     private final RequestParser parser;
     private final ReportEncoder reports;
+    private final ListResponses lists;
     private final CommandFields fields = new CommandFields();
     private final OutcomeDecoder outcome = new OutcomeDecoder();
     private final ArrayDeque<NumberedCommand> durableCommands = new ArrayDeque<>();
@@ -61,10 +62,12 @@ final class TradingSession implements FixApplication, SessionTransport {
         cancelOnDisconnect = logon.getValue(CustomTags.CANCEL_ON_DISCONNECT).equals("Y");
         state = session.getTradingState();
         parser = new RequestParser(session, accountId, pairs, settings, state);
+        lists = new ListResponses(session, pairs, state);
         reports = new ReportEncoder(
                 session,
                 pairs,
                 state,
+                lists,
                 logon.getValue(CustomTags.INCLUDE_OUTCOMES).equals("Y"));
     }
 
@@ -76,7 +79,7 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public boolean canAcceptMessage() {
-        return state.getUnansweredCount() < maxUnresolvedCount;
+        return state.getUnansweredCount() < maxUnresolvedCount && !state.isLastRequestAList() && !lists.isSending();
     }
 
     @Override
@@ -96,6 +99,9 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public boolean poll() {
+        if (lists.isSending()) {
+            session.runUnlessClosing(lists::sendMessages);
+        }
         return submitCommands();
     }
 

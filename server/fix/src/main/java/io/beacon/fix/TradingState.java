@@ -32,6 +32,9 @@ final class TradingState {
 
         default void onMassCancel(Request request) {}
 
+        /** A valid list request has its turn. */
+        default void onListRequest(Request request) {}
+
         /** An outcome has changed an order. request is null unless the outcome is its ack. */
         default void onOrderEvent(Order order, @Nullable Request request, OutcomeDecoder outcome) {}
     }
@@ -76,6 +79,10 @@ final class TradingState {
 
     int getUnansweredCount() {
         return requests.size();
+    }
+
+    boolean isLastRequestAList() {
+        return !requests.isEmpty() && requests.getLast().isListRequest();
     }
 
     int getActiveOrderCount() {
@@ -135,6 +142,7 @@ final class TradingState {
             request.order = createOrder(request);
             unacknowledgedOrderCount++;
         } else if (request.type != Request.MASS_CANCEL
+                && !request.isListRequest()
                 && (request.type != Request.NEW_ORDER || request.statusRequested)) {
             request.order = orders.findById(request.statusRequested ? request.clOrdId : request.origClOrdId);
         }
@@ -228,6 +236,7 @@ final class TradingState {
 
     private Order createOrder(Request request) {
         Order order = new Order(++orderCount, request.isCommand() ? request.pairId : 0, request.clOrdId);
+        order.account = request.account;
         order.clientOrderId = request.clientOrderId;
         order.side = request.side;
         order.orderType = request.orderType;
@@ -268,7 +277,9 @@ final class TradingState {
     private void answerLocalRequests(Listener listener) {
         while (!requests.isEmpty() && !requests.getFirst().isCommand()) {
             Request request = removeOldestRequest();
-            if (request.failure == null && request.order != null) {
+            if (request.failure == null && request.isListRequest()) {
+                listener.onListRequest(request);
+            } else if (request.failure == null && request.order != null) {
                 listener.onStatus(request, request.order);
             } else {
                 failRequest(request, Objects.requireNonNullElse(request.failure, UNKNOWN_ORDER), listener);

@@ -16,8 +16,8 @@ class SlowLogonTest extends VenueTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {6000, 10_000, 20_000})
-    void shouldLogOnAlthoughLoadingTakesLongerThanTheClientsTimeout(int orderCount) {
+    @ValueSource(ints = {6000, 10_000, 20_000, 30_000})
+    void shouldLogOnInATimeThatDoesNotDependOnTheLog(int orderCount) {
         RawClient client = logOn(1);
         sendClosedOrders(client, 0, orderCount);
         restartGateways();
@@ -26,6 +26,7 @@ class SlowLogonTest extends VenueTest {
         venue.world.getNetwork().setLatencySpikes(0.02, MILLISECONDS.toNanos(750));
         SplittableRandom random = new SplittableRandom(orderCount);
 
+        int nextNumber = client.nextNumber;
         int elapsedMillis = 0;
         for (; elapsedMillis < 60_000 && !client.hasMessage("35=A"); elapsedMillis += 100) {
             if (elapsedMillis % CLIENT_TIMEOUT_MILLIS == 0) {
@@ -33,18 +34,22 @@ class SlowLogonTest extends VenueTest {
                 client = sendLogon(
                         elapsedMillis / CLIENT_TIMEOUT_MILLIS % 2 == 0 ? 1 : 0,
                         venue.createKey(1, 1),
-                        client.nextNumber,
+                        nextNumber++,
                         "");
             }
-            if (elapsedMillis % 1000 == 0) {
-                venue.world
-                        .getNetwork()
-                        .resetConnections("gateway-" + random.nextInt(2), "journal-" + random.nextInt(3), 1);
-            }
-            venue.runForMillis(100);
+            runWithResets(elapsedMillis, random);
         }
 
-        assertThat(elapsedMillis).isLessThan(30_000);
+        int logonMillis = elapsedMillis;
+        client.sendMessage("4", "36=" + nextNumber);
+        client.nextNumber = nextNumber;
+        client.sendMessage("1", "112=loaded");
+        for (; elapsedMillis < 60_000 && !client.hasMessage("112=loaded"); elapsedMillis += 100) {
+            runWithResets(elapsedMillis, random);
+        }
+
+        assertThat(logonMillis).isLessThan(CLIENT_TIMEOUT_MILLIS);
+        assertThat(elapsedMillis).isLessThan(2 * CLIENT_TIMEOUT_MILLIS);
         venue.world.getNetwork().setLatencyNanos(100_000, 200_000);
         venue.world.getNetwork().setLatencySpikes(0, 1);
         client.disconnect();
@@ -53,5 +58,40 @@ class SlowLogonTest extends VenueTest {
         client.expectMessage("35=A");
         client.sendMessage("H", "55=BTC-USD|54=1|11=" + formatUuid(orderCount - 1));
         client.expectMessage("150=I|39=4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldApplyTheResetOrResendOfALogonToTheStateThatLoadsAfterIt(boolean reset) {
+        RawClient client = logOn(1);
+        sendClosedOrders(client, 0, 800);
+        venue.world.getNetwork().setLatencyNanos(MILLISECONDS.toNanos(50), MILLISECONDS.toNanos(51));
+        client.disconnect();
+        client = sendLogon(1, venue.createKey(1, 1), client.nextNumber, "");
+        client.expectMessage("35=A|34=1602");
+        client.disconnect();
+        venue.runForMillis(100);
+
+        if (reset) {
+            client = sendLogon(0, venue.createKey(1, 1), 1, "|141=Y");
+            client.expectMessage("35=A|34=1");
+            placeOrder(client, "after-reset", BUY + "|44=1|38=1");
+            client.sendMessage("2", "7=2|16=0");
+            client.expectMessage("34=2|43=Y|11=after-reset");
+        } else {
+            restartGateways();
+            client = sendLogon(0, venue.createKey(1, 1), client.nextNumber, "|789=1601");
+            client.expectMessage("35=A|34=1603");
+            client.expectMessage("34=1601|43=Y|150=4|11=" + formatUuid(799));
+        }
+    }
+
+    private void runWithResets(int elapsedMillis, SplittableRandom random) {
+        if (elapsedMillis % 1000 == 0) {
+            venue.world
+                    .getNetwork()
+                    .resetConnections("gateway-" + random.nextInt(2), "journal-" + random.nextInt(3), 1);
+        }
+        venue.runForMillis(100);
     }
 }

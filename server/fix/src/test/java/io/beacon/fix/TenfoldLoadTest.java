@@ -20,20 +20,20 @@ class TenfoldLoadTest extends VenueTest {
     @Test
     void shouldAcceptOnlyTheOpenOrdersThatFitAndServeASmallSession() {
         List<RawClient> clients =
-                IntStream.rangeClosed(1, 2).mapToObj(this::logOn).toList();
+                IntStream.rangeClosed(1, 5).mapToObj(this::logOn).toList();
 
         int acceptedCount = 0;
         for (RawClient client : clients) {
-            acceptedCount += offerOrders(client, 5 * BUDGET_ORDER_COUNT);
+            acceptedCount += offerOrders(client, 2 * BUDGET_ORDER_COUNT);
             clients.forEach(idleClient -> idleClient.sendMessage("0", ""));
         }
 
         assertThat(acceptedCount).isBetween(BUDGET_ORDER_COUNT / 2, BUDGET_ORDER_COUNT);
-        placeOrder(logOn(3), "small", BUY + "|44=1|38=1");
-        // On a full thread, the next checkpoint may log a large session out, so each continues on its own gateway.
-        clients.forEach(RawClient::disconnect);
-        cancelFirstOrder(0, 1);
-        cancelFirstOrder(1, 2);
+        placeOrder(logOn(6), "small", BUY + "|44=1|38=1");
+        for (RawClient client : clients) {
+            client.sendMessage("F", "11=cancel|41=0|" + BUY);
+            assertThat(readReport(client)).contains("|150=4|");
+        }
     }
 
     @Test

@@ -1,0 +1,147 @@
+package io.beacon.fix;
+
+import io.beacon.cluster.DecimalPair;
+import io.beacon.cluster.PairIndex;
+import io.beacon.fixprotocol.QuickFixSessions;
+import io.beacon.protocol.codec.Side;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import quickfix.Group;
+import quickfix.Message;
+import quickfix.field.BusinessRejectReason;
+import quickfix.field.BusinessRejectRefID;
+import quickfix.field.ExecType;
+import quickfix.field.LastFragment;
+import quickfix.field.LastRptRequested;
+import quickfix.field.MassStatusReqID;
+import quickfix.field.MinTradeVol;
+import quickfix.field.MsgType;
+import quickfix.field.NoRelatedSym;
+import quickfix.field.RefMsgType;
+import quickfix.field.RoundLot;
+import quickfix.field.SecurityReqID;
+import quickfix.field.SecurityRequestResult;
+import quickfix.field.SecurityResponseID;
+import quickfix.field.Symbol;
+import quickfix.field.Text;
+import quickfix.field.TotNoRelatedSym;
+import quickfix.field.TotNumReports;
+
+/**
+ * Responds to mass status and security list requests, no faster than the client reads. A response is not part of the
+ * session's durable state, so the end of the connection ends it.
+ */
+final class ListResponses {
+    private static final int MAX_QUEUED_BYTES = 16 << 10;
+    private static final int FRAGMENT_PAIR_COUNT = 10;
+
+    private final FixSession session;
+    private final PairIndex pairs;
+    private final TradingState state;
+    private final ArrayDeque<Iterator<Message>> responses = new ArrayDeque<>(1);
+
+    ListResponses(FixSession session, PairIndex pairs, TradingState state) {
+        this.session = session;
+        this.pairs = pairs;
+        this.state = state;
+    }
+
+    static Message createRejection(Request request, Failure failure) {
+        Message reject = QuickFixSessions.createMessage(MsgType.BUSINESS_MESSAGE_REJECT);
+        reject.setString(
+                RefMsgType.FIELD,
+                request.type == Request.MASS_STATUS
+                        ? MsgType.ORDER_MASS_STATUS_REQUEST
+                        : MsgType.SECURITY_LIST_REQUEST);
+        reject.setString(BusinessRejectRefID.FIELD, request.qualifier);
+        reject.setInt(
+                BusinessRejectReason.FIELD,
+                failure.code().equals(Failure.UNKNOWN_SYMBOL)
+                        ? BusinessRejectReason.UNKNOWN_SECURITY
+                        : BusinessRejectReason.OTHER);
+        return reject;
+    }
+
+    void startResponse(Request request) {
+        responses.addLast(
+                (request.type == Request.MASS_STATUS ? streamOrderStatuses(request) : streamSecurityList(request))
+                        .iterator());
+        sendMessages();
+    }
+
+    boolean isSending() {
+        return !responses.isEmpty();
+    }
+
+    void sendMessages() {
+        while (isSending() && session.getQueuedBytes() < MAX_QUEUED_BYTES) {
+            session.sendMessage(responses.getFirst().next());
+            if (!responses.getFirst().hasNext()) {
+                responses.removeFirst();
+            }
+        }
+    }
+
+    private Stream<Message> streamOrderStatuses(Request request) {
+        List<Order> orders = state.orders.listOpenOrders(order ->
+                selectsPair(request, order.pairId) && (request.side == Side.NONE || order.side == request.side));
+        return IntStream.range(0, Math.max(1, orders.size())).mapToObj(index -> {
+            Message report = orders.isEmpty()
+                    ? ReportEncoder.createRejection(request, ExecType.ORDER_STATUS, "0")
+                    : ReportEncoder.createOrderReport(pairs, orders.get(index), ExecType.ORDER_STATUS, "0");
+            report.setString(MassStatusReqID.FIELD, request.qualifier);
+            report.setInt(TotNumReports.FIELD, orders.size());
+            report.setBoolean(LastRptRequested.FIELD, index + 1 >= orders.size());
+            return report;
+        });
+    }
+
+    private Stream<Message> streamSecurityList(Request request) {
+        List<DecimalPair> selected = pairs.listPairs().stream()
+                .filter(pair -> selectsPair(request, pair.getPairId()))
+                .toList();
+        String responseId = Long.toString(state.getAnswerCount());
+        return IntStream.iterate(
+                        0,
+                        firstIndex -> firstIndex == 0 || firstIndex < selected.size(),
+                        firstIndex -> firstIndex + FRAGMENT_PAIR_COUNT)
+                .mapToObj(firstIndex -> {
+                    int endIndex = Math.min(selected.size(), firstIndex + FRAGMENT_PAIR_COUNT);
+                    Message list = QuickFixSessions.createMessage(MsgType.SECURITY_LIST);
+                    list.setString(SecurityReqID.FIELD, request.qualifier);
+                    list.setString(SecurityResponseID.FIELD, responseId);
+                    list.setInt(SecurityRequestResult.FIELD, SecurityRequestResult.VALID_REQUEST);
+                    list.setInt(TotNoRelatedSym.FIELD, selected.size());
+                    list.setBoolean(LastFragment.FIELD, endIndex == selected.size());
+                    selected.subList(firstIndex, endIndex).forEach(pair -> list.addGroup(describePair(pair)));
+                    return list;
+                });
+    }
+
+    /** FIX 4.4 has no field for a tick size or a maximum, so Text has them. */
+    private static Group describePair(DecimalPair pair) {
+        Group group = new Group(
+                NoRelatedSym.FIELD, Symbol.FIELD, new int[] {Symbol.FIELD, RoundLot.FIELD, MinTradeVol.FIELD, Text.FIELD
+                });
+        group.setString(Symbol.FIELD, pair.getSymbol());
+        group.setString(RoundLot.FIELD, pair.lot().formatCount(1));
+        group.setString(
+                MinTradeVol.FIELD, pair.lot().formatCount(pair.definition().minQuantity()));
+        group.setString(
+                Text.FIELD,
+                "trading_status=" + pair.tradingStatus() + " tick_size="
+                        + pair.tick().formatCount(1)
+                        + " max_price="
+                        + pair.tick().formatCount(pair.definition().maxPrice())
+                        + " max_quantity="
+                        + pair.lot().formatCount(pair.definition().maxQuantity()));
+        return group;
+    }
+
+    private static boolean selectsPair(Request request, int pairId) {
+        return request.pairId == 0 || request.pairId == pairId;
+    }
+}

@@ -1,0 +1,60 @@
+package io.beacon.fix;
+
+import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import io.beacon.protocol.codec.TradingStatus;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ListRequestTest extends VenueTest {
+    @Test
+    void shouldReportEveryOpenOrderBetweenTheEarlierAndTheLaterRequests() {
+        RawClient client = logOn(1);
+        sendClosedOrders(client, 0, 1);
+        for (int index = 0; index < 500; index++) {
+            client.sendMessage("D", "11=" + index + "|40=2|44=1|38=1|" + BUY);
+        }
+        client.sendMessage("AF", "584=all|585=7");
+        client.sendMessage("F", "11=cancel|41=499|" + BUY);
+
+        IntStream.range(0, 500).forEach(index -> client.expectMessage("150=0|11=" + index));
+        IntStream.range(0, 500)
+                .forEach(index -> client.expectMessage(
+                        "150=I|39=0|584=all|911=500|11=" + index + "|912=" + (index == 499 ? "Y" : "N")));
+        client.expectMessage("150=4|11=cancel");
+    }
+
+    @Test
+    void shouldSelectOrdersBySymbolAndSide() {
+        RawClient client = logOn(1);
+        placeOrder(client, "bid", BUY + "|44=1|38=1");
+        placeOrder(client, "ask", SELL + "|44=2|38=1");
+
+        client.sendMessage("AF", "584=a|585=1|55=BTC-USD|54=2");
+        client.expectMessage("150=I|584=a|911=1|912=Y|11=ask");
+        client.sendMessage("AF", "584=b|585=1|55=ETH-USD");
+        client.expectMessage("150=I|584=b|911=0|912=Y|37=NONE");
+        client.sendMessage("AF", "584=c|585=1|55=XRP-USD");
+        client.expectMessage("35=j|372=AF|379=c|380=2|58=UNKNOWN_SYMBOL...");
+        client.sendMessage("AF", "584=d|585=3");
+        client.expectMessage("35=j|379=d|58=UNSUPPORTED_VALUE retryable=false: MassStatusReqType (585)...");
+    }
+
+    @Test
+    void shouldListSecuritiesInFragmentsWithTheirStatus() {
+        for (int index = 0; index < 9; index++) {
+            AddPairRequest request = new AddPairRequest("NEW-" + index, null, null, null, null);
+            venue.waitUntil(venue.callAdmin(admin -> admin.addPair(request))::isDone);
+        }
+        venue.waitUntil(venue.callAdmin(admin -> admin.setTradingStatus(2, TradingStatus.HALTED))::isDone);
+        venue.runForMillis(500);
+        RawClient client = logOn(1);
+
+        client.sendMessage("x", "320=all|559=4");
+        client.expectMessage("35=y|320=all|560=0|393=11|893=N|146=10|55=BTC-USD|561=0.00000001");
+        client.expectMessage("35=y|320=all|393=11|893=Y|146=1|55=NEW-8|58=trading_status=OPEN...");
+        client.sendMessage("x", "320=one|559=0|55=ETH-USD|263=0");
+        client.expectMessage("35=y|320=one|146=1|55=ETH-USD|58=trading_status=HALTED tick_size=0.01 ...");
+        client.sendMessage("x", "320=updates|559=4|263=1");
+        client.expectMessage("35=j|372=x|379=updates|58=UNSUPPORTED_VALUE...");
+    }
+}
