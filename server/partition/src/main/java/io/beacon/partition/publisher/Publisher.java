@@ -131,9 +131,20 @@ public final class Publisher {
 
     /** Sends every subscriber the current credits, also if it has no outcome. */
     public void requestBatches() {
-        publishedSequence = -1;
+        requestBatches(Long.MAX_VALUE);
+    }
+
+    /** Sends the cursor and the credits to each subscriber whose last batch ended before minCursor. */
+    void requestBatches(long minCursor) {
         for (int index = 0; index < subscriptions.size(); index++) {
-            subscriptions.get(index).answered = false;
+            Subscription subscription = subscriptions.get(index);
+            if (subscription.sentCursor < minCursor) {
+                subscription.answered = false;
+                publishedSequence = -1;
+                if (subscription.group != null) {
+                    subscription.group.requestBatches();
+                }
+            }
         }
     }
 

@@ -9,8 +9,8 @@ public final class PublisherSchedule {
     /** A new owner keeps its outcomes this long, so that consumers can resume from their cursors. */
     private static final long RESUBSCRIPTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Idle cursors cost a message per pair and gateway shard. The interval must stay well below the outcome retention. */
-    private static final int IDLE_CURSOR_TICK_COUNT = 4;
+    /** A subscriber gets an empty batch once its cursor is this old, which must stay well below the outcome retention. */
+    private static final int MAX_CURSOR_AGE_TICK_COUNT = 3;
 
     private static final int FEED_HEARTBEAT_TICK_COUNT = 20;
 
@@ -19,6 +19,9 @@ public final class PublisherSchedule {
     private final Publisher publisher;
     private final OutcomeRegeneration regeneration;
     private final long startNanos;
+    /** The newest outcome at each recent tick, by tickCount modulo the length. */
+    private final long[] recentSequences = new long[MAX_CURSOR_AGE_TICK_COUNT];
+
     private long tickCount;
 
     public PublisherSchedule(
@@ -32,7 +35,10 @@ public final class PublisherSchedule {
 
     /** Call in each tick between the start of the epoch and its seal. */
     public void onTick(long commitStallNanos) {
-        publisher.publishOutcomes(++tickCount % IDLE_CURSOR_TICK_COUNT == 0);
+        int oldestIndex = (int) (++tickCount % MAX_CURSOR_AGE_TICK_COUNT);
+        publisher.requestBatches(recentSequences[oldestIndex]);
+        recentSequences[oldestIndex] = replica.getOutcomes().getNextSequence() - 1;
+        publisher.publishOutcomes(false);
         // An owner that the journal does not answer may have been replaced.
         if (tickCount % FEED_HEARTBEAT_TICK_COUNT == 0
                 && commitStallNanos < FEED_HEARTBEAT_TICK_COUNT * PartitionContext.TICK_NANOS) {
