@@ -12,7 +12,10 @@ import java.util.function.ToDoubleFunction;
  */
 public final class PairAdmission {
 
-    /** A shard that has sent nothing for this long has no demand. */
+    /** A rate limit is exact, so it needs less queue than a measured drain rate does. */
+private static final long PACED_DELAY_NANOS = 3_000_000;
+
+/** A shard that has sent nothing for this long has no demand. */
     private static final long DEMAND_TIMEOUT_NANOS = 50_000_000;
 
     /** Cancels cannot take this share of the credits, so that a flood of them does not stop all orders. Cancels queue once they need more than the rest. */
@@ -85,7 +88,7 @@ public final class PairAdmission {
         if (limitPerSecond == 0) {
             return receivedSequence;
         }
-        double creditCount = limitPerSecond * getWindowSeconds();
+        double creditCount = getPacedCreditCount();
         pacedSequence += limitPerSecond * ((nowNanos - pacedNanos) / 1e9);
         pacedSequence = Math.max((double) lastSequence, Math.min(pacedSequence, lastSequence + 1 + creditCount));
         pacedNanos = nowNanos;
@@ -145,7 +148,11 @@ public final class PairAdmission {
         updateCredits();
     }
 
-    private double getWindowSeconds() {
+    private double getPacedCreditCount() {
+return limitPerSecond * ((PACED_DELAY_NANOS + 2 * commitLatencyNanos) / 1e9);
+}
+
+private double getWindowSeconds() {
         return windowNanos / 1e9;
     }
 
@@ -153,7 +160,7 @@ public final class PairAdmission {
         double totalCount = grantedWork / workMeter.getWorkPerEntry();
         cancelCreditLimit = computeFairLimit(totalCount, shard -> shard.cancelCount);
         if (limitPerSecond > 0) {
-            totalCount = Math.min(totalCount, limitPerSecond * getWindowSeconds());
+            totalCount = Math.min(totalCount, getPacedCreditCount());
         }
         double orderCount = totalCount;
         for (int index = 0; index < shards.size(); index++) {

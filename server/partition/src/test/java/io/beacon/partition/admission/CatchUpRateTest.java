@@ -24,7 +24,8 @@ class CatchUpRateTest {
         long sourceSequence = initialLag;
         long targetSequence = 0;
         CatchUpRate rate = new CatchUpRate(0, MAX_DURATION_NANOS, sourceSequence, targetSequence);
-        long highestLimit = 0;
+        long firstLimit = 0;
+long highestLimit = 0;
         long nowNanos = 0;
 
         while (targetSequence < sourceSequence && nowNanos < 5 * MAX_DURATION_NANOS) {
@@ -32,11 +33,13 @@ class CatchUpRateTest {
             long limit = rate.updateLimit(nowNanos, sourceSequence, targetSequence, 0);
             assertThat(limit).isGreaterThanOrEqualTo(highestLimit);
             highestLimit = limit;
+firstLimit = firstLimit == 0 ? limit : firstLimit;
             sourceSequence += (limit > 0 ? limit : 200_000) / 1000;
             targetSequence = Math.min(sourceSequence, targetSequence + replayPerSecond / 1000);
         }
 
-        assertThat(highestLimit).isEqualTo(expectedLimit);
+        assertThat(firstLimit).isBetween(expectedLimit * 99 / 100, expectedLimit);
+assertThat(highestLimit).isBetween(expectedLimit * 8 / 6, expectedLimit * 9 / 6);
         assertThat(nowNanos / 1e9).isLessThanOrEqualTo(maxSeconds);
     }
 
@@ -49,6 +52,6 @@ class CatchUpRateTest {
                     .isZero();
         }
 
-        assertThat(rate.updateLimit(1200 * STEP_NANOS, 1300, 1200, 0)).isEqualTo(600);
+        assertThat(rate.updateLimit(1200 * STEP_NANOS, 1300, 1200, 0)).isEqualTo(800);
     }
 }

@@ -74,12 +74,12 @@ class PairAdmissionTest {
     void shouldPaceSequencingButHoldNoMoreThanCredits() {
         runRounds(10, 100, true, 0.5);
         admission.setLimitPerSecond(10_000);
-        long lastSequence = admission.paceSequence(nowNanos, 0, 190);
+        long lastSequence = admission.paceSequence(nowNanos, 0, 100);
 
-        assertThat(admission.paceSequence(nowNanos + MILLISECOND, lastSequence, 190))
+        assertThat(admission.paceSequence(nowNanos + MILLISECOND, lastSequence, 100))
                 .isEqualTo(lastSequence + 10);
         assertThat(admission.paceSequence(nowNanos + MILLISECOND, lastSequence, 1000))
-                .isEqualTo(860);
+                .isEqualTo(950);
     }
 
     @Test
