@@ -51,9 +51,10 @@ final class OwnershipReconciler {
     private final CoordinatorContext context;
     private final FailureDetector failures;
     private final RunClock clock;
-    private final Placements placements;
+    
     private final CommitStalls stalls;
     private final OwnerFaults faults;
+private final ClusterStart clusterStart;
     private final DutyCycle dutyCycle;
     private final Map<Integer, Recovery> recoveries = new HashMap<>();
     /** Created for the first takeover of a round. */
@@ -61,11 +62,12 @@ final class OwnershipReconciler {
 
     OwnershipReconciler(CoordinatorContext context, ControlState control, Placements placements) {
         this.context = context;
-        this.placements = placements;
+        
         failures = context.failures;
         clock = context.clock;
         dutyCycle = new DutyCycle(clock);
         stalls = new CommitStalls(context);
+clusterStart = new ClusterStart(context, placements);
         faults = new OwnerFaults(context, control, stalls);
         placementInputs = new PlacementInputs(context, control, placements, this::isRecovering, this::findSuccessor);
     }
@@ -76,6 +78,7 @@ final class OwnershipReconciler {
 
     void reconcileOwners(Predicate<PairView> filter) {
         stalls.updateQuorums();
+clusterStart.updateProgress();
         plan = null;
         if (failures.isViewReliable()) {
             dutyCycle.runIfDue(() -> context.view.pairs.stream().filter(filter).forEach(this::reconcilePair));
@@ -161,9 +164,7 @@ final class OwnershipReconciler {
 
     /** No takeover can finish without a journal quorum, and a large checkpoint loads without visible progress. */
     private boolean hasTimedOut(PairView pair, Recovery recovery, long progressNanos) {
-        // In a new cluster all partitions are slow together, and a reassigned pair would have to migrate home
-        // afterwards.
-        if (pair.highestEpoch == Epochs.NONE && isClusterStarting()) {
+        if (clusterStart.isFirstPlacement(pair)) {
             return false;
         }
         long timeoutMillis = context.settings.takeoverTimeoutMillis()
@@ -192,18 +193,8 @@ final class OwnershipReconciler {
             return !clock.hasElapsed(recovery.startNanos, context.settings.handoffTimeoutMillis());
         }
         return !clock.hasElapsed(recovery.startNanos, REPORT_SKEW_MILLIS)
-                || (lastOwner == null && isHomeStarting(pair));
-    }
-
-    private boolean isHomeStarting(PairView pair) {
-        PartitionView home = context.view.findPartition(placements.getHomePartitionId(pair));
-        return home != null && !failures.isReady(home) && isClusterStarting();
-    }
-
-    private boolean isClusterStarting() {
-        return !context.loadReports.hasJoinedRunningCluster()
-                && !clock.hasElapsed(failures.getFirstContactNanos(), context.settings.placementTimeoutMillis());
-    }
+                || (lastOwner == null && clusterStart.isHomeStarting(pair));
+}
 
     private void orderTakeover(PairView pair, Recovery recovery, @Nullable PairCopy stalledOwner) {
         PartitionView target = chooseSuccessor(pair, stalledOwner);
@@ -231,6 +222,7 @@ final class OwnershipReconciler {
         IntPredicate filter = partitionId -> {
             PartitionView successor = Objects.requireNonNull(context.view.findPartition(partitionId));
             return faults.canTakeOver(successor, pair)
+&& clusterStart.allowsOwner(successor, pair)
                     && (stalledOwner == null || faults.canSucceed(successor, stalledOwner.partition, pair))
                     && !(suspect && isLoadingSuspect(partitionId));
         };
