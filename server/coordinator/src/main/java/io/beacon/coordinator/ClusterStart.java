@@ -24,13 +24,16 @@ final class ClusterStart {
         if (complete) {
             return;
         }
-        long readyCount = context.view.partitions.stream().filter(context.failures::isReady).count();
+        long readyCount = context.view.partitions.stream()
+                .filter(context.failures::isReady)
+                .count();
         if (readyCount > maxReadyCount) {
             maxReadyCount = readyCount;
             progressNanos = context.clock.getNanos();
         }
         complete = context.loadReports.hasJoinedRunningCluster()
-                || (!context.view.pairs.isEmpty() && context.view.pairs.stream().allMatch(pair -> pair.lastOwner != null));
+                || (!context.view.pairs.isEmpty()
+                        && context.view.pairs.stream().allMatch(pair -> pair.lastOwner != null));
     }
 
     boolean isHomeStarting(PairView pair) {

@@ -51,10 +51,10 @@ final class OwnershipReconciler {
     private final CoordinatorContext context;
     private final FailureDetector failures;
     private final RunClock clock;
-    
+
     private final CommitStalls stalls;
     private final OwnerFaults faults;
-private final ClusterStart clusterStart;
+    private final ClusterStart clusterStart;
     private final DutyCycle dutyCycle;
     private final Map<Integer, Recovery> recoveries = new HashMap<>();
     /** Created for the first takeover of a round. */
@@ -62,12 +62,12 @@ private final ClusterStart clusterStart;
 
     OwnershipReconciler(CoordinatorContext context, ControlState control, Placements placements) {
         this.context = context;
-        
+
         failures = context.failures;
         clock = context.clock;
         dutyCycle = new DutyCycle(clock);
         stalls = new CommitStalls(context);
-clusterStart = new ClusterStart(context, placements);
+        clusterStart = new ClusterStart(context, placements);
         faults = new OwnerFaults(context, control, stalls);
         placementInputs = new PlacementInputs(context, control, placements, this::isRecovering, this::findSuccessor);
     }
@@ -78,7 +78,7 @@ clusterStart = new ClusterStart(context, placements);
 
     void reconcileOwners(Predicate<PairView> filter) {
         stalls.updateQuorums();
-clusterStart.updateProgress();
+        clusterStart.updateProgress();
         plan = null;
         if (failures.isViewReliable()) {
             dutyCycle.runIfDue(() -> context.view.pairs.stream().filter(filter).forEach(this::reconcilePair));
@@ -194,7 +194,7 @@ clusterStart.updateProgress();
         }
         return !clock.hasElapsed(recovery.startNanos, REPORT_SKEW_MILLIS)
                 || (lastOwner == null && clusterStart.isHomeStarting(pair));
-}
+    }
 
     private void orderTakeover(PairView pair, Recovery recovery, @Nullable PairCopy stalledOwner) {
         PartitionView target = chooseSuccessor(pair, stalledOwner);
@@ -222,7 +222,7 @@ clusterStart.updateProgress();
         IntPredicate filter = partitionId -> {
             PartitionView successor = Objects.requireNonNull(context.view.findPartition(partitionId));
             return faults.canTakeOver(successor, pair)
-&& clusterStart.allowsOwner(successor, pair)
+                    && clusterStart.allowsOwner(successor, pair)
                     && (stalledOwner == null || faults.canSucceed(successor, stalledOwner.partition, pair))
                     && !(suspect && isLoadingSuspect(partitionId));
         };

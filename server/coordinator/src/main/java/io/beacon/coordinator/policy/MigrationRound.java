@@ -118,7 +118,20 @@ final class MigrationRound {
         long minReadyNanos = trigger == Trigger.RETURN ? MILLISECONDS.toNanos(settings.coolDownMillis()) : 0;
         return filter.and(target -> target.reported.readyNanos() >= minReadyNanos
                 && (source.getThroughput().saturated() || !history.isReversal(target.getId(), nowNanos))
+                && !isAwaitedByLargerPair(target, pair)
                 && plan.computeCost(pair, role, target) * PlacementCost.HYSTERESIS_FACTOR < sourceCost);
+    }
+
+    /** A second pair on an occupied spare would keep a much busier pair from displacing the first. */
+    private boolean isAwaitedByLargerPair(PlannedPartition target, PairLoad pair) {
+        return target.reported.spare()
+                && !target.pairs.isEmpty()
+                && plan.partitions.values().stream()
+                        .filter(partition -> !partition.reported.spare() && partition.pairs.size() > 1)
+                        .flatMap(partition -> partition.pairs.stream())
+                        .anyMatch(other -> other.state() == State.SURGING
+                                && !other.pinned()
+                                && other.demand() >= DISPLACEMENT_FACTOR * Math.max(pair.demand(), target.demand));
     }
 
     /** No single move lowers a cost while a small surge occupies the spare of a large one, so both pairs move. */

@@ -31,7 +31,7 @@ public final class OverloadDetector {
         NONE,
         /** The thread was busy for more than the contention utilization. */
         BUSY,
-        /** Commands or the report also had the delay of an overload. */
+        /** Commands or the report had the delay of an overload. */
         DELAYED
     }
 
@@ -183,12 +183,10 @@ public final class OverloadDetector {
     }
 
     private Pressure classifyPressure(double busy, long delayNanos) {
-        if (busy < settings.contentionUtilization()) {
-            return delayed ? Pressure.DELAYED : Pressure.NONE;
+        if (delayNanos >= MICROSECONDS.toNanos(settings.overloadQueueDelayMicros())) {
+            return Pressure.DELAYED;
         }
-        return delayNanos >= MICROSECONDS.toNanos(settings.overloadQueueDelayMicros())
-                ? Pressure.DELAYED
-                : Pressure.BUSY;
+        return busy >= settings.contentionUtilization() ? Pressure.BUSY : Pressure.NONE;
     }
 
     private void expireMeasurements(Sample sample) {

@@ -92,7 +92,7 @@ public final class SurgeDetector {
         if (!stalled) {
 
             aboveThresholdNanos +=
-                    above ? computeEvidenceNanos(sample.pressure(), newWorkRate, stepNanos) : -2 * stepNanos;
+                    above ? computeEvidenceNanos(sample.pressure(), sampleRate, stepNanos) : -2 * stepNanos;
             aboveThresholdNanos = Math.max(0, Math.min(aboveThresholdNanos, confirmationNanos));
         }
         if (hot) {
@@ -174,16 +174,13 @@ public final class SurgeDetector {
 
     /** Waiting costs more on a busy partition, so a steep surge counts faster there. While commands wait, two reports suffice. */
     private long computeEvidenceNanos(OverloadDetector.Pressure pressure, double rate, long stepNanos) {
-        return switch (pressure) {
-            case NONE -> stepNanos;
-            case BUSY ->
-                Math.max(
-                        stepNanos,
-                        Math.min(
-                                (long) (stepNanos * Math.min(rate / getThresholdRate(), MAX_EVIDENCE_FACTOR)),
-                                confirmationNanos / 2));
-            case DELAYED -> Math.max(stepNanos, confirmationNanos / 2);
-        };
+        double factor = Math.min(rate / getThresholdRate(), MAX_EVIDENCE_FACTOR);
+        if (pressure == OverloadDetector.Pressure.NONE || factor <= 1) {
+            return stepNanos;
+        }
+        long maxNanos = Math.max(stepNanos, confirmationNanos / 2);
+        boolean urgent = pressure == OverloadDetector.Pressure.DELAYED && factor >= 2;
+        return urgent ? maxNanos : Math.min((long) (stepNanos * factor), maxNanos);
     }
 
     private void updateAverages(Sample sample, double sampleRate, double newWorkRate) {

@@ -15,8 +15,8 @@ public final class CatchUpRate {
     /** Leaves room for the cancels of an ordinary flow, which are never refused. */
     private static final double REPLAY_SHARE = 0.6;
 
-/** The share is at least this minus the lag in seconds, so that few retries are pending at the cutover. */
-private static final double FINAL_REPLAY_SHARE = 0.9;
+    /** The share is at least this minus the lag in seconds, so that few retries are pending at the cutover. */
+    private static final double FINAL_REPLAY_SHARE = 0.9;
 
     /** A target that replays less than this share of the demand is abandoned without a refusal. */
     private static final double MIN_DEMAND_SHARE = 0.2;
@@ -72,7 +72,7 @@ private static final double FINAL_REPLAY_SHARE = 0.9;
         } else if (lagCount > Math.max(1, replayPerSecond * MIN_BACKLOG_SECONDS)
                 && (everLimited || isTooSlow(nowNanos, lagCount, replayPerSecond))) {
             double share = Math.max(REPLAY_SHARE, FINAL_REPLAY_SHARE - lagCount / replayPerSecond);
-limitPerSecond = (long) Math.ceil(replayPerSecond * share);
+            limitPerSecond = (long) Math.ceil(replayPerSecond * share);
             everLimited = true;
         }
         return limitPerSecond;

@@ -13,9 +13,9 @@ import java.util.function.ToDoubleFunction;
 public final class PairAdmission {
 
     /** A rate limit is exact, so it needs less queue than a measured drain rate does. */
-private static final long PACED_DELAY_NANOS = 3_000_000;
+    private static final long PACED_DELAY_NANOS = 3_000_000;
 
-/** A shard that has sent nothing for this long has no demand. */
+    /** A shard that has sent nothing for this long has no demand. */
     private static final long DEMAND_TIMEOUT_NANOS = 50_000_000;
 
     /** Cancels cannot take this share of the credits, so that a flood of them does not stop all orders. Cancels queue once they need more than the rest. */
@@ -149,10 +149,10 @@ private static final long PACED_DELAY_NANOS = 3_000_000;
     }
 
     private double getPacedCreditCount() {
-return limitPerSecond * ((PACED_DELAY_NANOS + 2 * commitLatencyNanos) / 1e9);
-}
+        return limitPerSecond * ((PACED_DELAY_NANOS + 2 * commitLatencyNanos) / 1e9);
+    }
 
-private double getWindowSeconds() {
+    private double getWindowSeconds() {
         return windowNanos / 1e9;
     }
 

@@ -25,7 +25,7 @@ class CatchUpRateTest {
         long targetSequence = 0;
         CatchUpRate rate = new CatchUpRate(0, MAX_DURATION_NANOS, sourceSequence, targetSequence);
         long firstLimit = 0;
-long highestLimit = 0;
+        long highestLimit = 0;
         long nowNanos = 0;
 
         while (targetSequence < sourceSequence && nowNanos < 5 * MAX_DURATION_NANOS) {
@@ -33,13 +33,13 @@ long highestLimit = 0;
             long limit = rate.updateLimit(nowNanos, sourceSequence, targetSequence, 0);
             assertThat(limit).isGreaterThanOrEqualTo(highestLimit);
             highestLimit = limit;
-firstLimit = firstLimit == 0 ? limit : firstLimit;
+            firstLimit = firstLimit == 0 ? limit : firstLimit;
             sourceSequence += (limit > 0 ? limit : 200_000) / 1000;
             targetSequence = Math.min(sourceSequence, targetSequence + replayPerSecond / 1000);
         }
 
         assertThat(firstLimit).isBetween(expectedLimit * 99 / 100, expectedLimit);
-assertThat(highestLimit).isBetween(expectedLimit * 8 / 6, expectedLimit * 9 / 6);
+        assertThat(highestLimit).isBetween(expectedLimit * 8 / 6, expectedLimit * 9 / 6);
         assertThat(nowNanos / 1e9).isLessThanOrEqualTo(maxSeconds);
     }
 
