@@ -11,8 +11,9 @@ feeds: 2
 coordinators: 3
 zookeepers: 3
 
+# An order trades at most 10% away from the last price. "beacon pair set" changes that for an existing pair.
 pairs:
-  - {symbol: BTC-USD, tick_size: 0.01, lot_size: 0.00000001}
-  - {symbol: ETH-USD, tick_size: 0.01, lot_size: 0.00000001}
-  - {symbol: SOL-USD, tick_size: 0.001, lot_size: 0.0001}
-  - {symbol: ETH-BTC, tick_size: 0.00001, lot_size: 0.00000001}
+  - {symbol: BTC-USD, tick_size: 0.01, lot_size: 0.00000001, price_band_basis_points: 1000}
+  - {symbol: ETH-USD, tick_size: 0.01, lot_size: 0.00000001, price_band_basis_points: 1000}
+  - {symbol: SOL-USD, tick_size: 0.001, lot_size: 0.0001, price_band_basis_points: 1000}
+  - {symbol: ETH-BTC, tick_size: 0.00001, lot_size: 0.00000001, price_band_basis_points: 1000}

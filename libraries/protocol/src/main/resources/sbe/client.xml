@@ -282,6 +282,12 @@
       <field name="maxQuantity" id="9" type="int64"/>
       <data name="symbol" id="10" type="varString"/>
     </group>
+    <!-- One element for each element of pairs. -->
+    <group name="rules" id="20">
+      <field name="priceIncrement" id="21" type="int64"/>
+      <field name="quantityIncrement" id="22" type="int64"/>
+      <field name="priceBandBasisPoints" id="23" type="int32"/>
+    </group>
   </sbe:message>
 
   <!-- Each command has the next requestSequence, starting at LoginAccepted.firstRequestSequence. -->

@@ -286,6 +286,7 @@
       <field name="pairId" id="6" type="int32"/>
       <field name="role" id="7" type="PairRole"/>
       <field name="tradingStatus" id="8" type="uint8"/>
+      <field name="rulesRevision" id="90" type="int32"/>
       <field name="epoch" id="9" type="int64"/>
       <field name="appliedSequence" id="10" type="int64"/>
       <field name="checkpointSequence" id="11" type="int64"/>

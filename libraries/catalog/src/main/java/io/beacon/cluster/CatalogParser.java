@@ -116,18 +116,18 @@ final class CatalogParser {
             int pairId = pairs.size();
             PairDefinition defaults = PairDefinition.createDefault(
                     pairId, "PAIR-" + pairId, (pairId - 1) % groupCount, (pairId - 1) % partitionCount);
-            PairDefinition pair = new PairDefinition(
+            PairDefinition pair = entry.applySettings(new PairDefinition(
                     pairId,
                     requireNonNullElse(entry.symbol, defaults.symbol()),
                     requireNonNullElse(entry.journalGroup, defaults.journalGroup()),
                     requireNonNullElse(entry.partition, defaults.homePartitionId()),
                     requireNonNullElse(entry.tickSize, defaults.tickSize()),
                     requireNonNullElse(entry.lotSize, defaults.lotSize()),
-                    requireNonNullElse(entry.maxPriceTicks, defaults.maxPrice()),
-                    requireNonNullElse(entry.minQuantityLots, defaults.minQuantity()),
-                    requireNonNullElse(entry.maxQuantityLots, defaults.maxQuantity()),
-                    requireNonNullElse(entry.maxAccountOrderCount, defaults.maxAccountOrderCount()),
-                    requireNonNullElse(entry.maxRestingOrderCount, defaults.maxRestingOrderCount()));
+                    defaults.maxPrice(),
+                    defaults.minQuantity(),
+                    defaults.maxQuantity(),
+                    defaults.maxAccountOrderCount(),
+                    defaults.maxRestingOrderCount()));
             requireRange(key + ".journal_group", pair.journalGroup(), 0, groupCount - 1);
             requireRange(key + ".partition", pair.homePartitionId(), 0, partitionCount - 1);
             validatePair(pair, key);
@@ -146,11 +146,8 @@ final class CatalogParser {
         if (!symbols.add(pair.symbol())) {
             throw createError(key + ".symbol", "another pair is called " + pair.symbol());
         }
-        requireRange(key + ".max_price_ticks", pair.maxPrice(), 1, Long.MAX_VALUE);
-        requireRange(key + ".min_quantity_lots", pair.minQuantity(), 1, Long.MAX_VALUE);
-        requireRange(key + ".max_quantity_lots", pair.maxQuantity(), pair.minQuantity(), Long.MAX_VALUE);
-        requireRange(key + ".max_account_order_count", pair.maxAccountOrderCount(), 1, Integer.MAX_VALUE);
-        requireRange(key + ".max_resting_order_count", pair.maxRestingOrderCount(), 1, Integer.MAX_VALUE);
+        PairSettings.visitSettings(
+                pair, (name, value, minValue, maxValue) -> requireRange(key + "." + name, value, minValue, maxValue));
     }
 
     private int readCount(String key, JsonNode value, int minCount, int maxCount) {

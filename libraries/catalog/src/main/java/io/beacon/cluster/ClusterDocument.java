@@ -22,6 +22,24 @@ final class ClusterDocument {
         public @Nullable Long maxQuantityLots;
         public @Nullable Integer maxAccountOrderCount;
         public @Nullable Integer maxRestingOrderCount;
+        public @Nullable Long priceIncrementTicks;
+        public @Nullable Long quantityIncrementLots;
+        public @Nullable Integer priceBandBasisPoints;
+
+        PairDefinition applySettings(PairDefinition pair) {
+            PairSettings settings = new PairSettings(
+                    maxPriceTicks,
+                    minQuantityLots,
+                    maxQuantityLots,
+                    maxAccountOrderCount,
+                    maxRestingOrderCount,
+                    priceIncrementTicks,
+                    quantityIncrementLots,
+                    priceBandBasisPoints);
+            boolean hasRules =
+                    priceIncrementTicks != null || quantityIncrementLots != null || priceBandBasisPoints != null;
+            return settings.applyTo(pair, hasRules ? TradingRules.CLUSTER_FILE_REVISION : 0);
+        }
     }
 
     static final class TlsSection {

@@ -2,9 +2,10 @@ package io.beacon.cluster;
 
 import io.beacon.protocol.Records;
 import java.math.BigDecimal;
+import java.util.Objects;
 
 /**
- * A pair's fixed properties. Prices are in ticks and quantities in lots.
+ * A pair's properties. Only the limits and the rules can change. Prices are in ticks and quantities in lots.
  *
  * @param homePartitionId the partition that owns the pair at first, and after a surge
  */
@@ -19,10 +20,43 @@ public record PairDefinition(
         long minQuantity,
         long maxQuantity,
         int maxAccountOrderCount,
-        int maxRestingOrderCount) {
+        int maxRestingOrderCount,
+        TradingRules rules) {
 
     private static final int MAX_DECIMAL_SCALE = 18;
     private static final int MAX_SIGNIFICANT_DIGIT_COUNT = 9;
+
+    /** A stored catalog of an older version has no rules. */
+    public PairDefinition {
+        rules = Objects.requireNonNullElse(rules, TradingRules.NONE);
+    }
+
+    public PairDefinition(
+            int pairId,
+            String symbol,
+            int journalGroup,
+            int homePartitionId,
+            BigDecimal tickSize,
+            BigDecimal lotSize,
+            long maxPrice,
+            long minQuantity,
+            long maxQuantity,
+            int maxAccountOrderCount,
+            int maxRestingOrderCount) {
+        this(
+                pairId,
+                symbol,
+                journalGroup,
+                homePartitionId,
+                tickSize,
+                lotSize,
+                maxPrice,
+                minQuantity,
+                maxQuantity,
+                maxAccountOrderCount,
+                maxRestingOrderCount,
+                TradingRules.NONE);
+    }
 
     /** Commands accept a symbol or an identifier, so a symbol needs a letter. Throws IllegalArgumentException. */
     public static void requireValidSymbol(String symbol) {
@@ -74,7 +108,8 @@ public record PairDefinition(
                 minQuantity,
                 maxQuantity,
                 maxAccountOrderCount,
-                maxRestingOrderCount);
+                maxRestingOrderCount,
+                rules);
     }
 
     public boolean isTradingPair() {

@@ -2,7 +2,7 @@ package io.beacon.client;
 
 import java.math.BigDecimal;
 
-/** A trading pair. maxPrice is in ticks; minQuantity and maxQuantity are in lots. */
+/** A trading pair. Prices are in ticks and quantities in lots. priceBandBasisPoints is 0 for no band. */
 public record Pair(
         int pairId,
         String symbol,
@@ -10,7 +10,36 @@ public record Pair(
         BigDecimal lotSize,
         long maxPrice,
         long minQuantity,
-        long maxQuantity) {
+        long maxQuantity,
+        long priceIncrement,
+        long quantityIncrement,
+        int priceBandBasisPoints) {
+
+    /** A pair with increments of 1 and no price band. */
+    public Pair(
+            int pairId,
+            String symbol,
+            BigDecimal tickSize,
+            BigDecimal lotSize,
+            long maxPrice,
+            long minQuantity,
+            long maxQuantity) {
+        this(pairId, symbol, tickSize, lotSize, maxPrice, minQuantity, maxQuantity, 1, 1, 0);
+    }
+
+    Pair withRules(long newPriceIncrement, long newQuantityIncrement, int newBasisPoints) {
+        return new Pair(
+                pairId,
+                symbol,
+                tickSize,
+                lotSize,
+                maxPrice,
+                minQuantity,
+                maxQuantity,
+                newPriceIncrement,
+                newQuantityIncrement,
+                newBasisPoints);
+    }
 
     /** Throws IllegalArgumentException unless price is a whole number of ticks. */
     public long convertToTicks(BigDecimal price) {

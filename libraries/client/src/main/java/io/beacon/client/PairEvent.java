@@ -20,6 +20,9 @@ public sealed interface PairEvent {
             int maxRestingOrderCount)
             implements PairEvent {}
 
+    /** A TRADING_RULES entry. */
+    record Rules(long priceIncrementTicks, long quantityIncrementLots, int priceBandBasisPoints) implements PairEvent {}
+
     /** The epoch that an EPOCH_START entry begins or a SEAL entry announces, and its owner. */
     record OwnerChange(long epoch, int partitionId) implements PairEvent {}
 }

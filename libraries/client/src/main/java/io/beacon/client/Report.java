@@ -8,6 +8,7 @@ import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Placement;
+import io.beacon.protocol.codec.RulesEntryDecoder;
 import io.beacon.protocol.codec.Side;
 import io.beacon.protocol.codec.StatusEntryDecoder;
 import java.math.BigDecimal;
@@ -89,6 +90,11 @@ public record Report(
                 new PairEvent.StatusChange(new StatusEntryDecoder()
                         .wrap(outcome.buffer(), outcome.offset())
                         .tradingStatus());
+            case TRADING_RULES -> {
+                RulesEntryDecoder entry = new RulesEntryDecoder().wrap(outcome.buffer(), outcome.offset());
+                yield new PairEvent.Rules(
+                        entry.priceIncrement(), entry.quantityIncrement(), entry.priceBandBasisPoints());
+            }
             case EPOCH_START, SEAL -> {
                 EpochEntryDecoder entry = new EpochEntryDecoder().wrap(outcome.buffer(), outcome.offset());
                 yield new PairEvent.OwnerChange(entry.epoch(), entry.partitionId());

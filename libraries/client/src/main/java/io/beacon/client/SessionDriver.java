@@ -128,6 +128,15 @@ final class SessionDriver implements SessionListener {
                     pair.minQuantity(),
                     pair.maxQuantity()));
         }
+        int index = 0;
+        for (PairListDecoder.RulesDecoder rules : message.rules()) {
+            pairs.set(
+                    index,
+                    pairs.get(index)
+                            .withRules(
+                                    rules.priceIncrement(), rules.quantityIncrement(), rules.priceBandBasisPoints()));
+            index++;
+        }
         pairRequests.forEach(request -> request.complete(List.copyOf(pairs)));
         pairRequests.clear();
     }

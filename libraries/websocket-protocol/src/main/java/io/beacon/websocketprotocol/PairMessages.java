@@ -31,6 +31,15 @@ public final class PairMessages {
                         .writeString(Field.MAX_PRICE, pair.tick().formatCount(definition.maxPrice()))
                         .writeString(Field.MIN_QUANTITY, pair.lot().formatCount(definition.minQuantity()))
                         .writeString(Field.MAX_QUANTITY, pair.lot().formatCount(definition.maxQuantity()))
+                        .writeString(
+                                Field.PRICE_INCREMENT,
+                                pair.tick().formatCount(definition.rules().priceIncrement()))
+                        .writeString(
+                                Field.QUANTITY_INCREMENT,
+                                pair.lot().formatCount(definition.rules().quantityIncrement()))
+                        .writeInteger(
+                                Field.PRICE_BAND_BASIS_POINTS,
+                                definition.rules().priceBandBasisPoints())
                         .endObject();
             }
         }

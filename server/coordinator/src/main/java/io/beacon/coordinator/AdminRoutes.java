@@ -1,6 +1,7 @@
 package io.beacon.coordinator;
 
 import io.beacon.cluster.Json;
+import io.beacon.cluster.PairSettings;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
@@ -54,6 +55,8 @@ final class AdminRoutes {
                     case "POST /v1/pairs/{id}/migrate" ->
                         admin.migratePair(
                                 shortId, parseBody(body, MigrateRequest.class).targetPartitionId());
+                    case "POST /v1/pairs/{id}/settings" ->
+                        admin.changePairSettings(shortId, parseBody(body, PairSettings.class));
                     case "POST /v1/pairs/{id}/abort" -> admin.abortMigration(shortId);
                     case "PUT /v1/pairs/{id}/trading-status" ->
                         admin.setTradingStatus(

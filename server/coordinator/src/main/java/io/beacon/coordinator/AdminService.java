@@ -4,6 +4,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
@@ -163,6 +164,9 @@ public final class AdminService {
             throw new AdminException(
                     Kind.INVALID_REQUEST, "invalid trading status change: pairId=" + pairId + ", status=" + status);
         }
+        if (status != TradingStatus.DELISTED) {
+            requireListed(pair);
+        }
         CompletableFuture<Acknowledgement> result = leader.requests.addRequest("the owner of pair " + pairId);
         if (!leader.tradingStatuses.startChange(
                 pair, status, createAcknowledger(result, pair.definition.symbol() + " is " + status))) {
@@ -170,6 +174,14 @@ public final class AdminService {
             throw createConflict("another trading status change is pending: pairId=" + pairId);
         }
         return result;
+    }
+
+    /** Completes once the owner has applied the settings. */
+    public CompletableFuture<PairDefinition> changePairSettings(int pairId, PairSettings settings) {
+        Leader leader = requireLeader();
+        PairView pair = requirePair(pairId);
+        requireListed(pair);
+        return leader.pairSettings.startChange(pair, settings, leader.catalogs, leader.requests);
     }
 
     public CompletableFuture<PairDefinition> addPair(AddPairRequest request) {
@@ -318,6 +330,16 @@ public final class AdminService {
 
     private PairView requirePair(int pairId) {
         return requireFound(context.view.findPair(pairId), "pairId", pairId);
+    }
+
+    private void requireListed(PairView pair) {
+        if (!pair.definition.isTradingPair()) {
+            throw new AdminException(Kind.INVALID_REQUEST, "not a trading pair: pairId=" + pair.getId());
+        }
+        PairCopy owner = context.failures.findOwner(pair);
+        if (owner != null && owner.tradingStatus == TradingStatus.DELISTED.value()) {
+            throw createConflict("the pair is delisted, which is final: symbol=" + pair.definition.symbol());
+        }
     }
 
     private PartitionView requirePartition(int partitionId) {

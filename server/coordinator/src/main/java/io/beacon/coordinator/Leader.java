@@ -18,6 +18,7 @@ final class Leader {
     final OwnershipReconciler ownership;
     final MigrationDriver migrations;
     final TradingStatusChanges tradingStatuses;
+    final PairSettingsChanges pairSettings;
     final AccountCancellations cancellations;
     final KeyRevocations revocations;
     final PendingRequests requests;
@@ -52,6 +53,7 @@ final class Leader {
         standbys = new StandbyPlanner(context, control, ownership);
         migrations = new MigrationDriver(context, control, placements, ownership, standbys, store, records);
         tradingStatuses = new TradingStatusChanges(context);
+        pairSettings = new PairSettingsChanges(context);
         cancellations = new AccountCancellations(context, control, catalogs);
         revocations = new KeyRevocations(context);
         requests = new PendingRequests(clock);
@@ -66,6 +68,7 @@ final class Leader {
         ownership.reconcileOwners(pair -> true);
         migrations.reconcileMigrations();
         tradingStatuses.advanceChanges();
+        pairSettings.advanceChanges();
         cancellations.advanceCancellations();
         revocations.advanceRevocations();
         if (clock.hasElapsed(slowRoundNanos, SLOW_INTERVAL_MILLIS)) {

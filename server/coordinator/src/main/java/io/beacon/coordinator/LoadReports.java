@@ -98,6 +98,7 @@ final class LoadReports {
         copy.reportCount = copy.partition.reportCount;
         copy.role = row.role();
         copy.tradingStatus = row.tradingStatus();
+        copy.rulesRevision = row.rulesRevision();
         copy.epoch = row.epoch();
         copy.appliedSequence = row.appliedSequence();
         copy.checkpointSequence = row.checkpointSequence();

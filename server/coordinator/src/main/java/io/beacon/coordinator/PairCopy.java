@@ -9,6 +9,7 @@ final class PairCopy {
     final PartitionView partition;
     PairRole role = PairRole.NULL_VAL;
     short tradingStatus;
+    int rulesRevision;
     long epoch;
     long appliedSequence;
     long checkpointSequence;

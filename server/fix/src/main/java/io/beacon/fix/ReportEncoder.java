@@ -174,13 +174,13 @@ final class ReportEncoder implements TradingState.Listener {
                 OrdRejReason.FIELD,
                 switch (failure.code()) {
                     case Failure.UNKNOWN_SYMBOL, "UNKNOWN_PAIR" -> OrdRejReason.UNKNOWN_SYMBOL;
-                    case "PAIR_HALTED", "PAIR_CANCEL_ONLY" -> OrdRejReason.EXCHANGE_CLOSED;
+                    case "PAIR_HALTED", "PAIR_CANCEL_ONLY", "PAIR_DELISTED" -> OrdRejReason.EXCHANGE_CLOSED;
                     case "ACCOUNT_ORDER_LIMIT", "SESSION_ORDER_LIMIT", "BOOK_FULL", "NOTIONAL_OVERFLOW" ->
                         OrdRejReason.ORDER_EXCEEDS_LIMIT;
                     case Failure.UNKNOWN_ORDER -> OrdRejReason.UNKNOWN_ORDER;
                     case Failure.DUPLICATE_CL_ORD_ID -> OrdRejReason.DUPLICATE_ORDER;
                     case Failure.UNSUPPORTED_VALUE -> OrdRejReason.UNSUPPORTED_ORDER_CHARACTERISTIC;
-                    case Failure.INVALID_QUANTITY -> OrdRejReason.INCORRECT_QUANTITY;
+                    case Failure.INVALID_QUANTITY, "QUANTITY_INCREMENT" -> OrdRejReason.INCORRECT_QUANTITY;
                     default -> OrdRejReason.OTHER;
                 });
         return report;

@@ -35,8 +35,8 @@ final class BinaryEncoder {
 
     void updateCatalog(Catalog catalog) {
         List<PairDefinition> pairs = catalog.getTradingPairs();
-        PairListEncoder.PairsEncoder group =
-                pairListMessage.beginMessage(new PairListEncoder()).pairsCount(pairs.size());
+        PairListEncoder message = pairListMessage.beginMessage(new PairListEncoder());
+        PairListEncoder.PairsEncoder group = message.pairsCount(pairs.size());
         for (PairDefinition pair : pairs) {
             group.next()
                     .pairId(pair.pairId())
@@ -48,6 +48,13 @@ final class BinaryEncoder {
                     .minQuantity(pair.minQuantity())
                     .maxQuantity(pair.maxQuantity())
                     .symbol(pair.symbol());
+        }
+        PairListEncoder.RulesEncoder rules = message.rulesCount(pairs.size());
+        for (PairDefinition pair : pairs) {
+            rules.next()
+                    .priceIncrement(pair.rules().priceIncrement())
+                    .quantityIncrement(pair.rules().quantityIncrement())
+                    .priceBandBasisPoints(pair.rules().priceBandBasisPoints());
         }
     }
 

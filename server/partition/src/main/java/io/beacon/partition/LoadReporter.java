@@ -57,6 +57,7 @@ final class LoadReporter {
                     .role(pair.getRole())
                     .tradingStatus(
                             replica == null ? 0 : replica.getTradingStatus().value())
+                    .rulesRevision(replica == null ? 0 : replica.getRulesRevision())
                     .epoch(pair.getEpoch())
                     .appliedSequence(replica == null ? 0 : replica.getAppliedSequence())
                     .checkpointSequence(replica == null ? 0 : lifecycle.getCheckpointSequence())

@@ -112,6 +112,12 @@ final class ReportEncoder {
             case PAIR_NOT_CONFIGURED -> writeError(true, Field.SYMBOL, "is not open for trading yet");
             case PAIR_HALTED -> writeError(true, Field.SYMBOL, "is halted");
             case PAIR_CANCEL_ONLY -> writeError(true, Field.SYMBOL, "accepts only cancels");
+            case PAIR_DELISTED -> writeError(false, Field.SYMBOL, "is delisted");
+            case PRICE_BAND -> writeError(false, null, "the best opposite price is outside the pair's price band");
+            case PRICE_INCREMENT -> writeError(false, Field.PRICE, "must be a multiple of price_increment");
+            case QUANTITY_INCREMENT -> writeError(false, Field.QUANTITY, "must be a multiple of quantity_increment");
+            case REPORTS_PENDING ->
+                writeError(true, null, "the account's last list or mass cancel is still being reported");
             case INVALID_SIDE -> writeError(false, Field.SIDE, "is not valid");
             case INVALID_ORDER_TYPE -> writeError(false, Field.ORDER_TYPE, "is not valid");
             case INVALID_SELF_TRADE_PREVENTION -> writeError(false, Field.SELF_TRADE_PREVENTION, "is not valid");

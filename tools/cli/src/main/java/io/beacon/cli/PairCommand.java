@@ -17,7 +17,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "pair", description = "List, add, migrate, halt and resume pairs.")
+@Command(name = "pair", description = "List, add, change, migrate, halt and delist pairs.")
 final class PairCommand {
     private static final String PAIR_HELP = "The pair's symbol or identifier.";
     private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(30);
@@ -116,6 +116,21 @@ final class PairCommand {
     @Command(name = "resume", description = "Accept all commands again.")
     int resumePair(@Mixin AdminOptions options, @Parameters(paramLabel = "PAIR", description = PAIR_HELP) String pair) {
         return setTradingStatus(options, pair, TradingStatus.OPEN);
+    }
+
+    @Command(name = "delist", description = "End trading for good, and cancel all orders. This cannot be undone.")
+    int delistPair(@Mixin AdminOptions options, @Parameters(paramLabel = "PAIR", description = PAIR_HELP) String pair) {
+        return setTradingStatus(options, pair, TradingStatus.DELISTED);
+    }
+
+    @Command(name = "set", description = "Change and print limits, increments and the price band. Resting orders stay.")
+    int changeSettings(
+            @Mixin AdminOptions options,
+            @Parameters(paramLabel = "PAIR", description = PAIR_HELP) String pair,
+            @Mixin PairSettingsOptions settings) {
+        return options.runRequest(
+                client -> settings.applySettings(client, findPairId(client, pair)),
+                PairSettingsOptions::formatSettings);
     }
 
     private static int setTradingStatus(AdminOptions options, String pair, TradingStatus status) {

@@ -5,6 +5,7 @@ import static io.beacon.simulation.Choices.MILLISECOND;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.AdminService;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
@@ -26,6 +27,7 @@ final class CatalogChanges {
     private final List<Member> addedMembers = new ArrayList<>();
     private final List<Integer> createdSessionIds = new ArrayList<>();
     private final List<Integer> revokedSessionIds = new ArrayList<>();
+    private final List<PairDefinition> changedPairs = new ArrayList<>();
     private int requestedPairCount;
     private boolean partitionRequested;
 
@@ -51,6 +53,20 @@ final class CatalogChanges {
             simulation.cluster.startMember(
                     new Member(Role.PARTITION, index, "partition-" + index, request.port(), request.spare()));
         }
+    }
+
+    void changePairSettings(int pairId) {
+        Choices choices = simulation.choices;
+        PairSettings settings = new PairSettings(
+                null,
+                null,
+                null,
+                null,
+                null,
+                choices.pickElement(List.of(1L, 1L, 2L)),
+                choices.pickElement(List.of(1L, 1L, 2L)),
+                choices.pickElement(List.of(0, 10, 200)));
+        sendRequest(admin -> admin.changePairSettings(pairId, settings), changedPairs::add);
     }
 
     void createKey() {
@@ -82,16 +98,27 @@ final class CatalogChanges {
 
     private @Nullable String findMissingChange() {
         for (Catalog catalog : simulation.cluster.listGatewayCatalogs()) {
-            if (!catalog.pairs().containsAll(addedPairs)
+            if (!addedPairs.stream().allMatch(pair -> containsRevision(catalog, pair))
+                    || !changedPairs.stream().allMatch(pair -> containsRevision(catalog, pair))
                     || !catalog.members().containsAll(addedMembers)
                     || !catalog.revokedSessionIds().containsAll(revokedSessionIds)
                     || createdSessionIds.stream()
                             .anyMatch(sessionId -> sessionId >= catalog.keys().sessionIdLimit())) {
-                return "addedPairs=" + addedPairs + ", addedMembers=" + addedMembers + ", createdSessionIds="
-                        + createdSessionIds + ", revokedSessionIds=" + revokedSessionIds + ", catalog=" + catalog;
+                return "addedPairs=" + addedPairs + ", changedPairs=" + changedPairs + ", addedMembers=" + addedMembers
+                        + ", createdSessionIds=" + createdSessionIds + ", revokedSessionIds=" + revokedSessionIds
+                        + ", catalog=" + catalog;
             }
         }
         return null;
+    }
+
+    /** Returns whether catalog has expected, or a later revision of it. */
+    private static boolean containsRevision(Catalog catalog, PairDefinition expected) {
+        PairDefinition actual = catalog.findPair(expected.pairId());
+        return expected.equals(actual)
+                || (actual != null
+                        && actual.symbol().equals(expected.symbol())
+                        && actual.rules().revision() > expected.rules().revision());
     }
 
     private <T> void sendRequest(Function<AdminService, CompletableFuture<T>> request, Consumer<T> onAcknowledged) {

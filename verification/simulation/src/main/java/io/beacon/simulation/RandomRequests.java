@@ -48,6 +48,7 @@ final class RandomRequests {
                 new Action("migration abort", this::abortMigration),
                 new Action("key revoked", revokedKeys::startAndRevokeTrader),
                 new Action("pair added", catalogChanges::addPair),
+                new Action("pair settings", () -> catalogChanges.changePairSettings(targets.pickTradingPairId())),
                 new Action("partition added", catalogChanges::addPartition),
                 new Action("key created", catalogChanges::createKey),
                 new Action("drain", this::drainPartition),

@@ -4,6 +4,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
@@ -159,6 +160,10 @@ public final class AdminClient {
     }
 
     /** Returns once the pair is stored; it becomes available shortly afterwards. */
+    public PairDefinition changePairSettings(int pairId, PairSettings settings) {
+        return transport.callLeader("POST", "/v1/pairs/" + pairId + "/settings", settings, PairDefinition.class);
+    }
+
     public PairDefinition addPair(AddPairRequest request) {
         return transport.callLeader("POST", "/v1/pairs", request, PairDefinition.class);
     }

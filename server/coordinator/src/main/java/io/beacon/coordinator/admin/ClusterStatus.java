@@ -59,7 +59,7 @@ public record ClusterStatus(
      *
      * @param ownerPartitionId -1 while no running partition owns the pair
      * @param unavailableReason null if the pair is available
-     * @param tradingStatus OPEN, CANCEL_ONLY or HALTED
+     * @param tradingStatus OPEN, CANCEL_ONLY, HALTED or DELISTED
      * @param standbyPartitionId -1 without a standby that has finished loading
      * @param migrationId 0 outside a migration
      */

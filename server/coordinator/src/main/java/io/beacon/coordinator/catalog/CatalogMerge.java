@@ -4,7 +4,9 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.MemberNumbering;
 import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.Role;
+import io.beacon.cluster.TradingRules;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -16,6 +18,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The stored catalog combined with the cluster file. The file decides the members that no command has changed and the
@@ -25,6 +29,8 @@ import java.util.stream.Stream;
  * @param conflicts the file's changes that were not applied
  */
 public record CatalogMerge(Catalog catalog, List<String> conflicts) {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogMerge.class);
+
     /** isInUse selects the stored members that stay although the file omits them. A journal group with a pair stays too. */
     public static CatalogMerge mergeCatalogs(Catalog stored, Catalog unresolvedFile, Predicate<Member> isInUse) {
         Catalog file = MemberNumbering.resolveFile(unresolvedFile, stored);
@@ -65,7 +71,7 @@ public record CatalogMerge(Catalog catalog, List<String> conflicts) {
             }
             // The default group depends on the number of groups and on the position, so it applies only to a new pair.
             boolean defaultGroup = filePair.journalGroup() == (filePair.pairId() - 1) % fileGroupCount;
-            List<String> differences = findDifferences(storedPair, filePair, defaultGroup);
+            List<String> differences = findDifferences(storedPair, omitAddedRules(storedPair, filePair), defaultGroup);
             if (differences.isEmpty()) {
                 pairsBySymbol.put(
                         storedPair.symbol(), storedPair.withPlacement(storedPair.pairId(), filePair.homePartitionId()));
@@ -97,11 +103,23 @@ public record CatalogMerge(Catalog catalog, List<String> conflicts) {
         return target.withFeeds(target.feedCopyCount(), assignments);
     }
 
+    /** A pair that was created without increments and a price band gets them only from an operator's command. */
+    private static PairDefinition omitAddedRules(PairDefinition stored, PairDefinition file) {
+        if (!stored.rules().equals(TradingRules.NONE) || file.rules().equals(TradingRules.NONE)) {
+            return file;
+        }
+        LOG.warn(
+                "the cluster file's increments and price band apply only to a new pair; use 'beacon pair set': symbol={}",
+                stored.symbol());
+        return new PairSettings(null, null, null, null, null, 1L, 1L, 0).applyTo(file, 0);
+    }
+
     private static List<String> findDifferences(PairDefinition stored, PairDefinition file, boolean defaultGroup) {
         Map<String, String> storedValues = getFixedValues(stored);
         List<String> differences = new ArrayList<>();
         getFixedValues(file).forEach((key, value) -> {
-            if (!value.equals(storedValues.get(key)) && !(defaultGroup && key.equals("journal_group"))) {
+            if (!value.equals(storedValues.getOrDefault(key, value))
+                    && !(defaultGroup && key.equals("journal_group"))) {
                 differences.add(key + " is " + value + " in the file and " + storedValues.get(key) + " in the store");
             }
         });
@@ -114,11 +132,10 @@ public record CatalogMerge(Catalog catalog, List<String> conflicts) {
         values.put("journal_group", Integer.toString(pair.journalGroup()));
         values.put("tick_size", formatDecimal(pair.tickSize()));
         values.put("lot_size", formatDecimal(pair.lotSize()));
-        values.put("max_price", Long.toString(pair.maxPrice()));
-        values.put("min_quantity", Long.toString(pair.minQuantity()));
-        values.put("max_quantity", Long.toString(pair.maxQuantity()));
-        values.put("max_account_order_count", Integer.toString(pair.maxAccountOrderCount()));
-        values.put("max_resting_order_count", Integer.toString(pair.maxRestingOrderCount()));
+        // The file's settings no longer apply once an operator has changed them.
+        if (pair.rules().revision() <= TradingRules.CLUSTER_FILE_REVISION) {
+            PairSettings.visitSettings(pair, (key, value, minValue, maxValue) -> values.put(key, Long.toString(value)));
+        }
         return values;
     }
 

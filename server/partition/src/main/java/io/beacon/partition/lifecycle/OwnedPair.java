@@ -15,9 +15,9 @@ import io.beacon.partition.publisher.Publisher;
 import io.beacon.partition.publisher.PublisherSchedule;
 import io.beacon.partition.sequencer.ScanContinuation;
 import io.beacon.partition.sequencer.Sequencer;
+import io.beacon.partition.sequencer.SettingsReconciler;
 import io.beacon.partition.sequencer.WriterEvents;
 import io.beacon.protocol.Epochs;
-import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.PairRole;
@@ -61,6 +61,7 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
     private final OutcomeRegeneration regeneration;
     private final LogWriter writer;
     private final ScanContinuation scanContinuation;
+    private final SettingsReconciler settingsReconciler;
     private final CreditUpdater credits;
     private final PublisherSchedule publisherSchedule;
     private final PairLatencies latencies;
@@ -93,6 +94,7 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
         credits = new CreditUpdater(admission, replica);
         sequencer = new Sequencer(context, replica, writer, admission);
         scanContinuation = new ScanContinuation(replica, sequencer);
+        settingsReconciler = new SettingsReconciler(replica, sequencer);
         publisher = new Publisher(context, services.publishing(), getPairId(), replica.getOutcomes(), epoch, admission);
         latencies = new PairLatencies(context::getNanos, context.getEnvironment(), epochStartSequence);
         checkpoints.postponeStore();
@@ -113,9 +115,7 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
 
     /** Opens the ingress and announces the route. */
     void start() {
-        if (replica.getRulesVersion() < Records.RULES_VERSION) {
-            sequencer.enqueueEntries(sequencer.getControlEntries().encodeConfiguration(replica.getDefinition()), 0, 1);
-        }
+        settingsReconciler.enqueueIfDue(context.getCatalog());
         ingress.open(
                 () -> services.publishing().getRoutes().announceRoute(getPairId(), context.getPartitionId(), epoch));
     }
@@ -206,6 +206,7 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
             return;
         }
 
+        settingsReconciler.enqueueIfDue(context.getCatalog());
         publisherSchedule.onTick(getCommitStallNanos());
         if (migration == null) {
             checkpoints.storeAsOwner(replica, this::advanceCursors);

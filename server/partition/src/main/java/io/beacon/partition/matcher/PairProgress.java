@@ -13,6 +13,7 @@ final class PairProgress {
     EntryMark lastEntry = EntryMark.NONE;
     long epoch;
     int rulesVersion;
+    int rulesRevision;
     TradingStatus tradingStatus = TradingStatus.NULL_VAL;
     long restingOrderCount;
     long sizeBytes;
@@ -25,6 +26,7 @@ final class PairProgress {
         lastEntry = state.getLastEntryMark();
         epoch = state.getEpoch();
         rulesVersion = state.getRulesVersion();
+        rulesRevision = state.getRulesRevision();
         tradingStatus = state.getTradingStatus();
         restingOrderCount = state.getRestingOrderCount();
         hasQueuedScans = state.hasQueuedScans();

@@ -168,6 +168,10 @@ public final class PairReplica {
         return progress.rulesVersion;
     }
 
+    public int getRulesRevision() {
+        return progress.rulesRevision;
+    }
+
     public TradingStatus getTradingStatus() {
         return progress.tradingStatus;
     }

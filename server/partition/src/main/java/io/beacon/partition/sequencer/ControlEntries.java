@@ -1,11 +1,13 @@
 package io.beacon.partition.sequencer;
 
 import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.TradingRules;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.ConfigurationEntryEncoder;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryEncoder;
+import io.beacon.protocol.codec.RulesEntryEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -38,6 +40,17 @@ public final class ControlEntries {
                 .maxQuantity(pair.maxQuantity())
                 .maxAccountOrderCount(pair.maxAccountOrderCount())
                 .maxRestingOrderCount(pair.maxRestingOrderCount());
+        return buffer;
+    }
+
+    DirectBuffer encodeRules(TradingRules rules) {
+        new RulesEntryEncoder()
+                .wrap(clearBuffer(), 0)
+                .entryType(EntryType.TRADING_RULES)
+                .priceIncrement(rules.priceIncrement())
+                .quantityIncrement(rules.quantityIncrement())
+                .priceBandBasisPoints(rules.priceBandBasisPoints())
+                .revision(rules.revision());
         return buffer;
     }
 

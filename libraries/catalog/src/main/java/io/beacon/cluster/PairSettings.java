@@ -1,0 +1,63 @@
+package io.beacon.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import org.jspecify.annotations.Nullable;
+
+/** The properties of a pair that can change, as the cluster file and the admin API name them. Null keeps a value. */
+public record PairSettings(
+        @Nullable Long maxPriceTicks,
+        @Nullable Long minQuantityLots,
+        @Nullable Long maxQuantityLots,
+        @Nullable Integer maxAccountOrderCount,
+        @Nullable Integer maxRestingOrderCount,
+        @Nullable Long priceIncrementTicks,
+        @Nullable Long quantityIncrementLots,
+        @Nullable Integer priceBandBasisPoints) {
+    public static final PairSettings EMPTY = new PairSettings(null, null, null, null, null, null, null, null);
+
+    public interface SettingVisitor {
+        /** value is valid if it is from minValue to maxValue. */
+        void visitSetting(String key, long value, long minValue, long maxValue);
+    }
+
+    /** Passes each setting of pair to visitor. The ranges leave at least one valid price and quantity. */
+    public static void visitSettings(PairDefinition pair, SettingVisitor visitor) {
+        TradingRules rules = pair.rules();
+        visitor.visitSetting("price_increment_ticks", rules.priceIncrement(), 1, Long.MAX_VALUE);
+        visitor.visitSetting("max_price_ticks", pair.maxPrice(), rules.priceIncrement(), Long.MAX_VALUE);
+        visitor.visitSetting("quantity_increment_lots", rules.quantityIncrement(), 1, Long.MAX_VALUE);
+        visitor.visitSetting(
+                "min_quantity_lots",
+                pair.minQuantity(),
+                1,
+                Long.MAX_VALUE - Long.MAX_VALUE % rules.quantityIncrement());
+        long lowestQuantity = pair.minQuantity() + Math.floorMod(-pair.minQuantity(), rules.quantityIncrement());
+        visitor.visitSetting("max_quantity_lots", pair.maxQuantity(), lowestQuantity, Long.MAX_VALUE);
+        visitor.visitSetting("max_account_order_count", pair.maxAccountOrderCount(), 1, Integer.MAX_VALUE);
+        visitor.visitSetting("max_resting_order_count", pair.maxRestingOrderCount(), 1, Integer.MAX_VALUE);
+        visitor.visitSetting(
+                "price_band_basis_points", rules.priceBandBasisPoints(), 0, TradingRules.MAX_PRICE_BAND_BASIS_POINTS);
+    }
+
+    /** The result is not validated. */
+    public PairDefinition applyTo(PairDefinition pair, int revision) {
+        return new PairDefinition(
+                pair.pairId(),
+                pair.symbol(),
+                pair.journalGroup(),
+                pair.homePartitionId(),
+                pair.tickSize(),
+                pair.lotSize(),
+                requireNonNullElse(maxPriceTicks, pair.maxPrice()),
+                requireNonNullElse(minQuantityLots, pair.minQuantity()),
+                requireNonNullElse(maxQuantityLots, pair.maxQuantity()),
+                requireNonNullElse(maxAccountOrderCount, pair.maxAccountOrderCount()),
+                requireNonNullElse(maxRestingOrderCount, pair.maxRestingOrderCount()),
+                new TradingRules(
+                        requireNonNullElse(priceIncrementTicks, pair.rules().priceIncrement()),
+                        requireNonNullElse(quantityIncrementLots, pair.rules().quantityIncrement()),
+                        requireNonNullElse(priceBandBasisPoints, pair.rules().priceBandBasisPoints()),
+                        revision));
+    }
+}

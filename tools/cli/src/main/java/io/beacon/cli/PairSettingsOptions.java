@@ -1,0 +1,77 @@
+package io.beacon.cli;
+
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.PairSettings;
+import io.beacon.coordinator.admin.AdminClient;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code beacon pair set}. */
+final class PairSettingsOptions {
+    @Option(names = "--max-price-ticks", paramLabel = "N", description = "The highest price.")
+    @Nullable
+    Long maxPriceTicks;
+
+    @Option(names = "--min-quantity-lots", paramLabel = "N", description = "The lowest quantity.")
+    @Nullable
+    Long minQuantityLots;
+
+    @Option(names = "--max-quantity-lots", paramLabel = "N", description = "The highest quantity.")
+    @Nullable
+    Long maxQuantityLots;
+
+    @Option(names = "--max-account-order-count", paramLabel = "N", description = "The most open orders of one account.")
+    @Nullable
+    Integer maxAccountOrderCount;
+
+    @Option(names = "--max-resting-order-count", paramLabel = "N", description = "The most orders in the book.")
+    @Nullable
+    Integer maxRestingOrderCount;
+
+    @Option(names = "--price-increment-ticks", paramLabel = "N", description = "Prices must be multiples of this.")
+    @Nullable
+    Long priceIncrementTicks;
+
+    @Option(
+            names = "--quantity-increment-lots",
+            paramLabel = "N",
+            description = "Quantities must be multiples of this.")
+    @Nullable
+    Long quantityIncrementLots;
+
+    @Option(
+            names = "--price-band-basis-points",
+            paramLabel = "N",
+            description = "How far from the last price an order may trade; 100 is 1%%, and 0 is no band.")
+    @Nullable
+    Integer priceBandBasisPoints;
+
+    /** Without an option, it only reads the settings. */
+    PairDefinition applySettings(AdminClient client, int pairId) {
+        PairSettings settings = new PairSettings(
+                maxPriceTicks,
+                minQuantityLots,
+                maxQuantityLots,
+                maxAccountOrderCount,
+                maxRestingOrderCount,
+                priceIncrementTicks,
+                quantityIncrementLots,
+                priceBandBasisPoints);
+        return settings.equals(PairSettings.EMPTY)
+                ? Objects.requireNonNull(client.getCatalog().findPair(pairId))
+                : client.changePairSettings(pairId, settings);
+    }
+
+    static String formatSettings(PairDefinition pair) {
+        StringBuilder text = new StringBuilder(
+                pair.symbol() + ": tick_size " + pair.tickSize().toPlainString() + ", lot_size "
+                        + pair.lotSize().toPlainString());
+        PairSettings.visitSettings(
+                pair,
+                (key, value, minValue, maxValue) ->
+                        text.append(String.format(Locale.ROOT, "%n  %-24s %d", key, value)));
+        return text.toString();
+    }
+}
