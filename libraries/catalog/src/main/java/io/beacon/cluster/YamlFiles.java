@@ -201,8 +201,10 @@ public final class YamlFiles {
 
     private static void rejectEmptyValue(JsonNode node, String sourceName, String key) {
         if (node.isNull()) {
-            // In a flow mapping, "rate: 1,000" is the key rate and the key 000.
-            String hint = key.matches(".*\\.[0-9]+") ? "; write numbers without commas" : "";
+            // In a flow mapping, "rate:1.5" is one key, and "rate: 1,000" is the key rate and the key 000.
+            String hint = key.contains(":")
+                    ? "; put a space after the colon"
+                    : key.matches("[^=]*\\.[0-9]+") ? "; write numbers without commas" : "";
             throw new ConfigurationException(sourceName, key, "the key has no value" + hint);
         }
     }

@@ -103,6 +103,8 @@ class ClusterFileTest {
             pairs: [{symbol: 2-10}]                      | pairs[0]: symbol must be
             pairs: [{symbol: True}]                      | pairs[0].symbol: expected a string, found true
             pairs: [{tick_size: 0,01}]                   | pairs[0].01: the key has no value; write numbers without commas
+            pairs: [{tick_size:0.01}]                    | pairs[0].tick_size:0.01: the key has no value; put a space after the colon
+            host: 127.0.0.1:8000                         | host: expected a host without a port
             pairs: 010                                   | line 1: a leading zero would make 010 octal
             pairs: [{symbol: &a A}, {symbol: *a}]        | line 1: aliases are not supported
             base_port: ""                                | base_port: expected an integer, found ""
