@@ -114,3 +114,16 @@ tests:
     promql_expr_test:
       - {expr: 'ALERTS{alertname="BeaconCertificateExpiring"}', eval_time: 55s, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="BeaconCertificateExpiring", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_journal_archive_disk_bytes{state="free", directory="/a"}', values: 50x11 15x480}
+      - {series: 'beacon_journal_archive_disk_bytes{state="total", directory="/a"}', values: 100x492}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconArchiveDiskAlmostFull"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconArchiveDiskAlmostFull", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_feed_lag_seconds', values: 0x11 3x480}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconFeedLagging"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconFeedLagging", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}

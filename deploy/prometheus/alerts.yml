@@ -117,3 +117,19 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 21 days."
           runbook_url: docs/runbooks.md#expiring-certificate
+      - alert: BeaconArchiveDiskAlmostFull
+        expr: >-
+          beacon_journal_archive_disk_bytes{state="free"}
+          / ignoring (state) beacon_journal_archive_disk_bytes{state="total"} < 0.2
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The file system of {{ $labels.directory }} on {{ $labels.instance }} is more than 80% full."
+          runbook_url: docs/runbooks.md#full-disk
+      - alert: BeaconFeedLagging
+        expr: beacon_feed_lag_seconds > 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A stream of {{ $labels.instance }} is more than 1 s behind its pair."
+          runbook_url: docs/runbooks.md#failed-or-slow-member

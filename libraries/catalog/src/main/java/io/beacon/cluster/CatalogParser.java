@@ -72,7 +72,9 @@ final class CatalogParser {
                 throw createError(value.isArray() ? key : "host", "expected HOST or HOST:PORT, found \"" + text + "\"");
             }
             if (!value.isArray() && address.group(2) != null) {
-                throw createError("host", "expected a host without a port, found \"" + text + "\"; set the first port with base_port");
+                throw createError(
+                        "host",
+                        "expected a host without a port, found \"" + text + "\"; set the first port with base_port");
             }
             int port = address.group(2) == null
                     ? document.basePort + group.portOffset + index * Member.PORT_COUNT
