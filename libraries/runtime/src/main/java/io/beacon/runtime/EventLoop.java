@@ -36,10 +36,11 @@ final class EventLoop {
     private final StageLatencies latencies = new StageLatencies();
     private final ManualIoEventLoop netty;
     private final DirectSocketSelector selector;
+    private final RoundPacer pacer = new RoundPacer();
+    private final RunQueueMonitor runQueue = new RunQueueMonitor(pacer::recordWait);
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final Queue<CompletableFuture<?>> pendingCalls = new ConcurrentLinkedQueue<>();
     private volatile long spinNanos;
-    private volatile long batchNanos;
     /** Whether a task was submitted after the current iteration began. */
     private volatile boolean taskSubmitted;
 
@@ -98,11 +99,11 @@ final class EventLoop {
     }
 
     void setBatchNanos(long nanos) {
-        batchNanos = nanos;
+        pacer.setMinIntervalNanos(nanos);
     }
 
     long getBatchNanos() {
-        return batchNanos;
+        return pacer.getIntervalNanos();
     }
 
     void addRunningStageCount(int difference) {
@@ -215,6 +216,7 @@ final class EventLoop {
             if (inlineWorker != null) {
                 inlineWorker.close();
             }
+            runQueue.close();
             closeChannels();
             onStop.run();
         } finally {
@@ -230,6 +232,9 @@ final class EventLoop {
     private void runIterations(BooleanSupplier round) {
         while (running) {
             runIteration(round);
+            if (spinNanos == 0) {
+                runQueue.onRound(iterationStartNanos);
+            }
             if (running && inlineWorker != null && inlineWorker.canRunTask()) {
                 runCallback(inlineWorker.runTask());
                 if (failure == null) {
@@ -275,7 +280,7 @@ final class EventLoop {
      * ends the sleep.
      */
     private void sleepUntilNextBatch(long nowNanos) {
-        long sleepNanos = busyStartNanos + batchNanos - nowNanos - TIMER_SLACK_NANOS;
+        long sleepNanos = busyStartNanos + pacer.getIntervalNanos() - nowNanos - TIMER_SLACK_NANOS;
         if (sleepNanos > 0) {
             sleepingThread = Thread.currentThread();
             if (!taskSubmitted) {

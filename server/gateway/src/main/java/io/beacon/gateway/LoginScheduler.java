@@ -1,9 +1,16 @@
 package io.beacon.gateway;
 
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 
-/** Bounds the work and memory of a login storm: the fences in flight, and the logins that replay in one round. */
+/**
+ * Bounds the work and memory of a login storm: the fences in flight, and the fences and replayed messages of one round.
+ * The limits of a round grow with the length of the previous one, so that a saturated shard still completes logins.
+ */
 final class LoginScheduler {
+    /** The next two limits apply once for each such period of the previous round. */
+    private static final long BUDGET_PERIOD_NANOS = TimeUnit.MICROSECONDS.toNanos(700);
+
     private static final int MAX_ROUND_FENCE_COUNT = 512;
 
     /** The replays of one round share this many messages. */
@@ -12,10 +19,15 @@ final class LoginScheduler {
     /** A replay step needs a socket write, which costs about as much as this many messages. */
     private static final int MIN_STEP_MESSAGE_COUNT = 32;
 
+    private static final int MAX_PERIOD_COUNT = 32;
+
     private final int maxPendingFenceCount;
     private final ArrayDeque<SessionLogin> loginsToFence = new ArrayDeque<>();
     private final ArrayDeque<SessionLogin> loginsToReplay = new ArrayDeque<>();
     private int pendingFenceCount;
+
+    /** Long.MAX_VALUE if the previous round had no login. */
+    private long lastBusyNanos = Long.MAX_VALUE;
 
     LoginScheduler(GatewaySettings settings) {
         maxPendingFenceCount = settings.maxPendingFenceCount();
@@ -42,14 +54,23 @@ final class LoginScheduler {
 
     /** Returns true if work remains that needs no further event. */
     boolean pollLogins() {
-        int roundFenceLimit = pendingFenceCount + MAX_ROUND_FENCE_COUNT;
+        SessionLogin anyLogin = (loginsToFence.isEmpty() ? loginsToReplay : loginsToFence).peekFirst();
+        if (anyLogin == null) {
+            lastBusyNanos = Long.MAX_VALUE;
+            return false;
+        }
+        long busyNanos = anyLogin.getResources().environment().getBusyNanos();
+        int periodCount =
+                (int) Math.min(MAX_PERIOD_COUNT, 1 + Math.max(0, busyNanos - lastBusyNanos) / BUDGET_PERIOD_NANOS);
+        lastBusyNanos = busyNanos;
+        int roundFenceLimit = pendingFenceCount + periodCount * MAX_ROUND_FENCE_COUNT;
         while (canSendFences() && pendingFenceCount < roundFenceLimit) {
             SessionLogin login = loginsToFence.removeFirst();
             if (!login.isAbandoned()) {
                 login.sendFences();
             }
         }
-        boolean replayReady = continueReplays();
+        boolean replayReady = continueReplays(periodCount * MAX_ROUND_MESSAGE_COUNT);
         return replayReady || canSendFences();
     }
 
@@ -57,12 +78,11 @@ final class LoginScheduler {
         return !loginsToFence.isEmpty() && pendingFenceCount < maxPendingFenceCount;
     }
 
-    private boolean continueReplays() {
-        int stepMessageCount =
-                Math.max(MIN_STEP_MESSAGE_COUNT, MAX_ROUND_MESSAGE_COUNT / Math.max(1, loginsToReplay.size()));
+    private boolean continueReplays(int maxMessageCount) {
+        int stepMessageCount = Math.max(MIN_STEP_MESSAGE_COUNT, maxMessageCount / Math.max(1, loginsToReplay.size()));
         int replayCount = 0;
         for (int remainingCount = loginsToReplay.size();
-                remainingCount > 0 && replayCount * stepMessageCount < MAX_ROUND_MESSAGE_COUNT;
+                remainingCount > 0 && replayCount * stepMessageCount < maxMessageCount;
                 remainingCount--) {
             SessionLogin login = loginsToReplay.removeFirst();
             login.replayScheduled = false;

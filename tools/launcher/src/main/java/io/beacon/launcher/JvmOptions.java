@@ -1,5 +1,6 @@
 package io.beacon.launcher;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
@@ -8,6 +9,10 @@ import io.beacon.cluster.Role;
 import io.beacon.fix.FixSettings;
 import io.beacon.node.GatewayShards;
 import io.beacon.node.Machine;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -25,6 +30,13 @@ public final class JvmOptions {
     /** Live heaps are small and many processes share the cores, so the collector runs rarely and on few threads. */
     private static final List<String> CONCURRENT_COLLECTOR_OPTIONS =
             List.of("-XX:+UseZGC", "-XX:-ZProactive", "-XX:ConcGCThreads=2", "-XX:ParallelGCThreads=1");
+
+    /**
+     * The kernel frees a dead process's memory before it closes its sockets, which is how a gateway's clients notice a
+     * crash. With ZGC's small pages that takes half a second. See journal/gateway-failover.md.
+     */
+    private static final List<String> HUGE_PAGE_COLLECTOR_OPTIONS = List.of(
+            "-XX:+UseShenandoahGC", "-XX:+UseTransparentHugePages", "-XX:ConcGCThreads=2", "-XX:ParallelGCThreads=2");
 
     private static final int FIRST_VERSION_WITH_UNSAFE_WARNING = 24;
     private static final int MAX_PRE_TOUCHED_PERCENT = 33;
@@ -58,7 +70,7 @@ public final class JvmOptions {
             options.add("--sun-misc-unsafe-memory-access=allow");
         }
         if (settings.jvmOptions().stream().noneMatch(COLLECTOR_OPTION.asMatchPredicate())) {
-            options.addAll(member.role().carriesOrders() ? CONCURRENT_COLLECTOR_OPTIONS : List.of("-XX:+UseSerialGC"));
+            options.addAll(chooseCollectorOptions(member.role()));
         }
         options.addAll(
                 member.role().carriesOrders()
@@ -79,6 +91,25 @@ public final class JvmOptions {
                         "-XX:ThreadPriorityPolicy=1",
                         "-XX:CompilerThreadPriority=15",
                         "-XX:JavaPriority1_To_OSPriority=15");
+    }
+
+    private static List<String> chooseCollectorOptions(Role role) {
+        if (role == Role.GATEWAY && supportsHugePageCollector()) {
+            return HUGE_PAGE_COLLECTOR_OPTIONS;
+        }
+        return role.carriesOrders() ? CONCURRENT_COLLECTOR_OPTIONS : List.of("-XX:+UseSerialGC");
+    }
+
+    /** Oracle's JDK has no Shenandoah, and only Linux has transparent huge pages. */
+    static boolean supportsHugePageCollector() {
+        try {
+            var unused = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                    .getVMOption("ShenandoahGCMode");
+            return !Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
+                    .contains("[never]");
+        } catch (IllegalArgumentException | IOException unsupported) {
+            return false;
+        }
     }
 
     private static List<String> createLatencyOptions(ClusterFile file, Member member, Machine machine) {

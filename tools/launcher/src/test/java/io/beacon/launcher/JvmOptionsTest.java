@@ -38,6 +38,14 @@ class JvmOptionsTest {
                 .endsWith("-XX:+UseG1GC");
     }
 
+    @Test
+    void shouldGiveAGatewayHugePagesWhereTheyAreAvailable() {
+        ClusterFile file = ClusterFile.createTemporary("", directory);
+
+        assertThat(JvmOptions.createOptions(file, file.getMember("gateway-0"), MACHINE))
+                .contains(JvmOptions.supportsHugePageCollector() ? "-XX:+UseTransparentHugePages" : "-XX:+UseZGC");
+    }
+
     private List<String> createOptions(String yaml, Machine machine) {
         ClusterFile file = ClusterFile.createTemporary(yaml, directory);
         return JvmOptions.createOptions(file, file.getMember("partition-0"), machine);
