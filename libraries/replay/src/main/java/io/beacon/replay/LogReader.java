@@ -22,6 +22,9 @@ public interface LogReader {
     /** Stops or resumes requesting entries. A bounded number of entries may still arrive after a pause. */
     void setPaused(boolean paused);
 
+    /** While batched, a log with a low rate is read only once per timer interval, which costs far fewer messages. */
+    default void setBatched(boolean batched) {}
+
     /** Returns the highest sequence that a replica has reported as committed, or -1 until a replica has answered. */
     long getKnownCommittedSequence();
 

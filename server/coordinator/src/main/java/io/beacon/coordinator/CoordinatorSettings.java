@@ -17,7 +17,7 @@ import io.beacon.coordinator.policy.PolicySettings;
  * @param handoffTimeoutMillis how long a pair may have no owner during a handoff between two running partitions
  * @param takeoverTimeoutMillis how long a takeover may make no progress; it doubles with each reassignment
  * @param commitStallTimeoutMillis how long an owner's commits may stall while others commit to its journal group
- * @param recoveryTargetMillis a pair whose estimated recovery takes longer keeps a standby
+ * @param recoveryTargetMillis a pair whose estimated recovery takes at least this long keeps a standby
  * @param zookeeperConnectString an external ensemble, or empty for the cluster's ZooKeeper members
  */
 public record CoordinatorSettings(
@@ -70,10 +70,10 @@ public record CoordinatorSettings(
                 1_000,
                 2_000,
                 500,
-                250,
+                0,
                 500_000_000,
                 2_000_000,
-                2,
+                64,
                 500,
                 "",
                 "/beacon",

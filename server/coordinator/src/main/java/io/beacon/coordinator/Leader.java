@@ -50,7 +50,7 @@ final class Leader {
         keys = new KeyIssuer(context, log, catalogs, apiKeys);
         placements = new Placements(context, log, log.getRecords(), store, records);
         ownership = new OwnershipReconciler(context, control, placements);
-        standbys = new StandbyPlanner(context, control, ownership);
+        standbys = new StandbyPlanner(context, ownership);
         migrations = new MigrationDriver(context, control, placements, ownership, standbys, store, records);
         tradingStatuses = new TradingStatusChanges(context);
         pairSettings = new PairSettingsChanges(context);

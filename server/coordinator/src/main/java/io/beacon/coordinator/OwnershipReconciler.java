@@ -134,7 +134,9 @@ final class OwnershipReconciler {
             if (copy.role == PairRole.TAKING_OVER
                     && failures.isRunning(copy.partition)
                     && (copy.partition == recovery.target || !faults.isReplaceable(copy.partition, pair))) {
-                if (!hasTimedOut(pair, recovery, copy.progressNanos) && !stalls.isCutOffAlone(copy.partition, pair)) {
+                boolean timedOut = hasTimedOut(pair, recovery, copy.progressNanos)
+                        && hasTimedOut(pair, recovery, findTakeoverProgressNanos(copy.partition));
+                if (!timedOut && !stalls.isCutOffAlone(copy.partition, pair)) {
                     return true;
                 }
                 stuck = stuck == null || copy.partition == recovery.target ? copy : stuck;
@@ -160,6 +162,15 @@ final class OwnershipReconciler {
             context.instructions.sendRelease(stuck, clock);
         }
         return false;
+    }
+
+    /** A takeover may wait for the partition's other ones. */
+    private static long findTakeoverProgressNanos(PartitionView partition) {
+        return partition.copies.stream()
+                .filter(copy -> copy.role == PairRole.TAKING_OVER)
+                .mapToLong(copy -> copy.progressNanos)
+                .max()
+                .orElse(RunClock.NEVER);
     }
 
     /** No takeover can finish without a journal quorum, and a large checkpoint loads without visible progress. */
@@ -245,7 +256,7 @@ final class OwnershipReconciler {
 
     /** Makes a partition that runs but cannot commit or load the last choice for a while. */
     private void suspectPartition(PartitionView partition) {
-        partition.suspectedNanos = clock.getNanos();
+        partition.recordSuspicion(clock.getNanos());
         plan = null;
     }
 

@@ -1,5 +1,7 @@
 package io.beacon.coordinator;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.policy.OverloadDetector;
@@ -11,6 +13,9 @@ import java.util.List;
 
 /** A partition's latest report. */
 final class PartitionView extends NodeView {
+    private static final long MIN_SUSPICION_NANOS = SECONDS.toNanos(10);
+    private static final long MAX_SUSPICION_NANOS = SECONDS.toNanos(640);
+
     final List<PairCopy> copies = new ArrayList<>();
     final OverloadDetector overload;
     long incarnation;
@@ -21,8 +26,10 @@ final class PartitionView extends NodeView {
     long readyNanos;
     long queueDelayNanos;
     long availableBytes;
-    /** When it last ran but could not commit or load. */
-    long suspectedNanos = RunClock.NEVER;
+    /** When it last ran but could not serve or load a pair, and for how long it then receives none. */
+    private long suspectedNanos = RunClock.NEVER;
+
+    private long suspicionDurationNanos = MIN_SUSPICION_NANOS;
     /** Set by {@link PartitionLosses}. */
     boolean lossRecorded;
 
@@ -42,6 +49,20 @@ final class PartitionView extends NodeView {
     PartitionView(Member member, PolicySettings settings, RunClock clock) {
         super(member, clock);
         overload = new OverloadDetector(settings);
+    }
+
+    /** Only a pair shows whether a partition is still slow, so the time until the next trial doubles. */
+    void recordSuspicion(long nowNanos) {
+        if (getRemainingSuspicionNanos(nowNanos) == 0) {
+            boolean repeated = verdict == Verdict.SLOW && nowNanos - suspectedNanos < 2 * MAX_SUSPICION_NANOS;
+            suspicionDurationNanos =
+                    repeated ? Math.min(2 * suspicionDurationNanos, MAX_SUSPICION_NANOS) : MIN_SUSPICION_NANOS;
+        }
+        suspectedNanos = nowNanos;
+    }
+
+    long getRemainingSuspicionNanos(long nowNanos) {
+        return Math.max(0, suspectedNanos + suspicionDurationNanos - nowNanos);
     }
 
     boolean hearsGateway() {

@@ -1,7 +1,5 @@
 package io.beacon.coordinator;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.policy.PairLoad;
 import io.beacon.coordinator.policy.PairLoad.CopyState;
@@ -16,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the coordinator's view to a {@link PlacementPlan}. */
 final class PlacementInputs {
-    private static final long SUSPICION_NANOS = MILLISECONDS.toNanos(10_000);
 
     private final CoordinatorContext context;
     private final ControlState control;
@@ -66,7 +63,7 @@ final class PlacementInputs {
                 partition.member.spare(),
                 control.drainingPartitionIds.contains(partition.getId()),
                 ready ? nowNanos - partition.readyNanos : -1,
-                Math.max(0, partition.suspectedNanos + SUSPICION_NANOS - nowNanos),
+                partition.getRemainingSuspicionNanos(nowNanos),
                 partition.availableBytes,
                 partition.overload.getThroughput());
     }

@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one standby for each pair that would recover too slowly from its checkpoint, and releases all others. A standby
+ * Keeps one standby for each pair that needs one and fits, slowest recovery first, and releases all others. A standby
  * moves by loading a second copy, and then releasing the first.
  */
 final class StandbyPlanner {
@@ -27,17 +27,23 @@ final class StandbyPlanner {
     /** How long a partition that had to drop a standby receives no other. */
     private static final long YIELD_MILLIS = 10_000;
 
+    /** Keeps the loads of small pairs from competing with a partition's orders and takeovers. */
+    private static final int MAX_LOADING_COUNT = 2;
+
     private final CoordinatorContext context;
-    private final ControlState control;
+
     private final OwnershipReconciler ownership;
     private final RunClock clock;
     private final Map<Integer, Long> neededNanosByPairId = new HashMap<>();
     private final Map<Integer, Long> orderedNanosByPairId = new HashMap<>();
     private final Map<Integer, Long> yieldedNanosByPartitionId = new HashMap<>();
 
-    StandbyPlanner(CoordinatorContext context, ControlState control, OwnershipReconciler ownership) {
+    /** The standbys that are loading or were ordered in this round. */
+    private final Map<Integer, Long> loadingCountsByPartitionId = new HashMap<>();
+
+    StandbyPlanner(CoordinatorContext context, OwnershipReconciler ownership) {
         this.context = context;
-        this.control = control;
+
         this.ownership = ownership;
         clock = context.clock;
     }
@@ -59,6 +65,13 @@ final class StandbyPlanner {
             return;
         }
         PlacementPlan plan = ownership.placementInputs.createPlan();
+        for (PartitionView partition : context.view.partitions) {
+            loadingCountsByPartitionId.put(
+                    partition.getId(),
+                    partition.copies.stream()
+                            .filter(copy -> copy.role == PairRole.LOADING)
+                            .count());
+        }
         context.view.pairs.stream()
                 .filter(pair ->
                         !ownership.isRecovering(pair) && context.migrations.findActiveRecord(pair.getId()) == null)
@@ -70,7 +83,8 @@ final class StandbyPlanner {
 
     /**
      * Makes the source of a starting migration the pair's standby, if it needs one and has no other. A new standby would
-     * take seconds to load the checkpoint and replay the journal. An overloaded or delayed source needs the relief instead.
+     * take seconds to load the checkpoint and replay the journal. An overloaded or draining source keeps a large pair
+     * until that standby has loaded.
      */
     void retainSourceIfNeeded(PairCopy owner, int targetPartitionId) {
         PartitionView source = owner.partition;
@@ -80,12 +94,8 @@ final class StandbyPlanner {
                         && context.failures.isRunning(copy.partition));
         long recoveryMillis = estimateRecoveryMillis(owner, context);
         if (!hasStandby
-                && recoveryMillis > context.settings.recoveryTargetMillis()
-                && !control.drainingPartitionIds.contains(source.getId())
-                && !source.overload.getThroughput().overloaded()
-                && !source.overload.isDelayed()
-                && source.copies.stream().filter(PairCopy::isStandby).count()
-                        < context.settings.maxStandbyCountPerPartition()) {
+                && recoveryMillis >= context.settings.recoveryTargetMillis()
+                && context.settings.maxStandbyCountPerPartition() > 0) {
             LOG.info(
                     "retaining a migration's source as a standby: pairId={}, partitionId={}, estimatedRecoveryMillis={}",
                     owner.pair.getId(),
@@ -98,16 +108,34 @@ final class StandbyPlanner {
     private void reconcilePair(PairCopy owner, PlacementPlan plan) {
         PairView pair = owner.pair;
         long recoveryMillis = estimateRecoveryMillis(owner, context);
-        if (recoveryMillis > context.settings.recoveryTargetMillis() / 2
+        if (recoveryMillis >= context.settings.recoveryTargetMillis() / 2
                 && context.settings.maxStandbyCountPerPartition() > 0) {
             neededNanosByPairId.put(pair.getId(), clock.getNanos());
         }
         PairCopy best = keepBestStandbys(owner, plan);
-        if (recoveryMillis > context.settings.recoveryTargetMillis()
-                && (best == null || best.role == PairRole.STANDBY)
-                && hasElapsed(orderedNanosByPairId, pair.getId(), ORDER_TIMEOUT_MILLIS)) {
-            orderStandby(owner, best, plan);
+        if ((best != null && best.role != PairRole.STANDBY)
+                || !hasElapsed(orderedNanosByPairId, pair.getId(), ORDER_TIMEOUT_MILLIS)
+                || pair.copies.stream().anyMatch(copy -> isFormerOwner(copy, owner))) {
+            return;
         }
+        boolean ordered =
+                recoveryMillis >= context.settings.recoveryTargetMillis() && tryOrderStandby(owner, best, plan);
+        if (best != null && checkYield(best, plan) && !(ordered && plan.isLarge(pair.getId()))) {
+            releaseStandby(best, "the partition is draining, or its owners need the time or the memory");
+        }
+    }
+
+    /** An owner that was replaced during a stall becomes a standby by itself. */
+    private boolean isFormerOwner(PairCopy copy, PairCopy owner) {
+        return copy != owner && copy.role == PairRole.OWNER && context.failures.isRunning(copy.partition);
+    }
+
+    private boolean checkYield(PairCopy standby, PlacementPlan plan) {
+        boolean yields = Double.isInfinite(plan.computeStandbyCost(standby.pair.getId(), standby.partition.getId()));
+        if (yields) {
+            yieldedNanosByPartitionId.put(standby.partition.getId(), clock.getNanos());
+        }
+        return yields;
     }
 
     /**
@@ -130,9 +158,9 @@ final class StandbyPlanner {
                 releaseStandby(standby, "recovery is fast without it, or standbys are disabled");
             } else if (loadedKept || (best != null && standby.role != PairRole.STANDBY)) {
                 releaseStandby(standby, "duplicate");
-            } else if (Double.isInfinite(plan.computeStandbyCost(pairId, standby.partition.getId()))) {
-                yieldedNanosByPartitionId.put(standby.partition.getId(), clock.getNanos());
-                releaseStandby(standby, "the partition is draining, or its owners need the time or the memory");
+            } else if (plan.tryEvictStandby(
+                    pairId, standby.partition.getId(), context.settings.maxStandbyCountPerPartition())) {
+                releaseStandby(standby, "the partition has too many standbys");
             } else {
                 best = best == null ? standby : best;
                 loadedKept = standby.role == PairRole.STANDBY;
@@ -154,7 +182,7 @@ final class StandbyPlanner {
         }
     }
 
-    private void orderStandby(PairCopy owner, @Nullable PairCopy current, PlacementPlan plan) {
+    private boolean tryOrderStandby(PairCopy owner, @Nullable PairCopy current, PlacementPlan plan) {
         PairView pair = owner.pair;
         PartitionView host = context.view.findPartition(plan.assignStandby(
                 pair.getId(),
@@ -162,15 +190,19 @@ final class StandbyPlanner {
                 context.settings.maxStandbyCountPerPartition(),
                 partitionId -> hasElapsed(yieldedNanosByPartitionId, partitionId, YIELD_MILLIS)
                         && !pair.quarantine.hasThrownOn(partitionId)));
-        if (host != null) {
+        if (host != null
+                && (plan.isLarge(pair.getId())
+                        || loadingCountsByPartitionId.merge(host.getId(), 1L, Long::sum) <= MAX_LOADING_COUNT)) {
             LOG.info(
                     "ordering a standby: pairId={}, partitionId={}, estimatedRecoveryMillis={}",
                     pair.getId(),
                     host.getId(),
                     estimateRecoveryMillis(owner, context));
             orderedNanosByPairId.put(pair.getId(), clock.getNanos());
+
             context.instructions.sendFollow(host, pair);
         }
+        return host != null;
     }
 
     private boolean hasElapsed(Map<Integer, Long> startNanosByKey, int key, long durationMillis) {

@@ -10,6 +10,7 @@ import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.cluster.YamlFiles;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.journal.JournalNode;
@@ -62,7 +63,13 @@ final class ScriptedCluster {
     final Set<TakeoverOrder> takeoverOrders = new LinkedHashSet<>();
     final List<CoordinatorClient> gatewayShards = new ArrayList<>();
     Catalog fileCatalog = createCatalog();
-    CoordinatorSettings settings = CoordinatorSettings.createDefault();
+    /** Only a large pair has a standby, so that the others exercise recovery without one. */
+    CoordinatorSettings settings = YamlFiles.applyOverrides(
+            CoordinatorSettings.createDefault(),
+            YamlFiles.parseTree("{recovery_target_millis: 250, max_standby_count_per_partition: 2}", "test"),
+            "test",
+            "coordinator");
+
     long snapshotMillis = 200;
     long cutoverMillis = 2;
 

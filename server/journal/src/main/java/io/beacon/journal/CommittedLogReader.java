@@ -24,6 +24,9 @@ final class CommittedLogReader implements LogReader {
     private static final int MIN_TIMEOUT_TICKS = 2;
     private static final int MAX_TIMEOUT_TICKS = 40;
 
+    /** With more entries in a timer interval, a batch would delay the listener's other work. */
+    private static final int MAX_BATCHED_ENTRY_COUNT = 512;
+
     private final ReaderChannel channel;
     private final int readerId;
     private final int pairId;
@@ -52,6 +55,11 @@ final class CommittedLogReader implements LogReader {
     private int waitedTicks;
     private int timeoutTicks = MIN_TIMEOUT_TICKS;
     private int failureCount;
+    private boolean batched;
+    /** Whether the last timer interval had too many entries for one batch. */
+    private boolean streaming;
+
+    private long nextSequenceAtTimer;
     private boolean paused;
     private boolean closed;
 
@@ -86,6 +94,14 @@ final class CommittedLogReader implements LogReader {
     public void setPaused(boolean paused) {
         this.paused = paused;
         requestEntries();
+    }
+
+    @Override
+    public void setBatched(boolean newBatched) {
+        if (batched != newBatched) {
+            batched = newBatched;
+            requestEntries();
+        }
     }
 
     @Override
@@ -127,7 +143,11 @@ final class CommittedLogReader implements LogReader {
         }
         knownCommittedSequenceAtTimer = knownCommittedSequence;
         failureCount = 0;
-        pollReplicas();
+        streaming = nextSequence - nextSequenceAtTimer > MAX_BATCHED_ENTRY_COUNT;
+        nextSequenceAtTimer = nextSequence;
+        if (!batched || paused || outstandingRequestNumber != NO_REQUEST) {
+            pollReplicas();
+        }
         requestEntries();
     }
 
@@ -186,7 +206,13 @@ final class CommittedLogReader implements LogReader {
             // With a fixed timeout below the round trip, every replica would be asked for every batch.
             timeoutTicks = Math.min(Math.max(MIN_TIMEOUT_TICKS, 3 * waitedTicks), MAX_TIMEOUT_TICKS);
             failureCount = 0;
-            requestEntries();
+            leaveSlowReplica();
+            streaming |= newCount > MAX_BATCHED_ENTRY_COUNT;
+            if (!batched || streaming || entryCount == 0 || nextSequence <= knownCommittedSequence) {
+                requestEntries();
+                // The replica prepares the next entries while the listener consumes the current ones.
+                channel.flushRequests(replicaIndex);
+            }
         }
         if (newCount > 0 && !closed) {
             listener.onEntries(sequence, entries, offset + (entryCount - newCount) * ENTRY_LENGTH, newCount);
@@ -238,6 +264,16 @@ final class CommittedLogReader implements LogReader {
             waitedTicks = 0;
             channel.sendRead(
                     replicaIndex, readerId, outstandingRequestNumber, pairId, getRequestSequence(), maxEntryCount);
+        }
+    }
+
+    private void leaveSlowReplica() {
+        for (int index = 0; index < JOURNAL_GROUP_SIZE; index++) {
+            if (committedSequences[index] >= Math.max(0, knownCommittedSequenceAtTimer)
+                    && channel.isSlowerThan(replicaIndex, index)) {
+                abandonRequest();
+                replicaIndex = index;
+            }
         }
     }
 

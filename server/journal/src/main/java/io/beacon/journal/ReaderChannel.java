@@ -11,6 +11,8 @@ import io.beacon.protocol.codec.JournalReadResultDecoder;
 import io.beacon.replay.LogReader;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.PeerLiveness;
+import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +26,8 @@ import org.agrona.collections.Int2ObjectHashMap;
 final class ReaderChannel implements ReplicaLinks.Listener {
     private static final long TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    private static final long MIN_SLOW_RESPONSE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
     private final Environment environment;
     private final ReplicaLinks links;
     private final int readEntryCount;
@@ -33,6 +37,9 @@ final class ReaderChannel implements ReplicaLinks.Listener {
     private final JournalReadResultDecoder resultDecoder = new JournalReadResultDecoder();
     private final Int2ObjectHashMap<CommittedLogReader> readersById = new Int2ObjectHashMap<>();
     private final List<Runnable> reconnectListeners = new ArrayList<>();
+    /** For each replica, the responses to polls. */
+    private final List<PeerLiveness> polls;
+
     private final int firstReplicaIndex;
     private int nextReaderId;
 
@@ -40,6 +47,8 @@ final class ReaderChannel implements ReplicaLinks.Listener {
         this.environment = environment;
         this.readEntryCount = readEntryCount;
         firstReplicaIndex = environment.getRandom().nextInt(replicas.size());
+        RunClock clock = new RunClock(environment, 2 * TIMER_NANOS);
+        polls = replicas.stream().map(replica -> new PeerLiveness(clock)).toList();
         links = new ReplicaLinks(environment, replicas, this);
         environment.scheduleRepeating(TIMER_NANOS, () -> copyReaders().forEach(CommittedLogReader::onTimer));
     }
@@ -93,9 +102,22 @@ final class ReaderChannel implements ReplicaLinks.Listener {
                     .targetSequence(0)
                     .targetEpoch(0);
             connection.send(message.getBuffer(), message.getLength());
-            // The replica prepares the next entries while the listener consumes the current ones.
+            if (maxEntryCount == 0) {
+                polls.get(replicaIndex).recordRequest();
+            }
+        }
+    }
+
+    void flushRequests(int replicaIndex) {
+        Connection connection = links.getConnection(replicaIndex);
+        if (connection != null) {
             connection.flush();
         }
+    }
+
+    boolean isSlowerThan(int replicaIndex, int otherIndex) {
+        return isConnected(otherIndex)
+                && polls.get(replicaIndex).isSlowerThan(polls.get(otherIndex), MIN_SLOW_RESPONSE_NANOS);
     }
 
     @Override
@@ -109,6 +131,9 @@ final class ReaderChannel implements ReplicaLinks.Listener {
     @Override
     public void onFrame(int replicaIndex, DirectBuffer buffer, int offset, int length) {
         JournalReadResultDecoder result = Messages.wrapMessage(resultDecoder, buffer, offset);
+        if ((int) result.requestId() < 0) {
+            polls.get(replicaIndex).recordResponse();
+        }
         CommittedLogReader reader = readersById.get((int) (result.requestId() >>> Integer.SIZE));
         if (reader != null) {
             reader.onStatus(replicaIndex, (int) result.requestId(), result.committedSequence(), result.lastSequence());

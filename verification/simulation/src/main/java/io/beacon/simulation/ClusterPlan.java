@@ -4,6 +4,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.cluster.YamlFiles;
 import io.beacon.coordinator.CoordinatorSettings;
 import io.beacon.coordinator.policy.PolicySettings;
 import io.beacon.feed.FeedSettings;
@@ -44,7 +45,7 @@ record ClusterPlan(
                 drawCoordinatorSettings(choices));
     }
 
-    /** Returns 3 partitions, 2 gateways and pair 1 on partition 0, with the default timeouts. */
+    /** Returns 3 partitions, 2 gateways and pair 1 on partition 0, with the default timeouts and no standby. */
     static ClusterPlan createFixed() {
         List<Member> members = new ArrayList<>();
         addMembers(members, Role.COORDINATOR, 3, 0);
@@ -63,7 +64,11 @@ record ClusterPlan(
                 new CheckpointSettings(2, 256 << 10, 0, 0),
                 new GatewaySettings(1, 50, 65_536, 1_000_000, 1 << 24, 1 << 24, 1024, 10_000, 10_000, 200),
                 new FeedSettings(16, 1000, 64, 64, 1 << 20, 64, 0, 1 << 16, 4, 1024, 64),
-                CoordinatorSettings.createDefault());
+                YamlFiles.applyOverrides(
+                        CoordinatorSettings.createDefault(),
+                        YamlFiles.parseTree("recovery_target_millis: 250", "plan"),
+                        "plan",
+                        "coordinator"));
     }
 
     private static Catalog drawCatalog(Choices choices) {
@@ -194,10 +199,10 @@ record ClusterPlan(
                 choices.pickInt(200, 1000),
                 choices.pickInt(500, 2000),
                 choices.pickInt(200, 500),
-                defaults.recoveryTargetMillis(),
+                choices.pickInt(0, 250),
                 choices.drawPercent(30) ? 100_000 : defaults.checkpointLoadBytesPerSecond(),
                 choices.drawPercent(20) ? 400 : defaults.replayEntriesPerSecond(),
-                defaults.maxStandbyCountPerPartition(),
+                choices.pickInt(2, defaults.maxStandbyCountPerPartition()),
                 choices.pickInt(4, 500),
                 "",
                 defaults.zookeeperRootPath(),

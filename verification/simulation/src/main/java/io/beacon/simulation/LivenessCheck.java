@@ -55,7 +55,9 @@ final class LivenessCheck {
         }
 
         private boolean canSend(Member sender, Member receiver) {
-            return !pausedMembers.contains(sender) && !(firstSide.contains(sender) && secondSide.contains(receiver));
+            return !pausedMembers.contains(sender)
+                    && !slowMembers.contains(sender)
+                    && !(firstSide.contains(sender) && secondSide.contains(receiver));
         }
 
         @Override
@@ -127,8 +129,8 @@ final class LivenessCheck {
         }));
         faults.pausedMembers().forEach(member -> cluster.getProcess(member).pause());
 
-        faults.slowMembers().forEach(member -> cluster.getProcess(member)
-                .setRoundDelayNanos(simulation.choices.drawNanos(MILLISECOND, MAX_ROUND_DELAY_NANOS)));
+        faults.slowMembers()
+                .forEach(member -> cluster.getProcess(member).setRoundDelayNanos(drawRoundDelayNanos(member)));
         long maxWaitNanos = 0;
         long startNanos = cluster.world.getMonotonicNanos();
         long lastFenceNanos = startNanos;
@@ -147,6 +149,14 @@ final class LivenessCheck {
         faults.pausedMembers().forEach(member -> cluster.getProcess(member).resume());
         faults.slowMembers().forEach(member -> cluster.getProcess(member).setRoundDelayNanos(0));
         return maxWaitNanos;
+    }
+
+    /** A plan may give a partition one unit of work per round, so that a long round could never serve the load. */
+    private long drawRoundDelayNanos(Member member) {
+        long delayNanos = simulation.choices.drawNanos(MILLISECOND, MAX_ROUND_DELAY_NANOS);
+        return member.role() == Role.PARTITION
+                ? Math.min(delayNanos, cluster.plan.partition().roundWorkUnits() * MILLISECOND)
+                : delayNanos;
     }
 
     /** Returns how many promises the partitions have requested. */

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Owners that stall or become slow without closing a connection. All times are simulated. */
 class OwnerFailureTest {
-    private static final String WITH_STANDBY = "coordinator: {checkpoint_load_bytes_per_second: 1000}";
+    private static final String WITH_STANDBY = "coordinator: {recovery_target_millis: 0}";
     private static final String WITHOUT_STANDBY = "coordinator: {max_standby_count_per_partition: 0}";
 
     private ScriptedRun run;
@@ -110,9 +110,26 @@ class OwnerFailureTest {
         slowDown(List.of(run.source));
         sendCommandsFor(200 * MILLISECOND);
         slowDown(List.of(run.cluster.findOwner(PAIR_ID)));
-        sendCommandsFor(8 * SECOND);
+        sendCommandsFor(5 * SECOND);
 
         assertThat(Epochs.getTerm(getPair().epoch())).isEqualTo(term + 1);
+    }
+
+    @Test
+    void shouldReturnToASlowHomeAtGrowingIntervals() {
+        startRun(WITH_STANDBY);
+        run.world.runFor(30 * SECOND);
+        int term = Epochs.getTerm(getPair().epoch());
+
+        slowDown(List.of(run.source));
+        for (int second = 0; second < 60; second++) {
+            sendCommandsFor(run.source.equals(run.cluster.findOwner(PAIR_ID)) ? 200 * MILLISECOND : 0);
+            run.world.runFor(SECOND);
+        }
+
+        assertThat(Epochs.getTerm(getPair().epoch()) - term)
+                .as("takeovers after 0, 10 and 30 s")
+                .isEqualTo(3);
     }
 
     @Test

@@ -60,7 +60,7 @@ class ReliefTest {
                 .toList());
         run = new ScriptedRun(seed, TestPlans.createPlan(catalogWithSpare, """
                 partition: {slice_work_units: 16, round_work_units: 16, checkpoint_entry_count: 1048576}
-                coordinator: {recovery_target_millis: 0}
+                coordinator: {checkpoint_load_bytes_per_second: 1000}
                 """));
         run.cluster.callAdmin(admin -> admin.setPolicyEnabled(false));
         for (int batch = 0; batch < 40; batch++) {

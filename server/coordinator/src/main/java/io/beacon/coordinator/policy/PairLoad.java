@@ -49,6 +49,11 @@ public record PairLoad(
         }
     }
 
+    /** Returns whether a copy of the pair takes too long to relieve a saturated partition. */
+    boolean isLarge() {
+        return loadMillis > PlacementPlan.RELIEF_MILLIS;
+    }
+
     CopyState getCopyState(PlannedPartition partition) {
         return copies.getOrDefault(partition.getId(), CopyState.NONE);
     }

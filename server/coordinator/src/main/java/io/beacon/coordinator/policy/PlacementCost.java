@@ -15,7 +15,7 @@ final class PlacementCost {
         DEDICATED_OWNER,
         /** An owner that any uncontended partition serves equally well, preferably its home. */
         SHARED_OWNER,
-        /** A standby, preferably on the kind of partition that the pair would move to next. */
+        /** A standby: that of a large pair where the pair would move next, and the others on shared partitions. */
         STANDBY;
 
         static Role getOwnerRole(PairLoad pair) {
@@ -50,6 +50,10 @@ final class PlacementCost {
         referenceSpeed = peakSpeed > 0 ? peakSpeed : OverloadDetector.MAX_SPEED;
         acceptedQueueLength =
                 computeQueueLength(settings.contentionUtilization()) / (HYSTERESIS_FACTOR * SECOND_CHOICE_FACTOR);
+    }
+
+    double getMinStandbyCost() {
+        return acceptedQueueLength;
     }
 
     /** owner is null if the pair has no working owner. */
@@ -118,7 +122,8 @@ final class PlacementCost {
                                 .noneMatch(other -> other.state().isHot());
                 boolean sameHost = owner != null && owner.reported.host().equals(partition.reported.host());
                 boolean delayed = partition.getThroughput().delayedFraction() > MAX_DELAYED_FRACTION;
-                yield (nextOwner && !delayed ? 1 : SECOND_CHOICE_FACTOR) * (sameHost ? THIRD_CHOICE_FACTOR : 1);
+                boolean preferred = pair.isLarge() ? nextOwner && !delayed : !spare;
+                yield (preferred ? 1 : SECOND_CHOICE_FACTOR) * (sameHost ? THIRD_CHOICE_FACTOR : 1);
             }
         };
     }

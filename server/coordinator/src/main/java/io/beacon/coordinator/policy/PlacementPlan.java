@@ -19,11 +19,13 @@ public final class PlacementPlan {
     /** The time over which a target's cost is weighed against the owner's cost during the copy. */
     private static final double HORIZON_MILLIS = 1_000;
     /** A pair whose copy takes longer does not relieve a saturated partition in time. */
-    private static final long RELIEF_MILLIS = 30;
+    static final long RELIEF_MILLIS = 30;
 
     final Map<Integer, PairLoad> pairs = new LinkedHashMap<>();
     final Map<Integer, PlannedPartition> partitions = new LinkedHashMap<>();
     final PlacementCost costs;
+    /** Sorted when first needed. */
+    private List<PairLoad> pairsByDescendingSize = List.of();
 
     public PlacementPlan(PolicySettings settings, List<PartitionLoad> partitionLoads, List<PairLoad> pairLoads) {
         costs = new PlacementCost(settings, partitionLoads);
@@ -76,11 +78,14 @@ public final class PlacementPlan {
     public int assignStandby(int pairId, int currentPartitionId, int maxStandbyCount, IntPredicate filter) {
         PairLoad pair = getPair(pairId);
         double currentCost = computeStandbyCost(pairId, currentPartitionId);
+        if (currentCost <= costs.getMinStandbyCost() * PlacementCost.HYSTERESIS_FACTOR) {
+            return -1;
+        }
         PlannedPartition host = findTarget(
                 pair,
                 Role.STANDBY,
                 partition -> pair.getCopyState(partition) == CopyState.NONE
-                        && partition.standbyCount < maxStandbyCount
+                        && (pair.isLarge() ? partition.largeStandbyCount : partition.standbyCount) < maxStandbyCount
                         && !partition.getThroughput().overloaded()
                         && filter.test(partition.getId())
                         && computeCost(pair, Role.STANDBY, partition) * PlacementCost.HYSTERESIS_FACTOR < currentCost
@@ -90,6 +95,20 @@ public final class PlacementPlan {
         }
         host.addStandby(pair);
         return host.getId();
+    }
+
+    public boolean isLarge(int pairId) {
+        return getPair(pairId).isLarge();
+    }
+
+    /** Returns whether a small pair's standby must leave, because those of large pairs have filled its partition. */
+    public boolean tryEvictStandby(int pairId, int partitionId, int maxStandbyCount) {
+        PlannedPartition host = partitions.get(partitionId);
+        if (host == null || host.standbyCount <= maxStandbyCount || isLarge(pairId)) {
+            return false;
+        }
+        host.standbyCount--;
+        return true;
     }
 
     /** Returns infinity if the partition is not running, is draining, or needs the standby's time or memory for owners. */
@@ -120,16 +139,16 @@ public final class PlacementPlan {
         return costs.computeCost(pair, role, partition, findOwner(pair));
     }
 
-    /** Returns the partition with the lowest cost that passes the filter, other than the owner and draining ones. */
+    /** Returns the partition with the lowest cost that passes the filter, other than the owner, draining and suspected ones. */
     @Nullable
     PlannedPartition findTarget(PairLoad pair, Role role, Predicate<PlannedPartition> filter) {
         return findBest(
                 pair,
                 partition -> partition.getId() != pair.ownerPartitionId()
                         && !partition.reported.draining()
+                        && partition.reported.suspicionNanos() == 0
                         && filter.test(partition),
-                Comparator.comparingLong((PlannedPartition partition) -> partition.reported.suspicionNanos())
-                        .thenComparing(orderByCost(pair, role)));
+                orderByCost(pair, role));
     }
 
     void movePair(PairLoad pair, PlannedPartition target) {
@@ -153,6 +172,8 @@ public final class PlacementPlan {
         return Comparator.comparingDouble((PlannedPartition partition) -> computeMeanCost(pair, role, partition))
                 .thenComparingLong(
                         partition -> Math.round(partition.getThroughput().delayedFraction() * 10))
+                .thenComparingInt(partition ->
+                        role == Role.STANDBY ? partition.standbyCountsByOwnerId.get(pair.ownerPartitionId()) : 0)
                 .thenComparingInt(partition -> role == Role.STANDBY ? partition.standbyCount : partition.arrivingCount)
                 .thenComparingLong(partition -> partition.demand + partition.standbyDemand);
     }
@@ -175,12 +196,18 @@ public final class PlacementPlan {
 
     /** Returns the memory that a standby of pair must leave on host, so that any other pair can still move there. */
     private long getReservedBytes(PairLoad pair, PlannedPartition host) {
-        return pairs.values().stream()
-                .filter(other -> other.pairId() != pair.pairId()
-                        && other.ownerPartitionId() != host.getId()
-                        && other.getCopyState(host) == CopyState.NONE)
-                .mapToLong(PairLoad::requiredBytes)
-                .max()
-                .orElse(0);
+        if (pairsByDescendingSize.isEmpty()) {
+            pairsByDescendingSize = pairs.values().stream()
+                    .sorted(Comparator.comparingLong(PairLoad::requiredBytes).reversed())
+                    .toList();
+        }
+        for (PairLoad other : pairsByDescendingSize) {
+            if (other.pairId() != pair.pairId()
+                    && other.ownerPartitionId() != host.getId()
+                    && other.getCopyState(host) == CopyState.NONE) {
+                return other.requiredBytes();
+            }
+        }
+        return 0;
     }
 }

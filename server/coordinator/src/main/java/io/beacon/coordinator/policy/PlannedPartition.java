@@ -2,16 +2,19 @@ package io.beacon.coordinator.policy;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.Int2IntCounterMap;
 
 /** A partition as it will be after the active migrations and takeovers, and those decided so far. */
 final class PlannedPartition {
     final PartitionLoad reported;
     final List<PairLoad> pairs = new ArrayList<>();
+    final Int2IntCounterMap standbyCountsByOwnerId = new Int2IntCounterMap(0);
     long demand;
     long expectedDemand;
     long availableBytes;
     long standbyDemand;
     int standbyCount;
+    int largeStandbyCount;
     int arrivingCount;
     int leavingCount;
 
@@ -56,6 +59,8 @@ final class PlannedPartition {
     void addStandby(PairLoad pair) {
         standbyDemand += pair.demand();
         standbyCount++;
+        standbyCountsByOwnerId.incrementAndGet(pair.ownerPartitionId());
+        largeStandbyCount += pair.isLarge() ? 1 : 0;
         reserveMemory(pair);
     }
 

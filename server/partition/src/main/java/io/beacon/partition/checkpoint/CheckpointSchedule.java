@@ -8,14 +8,17 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores a pair's periodic checkpoints. The interval grows with the book, so that checkpoint bytes stay below the journal
- * bytes that they save from replay. While the coordinator delegates them, the standby stores them instead of the owner,
+ * Stores a pair's periodic checkpoints. The interval is counted in replay work, and grows with the book, so that a
+ * checkpoint costs less than the replay that it saves. While the coordinator delegates them, the standby stores them instead of the owner,
  * whose thread and network link then serve only orders. See journal/capacity.md.
  */
 public final class CheckpointSchedule {
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final double MIN_INTERVAL_FACTOR = 0.6;
     private static final double MAX_INTERVAL_FACTOR = 1.4;
+    /** Each store has a fixed cost, so a faster pair stores no more often than one with this rate. */
+    private static final long MAX_COUNTED_WORK_PER_SECOND = 15_000;
+
     private static final long DELEGATION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** After this many intervals without a checkpoint from the standby, the owner stores one. */
@@ -25,6 +28,11 @@ public final class CheckpointSchedule {
     private final FinalCheckpoints finalCheckpoints;
     private Environment.@Nullable Cancellable runningStore;
     private long newestSequence;
+    private long loadedSequence;
+    /** The copy's work beyond one unit per entry: now, and when newestSequence was recorded. */
+    private long extraWorkCount;
+
+    private long checkpointExtraWorkCount;
     private long earliestStartNanos;
     private long delegationEndNanos;
     private boolean finalStorePlanned;
@@ -45,7 +53,23 @@ public final class CheckpointSchedule {
     }
 
     public void recordCheckpoint(long sequence) {
-        newestSequence = Math.max(newestSequence, sequence);
+        if (sequence > newestSequence) {
+            newestSequence = sequence;
+            checkpointExtraWorkCount = extraWorkCount;
+        }
+    }
+
+    /** Returns the work of a replay from the newest checkpoint. An entry that replica did not apply itself counts as 1. */
+    public long computeReplayWorkCount(PairReplica replica) {
+        extraWorkCount = replica.getWorkUnitCount() - (replica.getAppliedSequence() - loadedSequence);
+        checkpointExtraWorkCount = Math.min(checkpointExtraWorkCount, extraWorkCount);
+        long entryCount = replica.getAppliedSequence() - newestSequence;
+        return entryCount <= 0 ? 0 : entryCount + extraWorkCount - checkpointExtraWorkCount;
+    }
+
+    /** Call when a new copy of the pair starts after the entry at sequence. */
+    public void recordLoad(long sequence) {
+        loadedSequence = sequence;
     }
 
     public void renewDelegation() {
@@ -99,9 +123,9 @@ public final class CheckpointSchedule {
     }
 
     private boolean isDue(PairReplica replica, double intervalCount) {
-        long intervalEntryCount =
+        long intervalWorkCount =
                 Math.max(context.getSettings().checkpointEntryCount(), 2 * replica.getRestingOrderCount());
-        return replica.getAppliedSequence() - newestSequence >= intervalEntryCount * intervalCount;
+        return computeReplayWorkCount(replica) >= intervalWorkCount * intervalCount;
     }
 
     private boolean canStore(PairReplica replica) {
@@ -128,6 +152,9 @@ public final class CheckpointSchedule {
                     if (stored) {
                         recordCheckpoint(sequence);
                         chooseIntervalFactor();
+                        earliestStartNanos = context.getNanos()
+                                + TimeUnit.SECONDS.toNanos(context.getSettings().checkpointEntryCount())
+                                        / MAX_COUNTED_WORK_PER_SECOND;
                     } else {
                         postponeStore();
                     }

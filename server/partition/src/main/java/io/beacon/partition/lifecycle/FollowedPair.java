@@ -1,6 +1,8 @@
 package io.beacon.partition.lifecycle;
 
+import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
 import io.beacon.journal.LogWriter;
 import io.beacon.matching.PairState;
 import io.beacon.partition.checkpoint.CheckpointSchedule;
@@ -46,6 +48,9 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     private final Transitions transitions;
     private final CheckpointSchedule checkpoints;
     private final PartitionContext context;
+    /** A standby on a spare must be current within milliseconds of the start of a surge. */
+    private final boolean onSpare;
+
     private @Nullable CheckpointLoad checkpointLoad;
     private @Nullable PairReplica replica;
     private @Nullable LogReader reader;
@@ -58,6 +63,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     private Environment.@Nullable Cancellable lossReport;
     private boolean readerPaused;
     private boolean caughtUp;
+    private boolean takingBack;
 
     FollowedPair(
             PairServices services, Transitions transitions, CheckpointSchedule checkpoints, PairDefinition definition) {
@@ -66,6 +72,8 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
         this.checkpoints = checkpoints;
         this.definition = definition;
         context = services.context();
+        Member self = context.getCatalog().findMember(Role.PARTITION, context.getPartitionId());
+        onSpare = self != null && self.spare();
     }
 
     /** Loads the state from the newest checkpoint, unless it is loaded or loading. */
@@ -99,9 +107,13 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
         }
     }
 
-    /** Takes the pair back after an unconfirmed handoff, and continues the sealed epoch's disconnectedTickCounts. */
+    /**
+     * Takes the pair back after an unconfirmed handoff, unless the journal shows that a later epoch has started. It
+     * continues the sealed epoch's disconnectedTickCounts.
+     */
     void requestTakeBack(long grantedEpoch, Int2IntHashMap disconnectedTickCounts) {
         takeBackTickCounts = disconnectedTickCounts;
+        takingBack = true;
         requestTakeover(grantedEpoch);
     }
 
@@ -158,6 +170,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
 
     @Override
     public void followState(PairState state) {
+        checkpoints.recordLoad(state.getAppliedSequence());
         followReplica(new PairReplica(context, services.matcher(), definition, state));
     }
 
@@ -230,6 +243,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
             readerPaused = !readerPaused;
             currentReader.setPaused(readerPaused);
         }
+        currentReader.setBatched(!onSpare && getRole() == PairRole.STANDBY);
         long journalSequence = currentReader.getKnownCommittedSequence();
         if (!caughtUp && journalSequence >= 0 && journalSequence - appliedSequence <= backlogLimit) {
             caughtUp = true;
@@ -243,6 +257,15 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
 
     /** Returns true if the pair has become owned. */
     private boolean advanceTakeover(PairReplica current) {
+        if (takingBack && writer == null) {
+            if (getNewestEpoch(current) >= takeoverMinimumEpoch) {
+                abandonTakeover();
+                return false;
+            }
+            if (current.getCommittedSequence() < getKnownCommittedSequence()) {
+                return false;
+            }
+        }
         if (writer == null || writerEvents == null) {
             EntryMark lastEntry = current.getLastEntryMark();
             EntryMark required = observedEntry.sequence() > lastEntry.sequence() ? observedEntry : lastEntry;
@@ -377,6 +400,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
         writer = null;
         writerEvents = null;
         takeoverMinimumEpoch = NO_TAKEOVER;
+        takingBack = false;
         takeBackTickCounts.clear();
         transitions.onRoleChange();
     }

@@ -71,7 +71,15 @@ public final class PairLifecycle {
         return checkpoints.getNewestSequence();
     }
 
+    public long getReplayWorkCount() {
+        PairReplica replica = state.getReplica();
+        return replica == null ? 0 : checkpoints.computeReplayWorkCount(replica);
+    }
+
     public void requestTakeover(long observedEpoch, EntryMark observedEntry) {
+        if (state instanceof OwnedPair source && role == PairRole.SEALED && source.getEpoch() == observedEpoch) {
+            transitions.onHandoffUnconfirmed(source);
+        }
         endEpochBelow(observedEpoch);
         if (state instanceof FollowedPair follower && follower.getEpoch() <= observedEpoch) {
             follower.recordObservedEntry(observedEntry);
