@@ -127,8 +127,9 @@ final class AccountScans {
             startPass(accountIndex);
             return;
         }
-        extensions.excludeFromScan(
-                accountIndex, index, NO_RECORD, getInt(book.getAddress(index) + OrderRecord.NEXT_IN_ACCOUNT));
+        int nextIndex = getInt(book.getAddress(index) + OrderRecord.NEXT_IN_ACCOUNT);
+        book.prefetchRemovalOutOfLine(nextIndex);
+        extensions.excludeFromScan(accountIndex, index, NO_RECORD, nextIndex);
         appendPendingReports(index);
     }
 

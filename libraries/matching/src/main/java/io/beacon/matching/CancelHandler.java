@@ -13,7 +13,7 @@ final class CancelHandler extends CommandHandler {
     }
 
     @Override
-    boolean applyCommand(long entry, int sessionIndex, long session, long locator) {
+    boolean applyCommandOutOfLine(long entry, int sessionIndex, long session, long locator) {
         int index = findNamedOrder(entry, sessionIndex, session, locator);
         OutcomeReason reason = controls.checkCancelAllowed();
         if (reason != NONE || index == NO_RECORD) {
@@ -24,7 +24,7 @@ final class CancelHandler extends CommandHandler {
         if (OrderRecord.getSessionIndex(order) != sessionIndex) {
             outcomes.appendCancelled(order, OutcomeReason.REQUESTED, true);
         }
-        book.removeOrder(index, order, sessions.getAccount(session), locator);
+        book.removeOrder(index, order, sessions.getAccount(sessionIndex, session), locator);
         return false;
     }
 }

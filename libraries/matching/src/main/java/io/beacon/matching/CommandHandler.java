@@ -6,9 +6,8 @@ import io.beacon.protocol.codec.OutcomeReason;
  * Applies one kind of command of docs/matching-rules.md to admitted entries. Work that depends on the size of the book is
  * only started here, in the IncomingOrder or the AccountScans.
  *
- * <p>The virtual call makes the JIT compile each handler separately. Inlined into one method, they exceed its inlining
- * limit, and even single memory accesses become calls. For the same reason, the JVM options forbid inlining of each method
- * of this package whose name ends in OutOfLine.
+ * <p>The JVM options forbid inlining of each method of this package whose name ends in OutOfLine. Otherwise a command
+ * exceeds the JIT's inlining limit, and even single memory accesses become calls.
  */
 abstract class CommandHandler {
     final PairControls controls;
@@ -28,7 +27,7 @@ abstract class CommandHandler {
      *
      * @param locator the order index's locator of the session's account and the entry's clientOrderId
      */
-    abstract boolean applyCommand(long entry, int sessionIndex, long session, long locator);
+    abstract boolean applyCommandOutOfLine(long entry, int sessionIndex, long session, long locator);
 
     final int findNamedOrder(long entry, int sessionIndex, long session, long locator) {
         return book.findOrder(

@@ -31,6 +31,11 @@ final class EntryPrefetcher {
     /** Those of the entries and of the makers. */
     static final int MAX_KEY_COUNT = GROUP_SIZE + 2 * GROUP_SIZE / ENTRIES_PER_MAKER;
 
+    /** Fewer sessions stay in the level 2 cache, and so do the last orders of their accounts. */
+    private static final int MIN_UNCACHED_SESSION_COUNT = 1_024;
+
+    private static final int NO_LOCATORS = -1;
+
     private final PageAllocator allocator;
     private final SessionTable sessions;
     private final OrderBook book;
@@ -40,17 +45,22 @@ final class EntryPrefetcher {
     private final LevelPrefetcher[] levelPrefetchers;
 
     private final long[] locators = new long[MAX_KEY_COUNT];
+    private final long[] overflowLocators = new long[MAX_KEY_COUNT];
+    private final int[] candidates = new int[MAX_KEY_COUNT];
 
     /** The address of each entry's session. */
     private final long[] entrySessions = new long[GROUP_SIZE];
 
-    /** The addresses of the orders that may leave the book. */
-    private final long[] removedOrders = new long[MAX_KEY_COUNT];
+    /** The addresses of the best orders. */
+    private final long[] makers = new long[MAX_KEY_COUNT];
 
-    /** The prices of the entries that have one, and so may add an order, and the addresses of their cached segments. */
-    private final long[] prices = new long[GROUP_SIZE];
+    /** The positions of the entries with a price, which may add an order, and the addresses of their cached segments. */
+    private final int[] additionPositions = new int[GROUP_SIZE];
 
     private final long[] segments = new long[GROUP_SIZE];
+
+    /** The index's page count when the group's locators were computed, which a split changes, or NO_LOCATORS. */
+    private int locatedPageCount = NO_LOCATORS;
 
     EntryPrefetcher(PageAllocator allocator, SessionTable sessions, OrderBook book) {
         this.allocator = allocator;
@@ -61,24 +71,41 @@ final class EntryPrefetcher {
     }
 
     void prefetchEntries(long firstEntry, int entryCount) {
+        locatedPageCount = NO_LOCATORS;
         long usedBytes = allocator.getUsedBytes();
         if (entryCount < MIN_ENTRY_COUNT || usedBytes < MIN_UNCACHED_BYTES || orderIndex.getPageCount() == 0) {
             return;
         }
-        prefetchSessions(firstEntry, entryCount);
+        boolean hasManySessions = sessions.getEndIndex() >= MIN_UNCACHED_SESSION_COUNT;
+        if (hasManySessions) {
+            prefetchSessions(firstEntry, entryCount);
+        }
         if (usedBytes - sessions.getSizeBytes() < MIN_UNCACHED_BYTES) {
             return;
         }
         int makerCount = findMakers(entryCount / ENTRIES_PER_MAKER);
         prefetchBuckets(firstEntry, entryCount, makerCount);
-        int additionCount = prefetchAccountEnds(firstEntry, entryCount);
+        locatedPageCount = orderIndex.getPageCount();
+        int additionCount = selectAdditions(firstEntry, entryCount);
+        if (hasManySessions) {
+            prefetchAccountEnds(additionCount);
+        }
         int removalCount = prefetchOrders(entryCount + makerCount);
-        prefetchSegments(additionCount);
+        prefetchSegments(firstEntry, additionCount);
         prefetchNeighbors(removalCount);
-        prefetchLevelEnds(additionCount);
+        prefetchLevelEnds(firstEntry, additionCount);
         for (LevelPrefetcher levelPrefetcher : levelPrefetchers) {
             levelPrefetcher.loadPaths();
         }
+    }
+
+    /** Returns the locator of the accountId and clientOrderId of entry, which is at position in the last group. */
+    long getLocator(long entry, int position) {
+        return locatedPageCount == orderIndex.getPageCount() ? locators[position] : locateEntry(entry);
+    }
+
+    private long locateEntry(long entry) {
+        return orderIndex.locateKey(EntryRecord.getAccountId(entry), EntryRecord.getClientOrderId(entry));
     }
 
     private static long getEntry(long firstEntry, int position) {
@@ -92,7 +119,7 @@ final class EntryPrefetcher {
         }
     }
 
-    /** Puts the best orders of each side in removedOrders, and returns their number. */
+    /** Puts the best orders of each side in makers, and returns their number. */
     private int findMakers(int maxCountPerSide) {
         int makerCount = 0;
         for (int side = BUY; side <= SELL && maxCountPerSide > 0; side++) {
@@ -100,7 +127,7 @@ final class EntryPrefetcher {
             for (int count = 0; count < maxCountPerSide && index != NO_RECORD; count++) {
                 long maker = book.getAddress(index);
                 sessions.prefetchLine(OrderRecord.getSessionIndex(maker));
-                removedOrders[makerCount++] = maker;
+                makers[makerCount++] = maker;
                 index = getInt(maker + OrderRecord.NEXT_IN_SEGMENT);
             }
         }
@@ -110,87 +137,95 @@ final class EntryPrefetcher {
     /** Fills locators, for the entries and then for the makers. */
     private void prefetchBuckets(long firstEntry, int entryCount, int makerCount) {
         for (int position = 0; position < entryCount; position++) {
-            long entry = getEntry(firstEntry, position);
-            prefetchBucket(
-                    position,
-                    orderIndex.locateKey(EntryRecord.getAccountId(entry), EntryRecord.getClientOrderId(entry)));
+            locators[position] = locateEntry(getEntry(firstEntry, position));
         }
         for (int position = 0; position < makerCount; position++) {
-            prefetchBucket(entryCount + position, book.locateOrder(removedOrders[position]));
+            locators[entryCount + position] = book.locateOrder(makers[position]);
+        }
+        prefetchHomeBuckets(locators, entryCount + makerCount);
+    }
+
+    private void prefetchHomeBuckets(long[] keyLocators, int keyCount) {
+        for (int position = 0; position < keyCount; position++) {
+            orderIndex.prefetchLine(HashIndex.getHomeIndex(keyLocators[position]));
         }
     }
 
-    private void prefetchBucket(int position, long locator) {
-        locators[position] = locator;
-        orderIndex.prefetchLine(HashIndex.getHomeIndex(locator));
-    }
-
-    /** Fills prices and returns its length. */
-    private int prefetchAccountEnds(long firstEntry, int entryCount) {
+    /** Fills additionPositions and returns its length. */
+    private int selectAdditions(long firstEntry, int entryCount) {
         int additionCount = 0;
         for (int position = 0; position < entryCount; position++) {
             long price = EntryRecord.getPrice(getEntry(firstEntry, position));
-            int positiveMask = (int) ((-price & ~price) >> 63);
-            book.prefetchLine(getInt(entrySessions[position] + SessionTable.ACCOUNT_LAST_ORDER) & positiveMask);
-            prices[additionCount] = price;
-            additionCount -= positiveMask;
+            additionPositions[additionCount] = position;
+            additionCount += (int) ((-price & ~price) >>> 63);
         }
         return additionCount;
     }
 
-    /** Fills removedOrders and returns its length. Each round repeats the search for the keys that may have overflowed. */
+    private void prefetchAccountEnds(int additionCount) {
+        for (int position = 0; position < additionCount; position++) {
+            book.prefetchLine(getInt(entrySessions[additionPositions[position]] + SessionTable.ACCOUNT_LAST_ORDER));
+        }
+    }
+
+    /** Puts the orders that may leave the book in candidates, and returns their number.
+     * Each round repeats the search for the keys that may have overflowed. */
     private int prefetchOrders(int keyCount) {
         int removalCount = 0;
+        long[] keyLocators = locators;
         int locatorCount = keyCount;
         for (int round = 0; round < MAX_PROBE_COUNT && locatorCount > 0; round++) {
+            int previousCount = removalCount;
             int overflowCount = 0;
             for (int position = 0; position < locatorCount; position++) {
-                long locator = locators[position];
+                long locator = keyLocators[position];
                 int candidate = orderIndex.findCandidate(locator);
                 int overflowedKeyCount = orderIndex.getOverflowCount(locator);
-                removedOrders[removalCount] = book.prefetchLine(candidate);
+                candidates[removalCount] = candidate;
                 removalCount += -candidate >>> 31;
-                locators[overflowCount] = locator;
+                overflowLocators[overflowCount] = locator;
                 overflowCount += (-overflowedKeyCount & (candidate - 1)) >>> 31;
             }
             for (int position = 0; position < overflowCount; position++) {
-                prefetchBucket(position, HashIndex.getNextLocator(locators[position]));
+                overflowLocators[position] = HashIndex.getNextLocator(overflowLocators[position]);
             }
+            prefetchHomeBuckets(overflowLocators, overflowCount);
+            for (int position = previousCount; position < removalCount; position++) {
+                book.prefetchLine(candidates[position]);
+            }
+            keyLocators = overflowLocators;
             locatorCount = overflowCount;
         }
         return removalCount;
     }
 
-    private void prefetchSegments(int additionCount) {
+    private void prefetchSegments(long firstEntry, int additionCount) {
         long bestBid = book.getBestPrice(BUY);
         for (int position = 0; position < additionCount; position++) {
-            int side = predictSide(prices[position], bestBid);
-            int index = book.getBookSide(side).findCachedSegment(OrderBook.getKey(side, prices[position]));
+            long price = EntryRecord.getPrice(getEntry(firstEntry, additionPositions[position]));
+            int side = predictSide(price, bestBid);
+            int index = book.getBookSide(side).findCachedSegment(OrderBook.getKey(side, price));
             segments[position] = book.segments.prefetchLine(index);
         }
     }
 
     private void prefetchNeighbors(int removalCount) {
         for (int position = 0; position < removalCount; position++) {
-            long order = removedOrders[position];
-            int previous = getInt(order + OrderRecord.PREVIOUS_IN_SEGMENT);
-            int next = getInt(order + OrderRecord.NEXT_IN_SEGMENT);
-            book.prefetchLine(previous);
-            book.prefetchLine(next);
-            book.prefetchLine(getInt(order + OrderRecord.PREVIOUS_IN_ACCOUNT));
-            book.prefetchLine(getInt(order + OrderRecord.NEXT_IN_ACCOUNT));
-            book.segments.prefetchLine(OrderRecord.getSegmentIndex(order));
-            if ((previous | next) == NO_RECORD) {
+            long order = book.getAddress(candidates[position]);
+            book.prefetchNeighbors(order);
+            if ((getInt(order + OrderRecord.PREVIOUS_IN_SEGMENT) | getInt(order + OrderRecord.NEXT_IN_SEGMENT))
+                    == NO_RECORD) {
                 levelPrefetchers[OrderRecord.getSide(order) - BUY].addKey(OrderBook.getOrderKey(order));
             }
         }
     }
 
-    private void prefetchLevelEnds(int additionCount) {
+    private void prefetchLevelEnds(long firstEntry, int additionCount) {
         long bestBid = book.getBestPrice(BUY);
         for (int position = 0; position < additionCount; position++) {
-            int side = predictSide(prices[position], bestBid);
-            long key = OrderBook.getKey(side, prices[position]);
+            long price = EntryRecord.getPrice(getEntry(firstEntry, additionPositions[position]));
+            int side = predictSide(price, bestBid);
+            long key = OrderBook.getKey(side, price);
             if (LevelSegments.isLastOfLevel(segments[position], side, key)) {
                 book.prefetchLine(getInt(segments[position] + LevelSegments.LAST_ORDER));
             } else {

@@ -8,6 +8,8 @@ import io.beacon.protocol.codec.OutcomeReason;
 
 /** Dispatches an entry by its type, and runs the work that the entry started in slices. */
 final class EntryProcessor {
+    private static final int NEW_ORDER = EntryType.NEW_ORDER.value();
+    private static final int CANCEL = EntryType.CANCEL.value();
     private static final int MAX_COMMAND_TYPE = EntryType.LIST_ORDERS.value();
 
     private final int pairId;
@@ -15,15 +17,19 @@ final class EntryProcessor {
     private final SessionTable sessions;
     private final OrderBook book;
     private final OutcomeWriter outcomes;
+    private final EntryPrefetcher prefetcher;
     private final IncomingOrder incomingOrder;
     private final AccountScans scans;
     private final PrecedingReports precedingReports;
     private final SessionProcessor sessionProcessor;
+    private final NewOrderHandler newOrderHandler;
+    private final CancelHandler cancelHandler;
     /** By entry type. Type 0 is not a command. */
     private final CommandHandler[] handlers = new CommandHandler[MAX_COMMAND_TYPE + 1];
 
     EntryProcessor(
             int pairId,
+            PageAllocator allocator,
             PairControls controls,
             SessionTable sessions,
             OrderBook book,
@@ -34,12 +40,15 @@ final class EntryProcessor {
         this.sessions = sessions;
         this.book = book;
         this.outcomes = outcomes;
+        prefetcher = new EntryPrefetcher(allocator, sessions, book);
         incomingOrder = new IncomingOrder(controls, book, scans, outcomes);
         this.scans = scans;
         precedingReports = new PrecedingReports(controls, sessions, book, scans);
         sessionProcessor = new SessionProcessor(controls, sessions, scans, outcomes);
-        handlers[EntryType.NEW_ORDER.value()] = new NewOrderHandler(controls, sessions, book, outcomes, incomingOrder);
-        handlers[EntryType.CANCEL.value()] = new CancelHandler(controls, sessions, book, outcomes);
+        newOrderHandler = new NewOrderHandler(controls, sessions, book, outcomes, incomingOrder);
+        cancelHandler = new CancelHandler(controls, sessions, book, outcomes);
+        handlers[NEW_ORDER] = newOrderHandler;
+        handlers[CANCEL] = cancelHandler;
         handlers[EntryType.REPLACE.value()] = new ReplaceHandler(controls, sessions, book, outcomes, incomingOrder);
         handlers[EntryType.MASS_CANCEL.value()] = new MassCancelHandler(controls, sessions, book, outcomes, scans);
         handlers[EntryType.LIST_ORDERS.value()] = new ListOrdersHandler(controls, sessions, book, outcomes, scans);
@@ -55,19 +64,18 @@ final class EntryProcessor {
 
     /** Applies up to entryCount entries from the address firstEntry, and returns the unused budget. */
     int applyEntries(long firstEntry, int entryCount, int workBudget) {
-        long end = firstEntry + (long) entryCount * Records.ENTRY_LENGTH;
+        prefetcher.prefetchEntries(firstEntry, entryCount);
         int remainingBudget = workBudget;
-        long entry = firstEntry;
-        while (entry != end && remainingBudget > 0) {
-            long nextEntry = book.scanQueue.isEmpty()
-                    ? startRoutineCommands(entry, Math.min(end, entry + (long) remainingBudget * Records.ENTRY_LENGTH))
-                    : entry;
-            if (nextEntry == entry) {
-                startEntry(entry);
-                nextEntry += Records.ENTRY_LENGTH;
+        int position = 0;
+        while (position < entryCount && remainingBudget > 0) {
+            int endPosition = position + Math.min(entryCount - position, remainingBudget);
+            int nextPosition =
+                    book.scanQueue.isEmpty() ? startRoutineCommands(firstEntry, position, endPosition) : position;
+            if (nextPosition == position) {
+                startEntry(firstEntry + (long) nextPosition++ * Records.ENTRY_LENGTH);
             }
-            remainingBudget = resumeEntry(remainingBudget - (int) (nextEntry - entry) / Records.ENTRY_LENGTH);
-            entry = nextEntry;
+            remainingBudget = resumeEntry(remainingBudget - (nextPosition - position));
+            position = nextPosition;
         }
         return remainingBudget;
     }
@@ -83,26 +91,27 @@ final class EntryProcessor {
     }
 
     /**
-     * Starts commands of known sessions until one has work left, and returns the address of the first entry that it has not
+     * Starts commands of known sessions until one has work left, and returns the position of the first entry that it has not
      * started. All other cases are outside this method, which keeps it within the JIT's inlining limit.
      */
-    private long startRoutineCommands(long firstEntry, long end) {
-        for (long entry = firstEntry; entry != end; entry += Records.ENTRY_LENGTH) {
+    private int startRoutineCommands(long firstEntry, int startPosition, int endPosition) {
+        for (int position = startPosition; position < endPosition; position++) {
+            long entry = firstEntry + (long) position * Records.ENTRY_LENGTH;
             int type = EntryRecord.getRawEntryType(entry);
             int sessionIndex = sessions.findCachedSession(EntryRecord.getSessionId(entry));
             if (type == 0 || type > MAX_COMMAND_TYPE || sessionIndex == NO_RECORD) {
-                return entry;
+                return position;
             }
             long session = sessions.getAddress(sessionIndex);
             if (!sessions.tryAdmitRoutineCommand(entry, sessionIndex, session)) {
-                return entry;
+                return position;
             }
             outcomes.beginEntry(entry);
-            if (applyCommand(entry, sessionIndex, session, EntryRecord.getAccountId(entry))) {
-                return entry + Records.ENTRY_LENGTH;
+            if (applyCommand(type, entry, sessionIndex, session, prefetcher.getLocator(entry, position))) {
+                return position + 1;
             }
         }
-        return end;
+        return endPosition;
     }
 
     /** Does the constant-time part of any entry, which is not read again afterward. */
@@ -125,9 +134,14 @@ final class EntryProcessor {
         }
     }
 
-    private boolean applyCommand(long entry, int sessionIndex, long session, int accountId) {
-        long locator = book.locateKey(accountId, EntryRecord.getClientOrderId(entry));
-        return handlers[EntryRecord.getRawEntryType(entry)].applyCommand(entry, sessionIndex, session, locator);
+    /** Two tests are faster than a virtual call with an unpredictable target. */
+    private boolean applyCommand(int type, long entry, int sessionIndex, long session, long locator) {
+        if (type == NEW_ORDER) {
+            return newOrderHandler.applyCommandOutOfLine(entry, sessionIndex, session, locator);
+        }
+        return type == CANCEL
+                ? cancelHandler.applyCommandOutOfLine(entry, sessionIndex, session, locator)
+                : handlers[type].applyCommandOutOfLine(entry, sessionIndex, session, locator);
     }
 
     private int resumeHeldCommand(int workBudget) {
@@ -138,7 +152,8 @@ final class EntryProcessor {
                 int sessionIndex = sessionProcessor.findOrAddSession(entry);
                 long session = sessions.getAddress(sessionIndex);
                 outcomes.reserveOutcome();
-                applyCommand(entry, sessionIndex, session, SessionTable.getAccountId(session));
+                long locator = book.locateKey(SessionTable.getAccountId(session), EntryRecord.getClientOrderId(entry));
+                applyCommand(EntryRecord.getRawEntryType(entry), entry, sessionIndex, session, locator);
             }
         }
         return remainingBudget;

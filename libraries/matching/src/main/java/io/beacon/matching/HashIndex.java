@@ -56,7 +56,7 @@ final class HashIndex extends PageTable {
 
     private long foundTag;
 
-    /** The locator of the last findOrder, and the address of its home bucket. */
+    /** The locator of the last findOrder or insertion, and the address of its home bucket. */
     private long searchedLocator;
 
     private long searchedBucket;
@@ -298,7 +298,10 @@ final class HashIndex extends PageTable {
 
     private void insertIntoPage(long locator, int index) {
         keyCounts[getPageNumber(locator)]++;
-        long bucket = locator == searchedLocator ? searchedBucket : getHomeBucket(locator);
+        if (locator != searchedLocator) {
+            setSearchedBucketOutOfLine(locator);
+        }
+        long bucket = searchedBucket;
         long freeSlots = findSlots(bucket, 0);
         prepareLineWrite(getHomeIndex(locator));
         if (freeSlots == 0) {
@@ -308,6 +311,11 @@ final class HashIndex extends PageTable {
         int slot = getFirstSlot(freeSlots);
         putByte(bucket + slot, getTag(locator));
         putInt(bucket + BUCKET_RECORDS + (long) slot * Integer.BYTES, index);
+    }
+
+    private void setSearchedBucketOutOfLine(long locator) {
+        searchedLocator = locator;
+        searchedBucket = getHomeBucket(locator);
     }
 
     /** Returns the first bucket with a free slot after the full home bucket, and makes it writable. */

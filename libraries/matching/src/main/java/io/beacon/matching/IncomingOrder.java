@@ -109,6 +109,9 @@ final class IncomingOrder {
             return;
         }
         long quantity = Math.min(getRemainingQuantity(maker), getRemainingQuantity(taker));
+        if (quantity < getRemainingQuantity(taker)) {
+            book.prefetchRemovalOutOfLine(NativeMemory.getInt(maker + OrderRecord.NEXT_IN_SEGMENT));
+        }
         book.fillOrder(makerIndex, quantity);
         priceBand.recordTrade(getPrice(maker));
         OrderRecord.addFilledQuantity(taker, quantity);

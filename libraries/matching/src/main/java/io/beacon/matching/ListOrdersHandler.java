@@ -18,7 +18,7 @@ final class ListOrdersHandler extends CommandHandler {
     }
 
     @Override
-    boolean applyCommand(long entry, int sessionIndex, long session, long locator) {
+    boolean applyCommandOutOfLine(long entry, int sessionIndex, long session, long locator) {
         boolean listsAll = EntryRecord.getClientOrderId(entry) == 0;
         int index = findNamedOrder(entry, sessionIndex, session, locator);
         OutcomeReason reason = controls.checkConfigured();

@@ -16,7 +16,7 @@ final class MassCancelHandler extends CommandHandler {
     }
 
     @Override
-    boolean applyCommand(long entry, int sessionIndex, long session, long locator) {
+    boolean applyCommandOutOfLine(long entry, int sessionIndex, long session, long locator) {
         int side = EntryRecord.getSide(entry);
         OutcomeReason reason = controls.checkCancelAllowed();
         if (reason == NONE && side > SELL) {

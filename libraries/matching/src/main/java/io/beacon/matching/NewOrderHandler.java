@@ -26,7 +26,7 @@ final class NewOrderHandler extends CommandHandler {
     }
 
     @Override
-    boolean applyCommand(long entry, int sessionIndex, long session, long locator) {
+    boolean applyCommandOutOfLine(long entry, int sessionIndex, long session, long locator) {
         OutcomeReason reason = checkNewOrderFields(entry);
         if (reason != NONE) {
             return rejectEntry(entry, session, reason);
@@ -35,32 +35,35 @@ final class NewOrderHandler extends CommandHandler {
             return rejectEntry(entry, session, OutcomeReason.DUPLICATE_CLIENT_ORDER_ID);
         }
         int orderType = EntryRecord.getOrderType(entry);
-        long account = sessions.getAccount(session);
-        boolean resting = orderType == GOOD_TILL_CANCELLED || orderType == POST_ONLY;
-        if (resting) {
-            reason =
-                    controls.checkOrderCounts(getInt(account + SessionTable.ACCOUNT_ORDER_COUNT), book.getOrderCount());
-            if (reason != NONE) {
-                return rejectEntry(entry, session, reason);
-            }
-            resting = !book.isCrossing(EntryRecord.getSide(entry), EntryRecord.getPrice(entry));
-            if (!resting && orderType == POST_ONLY) {
-                return rejectEntry(entry, session, OutcomeReason.POST_ONLY_WOULD_TRADE);
-            }
+        if (orderType != GOOD_TILL_CANCELLED && orderType != POST_ONLY) {
+            return startTakerOutOfLine(entry, sessionIndex, session);
         }
-        if (!resting && !incomingOrder.trySetLimits(EntryRecord.getSide(entry), EntryRecord.getPrice(entry))) {
+        long account = sessions.getAccount(sessionIndex, session);
+        reason = controls.checkOrderCounts(getInt(account + SessionTable.ACCOUNT_ORDER_COUNT), book.getOrderCount());
+        if (reason != NONE) {
+            return rejectEntry(entry, session, reason);
+        }
+        if (book.isCrossing(EntryRecord.getSide(entry), EntryRecord.getPrice(entry))) {
+            return orderType == POST_ONLY
+                    ? rejectEntry(entry, session, OutcomeReason.POST_ONLY_WOULD_TRADE)
+                    : startTakerOutOfLine(entry, sessionIndex, session);
+        }
+        int index = book.allocateOrder();
+        long order = book.getAddress(index);
+        OrderRecord.initializeOrder(order, entry, outcomes.getEntrySequence(), sessionIndex);
+        book.addOrder(index, order, account, locator);
+        outcomes.appendNewOrderAck(entry, session, true);
+        return false;
+    }
+
+    private boolean startTakerOutOfLine(long entry, int sessionIndex, long session) {
+        if (!incomingOrder.trySetLimits(EntryRecord.getSide(entry), EntryRecord.getPrice(entry))) {
             return rejectEntry(entry, session, OutcomeReason.PRICE_BAND);
         }
-        int index = resting ? book.allocateOrder() : NO_RECORD;
-        long order = resting ? book.getAddress(index) : incomingOrder.getAddress();
-        OrderRecord.initializeOrder(order, entry, outcomes.getEntrySequence(), sessionIndex);
-        outcomes.appendOrderAck(entry, session, order, resting);
-        if (resting) {
-            book.addOrder(index, order, account, locator);
-        } else {
-            incomingOrder.start();
-        }
-        return !resting;
+        OrderRecord.initializeOrder(incomingOrder.getAddress(), entry, outcomes.getEntrySequence(), sessionIndex);
+        outcomes.appendNewOrderAck(entry, session, false);
+        incomingOrder.start();
+        return true;
     }
 
     private OutcomeReason checkNewOrderFields(long entry) {

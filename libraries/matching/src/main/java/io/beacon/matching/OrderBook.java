@@ -174,6 +174,26 @@ final class OrderBook extends RecordPool {
         removeOrder(index, order, getAccount(order), locateOrder(order));
     }
 
+    /**
+     * Starts to fetch the lines that removing the order with index writes, which include the next order of both its lists. A
+     * walk that calls this one order ahead waits for one cache miss per order. index may be NO_RECORD.
+     */
+    void prefetchRemovalOutOfLine(int index) {
+        if (index != NO_RECORD) {
+            long order = getAddress(index);
+            prefetchNeighbors(order);
+            ordersByClientId.prefetchLine(HashIndex.getHomeIndex(locateOrder(order)));
+        }
+    }
+
+    void prefetchNeighbors(long order) {
+        prefetchLine(getInt(order + PREVIOUS_IN_SEGMENT));
+        prefetchLine(getInt(order + NEXT_IN_SEGMENT));
+        prefetchLine(getInt(order + PREVIOUS_IN_ACCOUNT));
+        prefetchLine(getInt(order + NEXT_IN_ACCOUNT));
+        segments.prefetchLine(OrderRecord.getSegmentIndex(order));
+    }
+
     /** Removes an order that loses its priority, and copies it to destination. */
     void extractOrder(int index, long destination) {
         OrderRecord.copyOrder(getAddress(index), destination);

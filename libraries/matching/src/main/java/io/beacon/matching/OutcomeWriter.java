@@ -96,6 +96,15 @@ final class OutcomeWriter {
         return outcome;
     }
 
+    /** Appends ACCEPTED for a NEW_ORDER. */
+    void appendNewOrderAck(long entry, long session, boolean resting) {
+        long outcome = appendEntryFields(entry, ACCEPTED | (resting ? RESTING : 0));
+        putLong(outcome + OutcomeEncoder.orderIdEncodingOffset(), entrySequence);
+        setRemainingQuantity(outcome, EntryRecord.getQuantity(entry));
+        putLong(outcome + OutcomeEncoder.filledQuantityEncodingOffset(), 0);
+        setPreviousSessionSequence(outcome, sessions.extendChain(session, outcomeSequence));
+    }
+
     /** Appends ACCEPTED with the fields of order, except its clientOrderId. */
     long appendOrderAck(long entry, long session, long order, boolean resting) {
         long outcome = claimOutcome();
@@ -181,12 +190,18 @@ final class OutcomeWriter {
     }
 
     private long appendHead(long entry, OutcomeType type, OutcomeReason reason) {
+        long outcome = appendEntryFields(entry, packType(type, reason));
+        clearResultFields(outcome);
+        return outcome;
+    }
+
+    /** Leaves the result fields undefined. typeBytes has the bytes of the first word that an entry lacks. */
+    private long appendEntryFields(long entry, long typeBytes) {
         long outcome = claimOutcome();
-        putLong(outcome, (getLong(entry) & ENTRY_BYTES_MASK) | packType(type, reason));
+        putLong(outcome, (getLong(entry) & ENTRY_BYTES_MASK) | typeBytes);
         copyRequestFields(outcome, entry);
         putLong(outcome + OutcomeEncoder.priceEncodingOffset(), EntryRecord.getPrice(entry));
         putLong(outcome + OutcomeEncoder.quantityEncodingOffset(), EntryRecord.getQuantity(entry));
-        clearResultFields(outcome);
         return outcome;
     }
 

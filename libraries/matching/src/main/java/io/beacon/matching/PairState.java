@@ -24,7 +24,7 @@ public final class PairState implements AutoCloseable {
     private final OutcomeWriter outcomeWriter;
     private final AccountScans scans;
     private final EntryProcessor processor;
-    private final EntryPrefetcher prefetcher;
+
     /** A copy of the current group of entries, if the caller passes a buffer on the heap. */
     private final UnsafeBuffer entryGroup =
             new UnsafeBuffer(ByteBuffer.allocateDirect(EntryPrefetcher.GROUP_SIZE * ENTRY_LENGTH));
@@ -37,8 +37,7 @@ public final class PairState implements AutoCloseable {
         book = new OrderBook(store, sessions, hashSeed);
         outcomeWriter = new OutcomeWriter(sessions);
         scans = new AccountScans(controls, book, sessions, outcomeWriter);
-        processor = new EntryProcessor(pairId, controls, sessions, book, scans, outcomeWriter);
-        prefetcher = new EntryPrefetcher(allocator, sessions, book);
+        processor = new EntryProcessor(pairId, allocator, controls, sessions, book, scans, outcomeWriter);
     }
 
     /**
@@ -75,7 +74,6 @@ public final class PairState implements AutoCloseable {
                     Math.min(EntryPrefetcher.GROUP_SIZE, Math.min(entryCount - completedCount, remainingBudget));
             long firstEntry = findGroupAddress(entries, offset + completedCount * ENTRY_LENGTH, groupSize);
             long previousSequence = getAppliedSequence();
-            prefetcher.prefetchEntries(firstEntry, groupSize);
             remainingBudget = processor.applyEntries(firstEntry, groupSize, remainingBudget);
             completedCount += (int) (getAppliedSequence() - previousSequence);
         }

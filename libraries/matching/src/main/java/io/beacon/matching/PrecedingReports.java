@@ -70,7 +70,11 @@ final class PrecedingReports {
             return false;
         }
         int index = book.getBestOrder(OrderBook.getOppositeSide(side));
-        return scans.isCancelled(book.getAddress(index)) && tryReportOrder(index);
+        if (!scans.isCancelled(book.getAddress(index))) {
+            return false;
+        }
+        book.prefetchRemovalOutOfLine(getInt(book.getAddress(index) + OrderRecord.NEXT_IN_SEGMENT));
+        return tryReportOrder(index);
     }
 
     private boolean tryLowerOrderCounts(int accountIndex) {

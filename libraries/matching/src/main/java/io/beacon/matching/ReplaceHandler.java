@@ -23,7 +23,7 @@ final class ReplaceHandler extends CommandHandler {
     }
 
     @Override
-    boolean applyCommand(long entry, int sessionIndex, long session, long locator) {
+    boolean applyCommandOutOfLine(long entry, int sessionIndex, long session, long locator) {
         int index = findNamedOrder(entry, sessionIndex, session, locator);
         OutcomeReason reason = controls.checkTradingAllowed();
         if (reason == NONE) {
@@ -37,7 +37,8 @@ final class ReplaceHandler extends CommandHandler {
         long quantity = EntryRecord.getQuantity(entry);
         boolean resting = !book.isCrossing(OrderRecord.getSide(order), price);
         if (resting) {
-            book.changeOrder(index, sessions.getAccount(session), getNewClientOrderId(entry), price, quantity);
+            book.changeOrder(
+                    index, sessions.getAccount(sessionIndex, session), getNewClientOrderId(entry), price, quantity);
         } else if (OrderRecord.getOrderType(order) == POST_ONLY) {
             return rejectEntry(entry, session, OutcomeReason.POST_ONLY_WOULD_TRADE);
         } else if (!incomingOrder.trySetLimits(OrderRecord.getSide(order), price)) {

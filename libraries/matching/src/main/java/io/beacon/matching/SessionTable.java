@@ -107,6 +107,11 @@ final class SessionTable extends RecordPool {
         return getAddress(getAccountIndex(session));
     }
 
+    /** The same, and faster for the first session of an account. session is the address of index. */
+    long getAccount(int index, long session) {
+        return getAccountIndex(session) == index ? session : getAccount(session);
+    }
+
     static int getAccountIndex(long session) {
         return getInt(session + ACCOUNT_INDEX);
     }
