@@ -1,0 +1,111 @@
+#!/usr/bin/env python3
+"""Runs scenarios in turn with new seeds, keeps only their reports, and prints the target figures of each on one line."""
+
+from __future__ import annotations
+
+import argparse
+import json
+import re
+import shutil
+import statistics
+import subprocess
+import tempfile
+from pathlib import Path
+from typing import Any
+
+from summarize_report import count_reversed_migrations
+
+ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
+NO_STANDBY_SETTINGS = "settings: {coordinator: {max_standby_count_per_partition: 0}}"
+LATENCY_LIMIT_MILLIS = 50
+LEGEND = """Times are in ms. errors: violations and unresolved commands. worst: the worst window of hot/colocated/other.
+p50: settled, of the worst population. cutover, response, duration, pause: the highest of all migrations. rate: the
+highest offered rate that lasted 2 s with a p99 under 50 ms."""
+
+
+def format_value(value: float | None) -> str:
+    return "-" if value is None else f"{value:.0f}" if value >= 100 else f"{value:.3g}"
+
+
+def find_maximum(records: list[dict[str, Any]], key: str) -> float | None:
+    return max((record[key] for record in records if record.get(key) is not None), default=None)
+
+
+def find_sustained_rate(time_series: list[dict[str, Any]]) -> int:
+    rates = []
+    for second in time_series:
+        populations = list(second["populations"].values())
+        sustained = (find_maximum(populations, "p99_ms") or 0) < LATENCY_LIMIT_MILLIS
+        rates.append(sum(population["command_count"] for population in populations) if sustained else 0)
+    return max(map(min, zip(rates, rates[1:])), default=0)
+
+
+def format_report(report: dict[str, Any]) -> str:
+    populations = list(report["populations"].values())
+    migrations = report["migrations"]
+    core_counts = [sum(role["cpu_cores"] for role in sample["roles"].values()) for sample in report["resources"]]
+    figures = {
+        "errors": [report["violation_count"] + report["unresolved_command_count"]],
+        "worst": [population["worst_window_p99_ms"] for population in populations],
+        "p50": [find_maximum(populations, "settled_p50_ms")],
+        "refused%": [100 * (find_maximum(populations, "refused_fraction") or 0)],
+        "recovery": [fault["recovery_ms"] for fault in report["faults"]],
+        "cores": [statistics.median(core_counts or [0])],
+        "steal%": [round(100 * (report["machine"].get("steal_fraction") or 0))],
+    }
+    if migrations:
+        figures |= {
+            "moves/reversed": [len(migrations), count_reversed_migrations(migrations)],
+            "delay": [migrations[0].get("surge_to_migration_ms")],
+            "cutover": [find_maximum(migrations, "cutover_p99_ms")],
+            "response": [find_maximum(migrations, "cutover_answer_p99_ms")],
+            "duration": [find_maximum(migrations, "duration_ms")],
+            "pause": [find_maximum(migrations, "snapshot_max_pause_ms")],
+        }
+    else:
+        figures["rate"] = [find_sustained_rate(report["time_series"])]
+    return " ".join(f"{name}={'/'.join(map(format_value, values))}" for name, values in figures.items() if values)
+
+
+def run_scenario(label: str, output_directory: Path) -> str:
+    name, _, variant = label.partition(":")
+    scenario_text = (ROOT_DIRECTORY / "scenarios" / f"{name}.yaml").read_text(encoding="utf-8")
+    command = [str(ROOT_DIRECTORY / "beacon"), "bench"]
+    if variant == "no-standby":
+        scenario_text = re.sub(r"(?m)^cluster: \{", rf"\g<0>{NO_STANDBY_SETTINGS}, ", scenario_text)
+        scenario_text = re.sub(r"(?m)^cluster:\n", rf"\g<0>  {NO_STANDBY_SETTINGS}\n", scenario_text)
+        if NO_STANDBY_SETTINGS not in scenario_text:
+            raise SystemExit(f"no-standby needs a cluster key: scenario={name}")
+    elif variant == "16-cores":
+        command = ["taskset", "-c", "0-15", *command]
+    elif variant == "no-migration":
+        command.append("--no-migration")
+    elif variant:
+        raise SystemExit(f"unknown variant: {variant}")
+    with tempfile.TemporaryDirectory(dir=output_directory) as directory:
+        scenario_path = Path(directory, f"{name}.yaml")
+        scenario_path.write_text(scenario_text, encoding="utf-8")
+        report_path = Path(directory, "run", "report.json")
+        process = subprocess.run([*command, scenario_path, "--output", report_path.parent],
+                                 capture_output=True, text=True, check=False)
+        if not report_path.exists():
+            return f"no report: exit_code={process.returncode}: {process.stderr[-300:].strip()}"
+        report = json.loads(report_path.read_text(encoding="utf-8"))
+        result_directory = output_directory / f"{label.replace(':', '-')}-{report['seed']}"
+        result_directory.mkdir()
+        if process.returncode == 0:
+            shutil.move(report_path, result_directory)
+        else:
+            report_path.parent.rename(result_directory)
+        return format_report(report)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, epilog=LEGEND)
+    parser.add_argument("labels", nargs="+", metavar="SCENARIO[:no-standby|:16-cores|:no-migration]")
+    parser.add_argument("--runs", type=int, default=5)
+    parser.add_argument("--output", type=Path, default=ROOT_DIRECTORY / "output" / "runs")
+    arguments = parser.parse_args()
+    arguments.output.mkdir(parents=True, exist_ok=True)
+    for scenario_label in arguments.labels * arguments.runs:
+        print(scenario_label, run_scenario(scenario_label, arguments.output), flush=True)
