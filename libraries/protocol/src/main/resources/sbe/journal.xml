@@ -132,6 +132,7 @@
   <sbe:message name="JournalRecover" id="220">
     <field name="incarnationVector" id="1" type="int64"/>
     <field name="firstPairId" id="2" type="int32"/>
+    <field name="configurationId" id="3" type="int64"/>
   </sbe:message>
 
   <!-- Peer to learner. requestVector and firstPairId repeat the request. The page has every log up to lastPairId.

@@ -26,7 +26,9 @@ public final class MemberNumbering {
         Map<Member.Id, Member> membersById = new LinkedHashMap<>();
         Stream.concat(streamAddedMembers(stored), membersByFileId.values().stream())
                 .forEach(member -> membersById.put(member.getId(), member));
-        return file.withMembers(List.copyOf(membersById.values()))
+        return file.changeMembers(
+                        stored.memberChanges().removed(), stored.memberChanges().added())
+                .withMembers(List.copyOf(membersById.values()))
                 .withPairs(file.pairs().stream()
                         .map(pair -> {
                             Member home = membersByFileId.get(new Member.Id(Role.PARTITION, pair.homePartitionId()));

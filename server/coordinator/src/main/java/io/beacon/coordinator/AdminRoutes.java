@@ -11,6 +11,7 @@ import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
 import io.beacon.coordinator.admin.AdminMessages.MigrateRequest;
 import io.beacon.coordinator.admin.AdminMessages.PolicyRequest;
 import io.beacon.coordinator.admin.AdminMessages.RemoveMemberRequest;
+import io.beacon.coordinator.admin.AdminMessages.ReplaceMemberRequest;
 import io.beacon.coordinator.admin.AdminMessages.TradingStatusRequest;
 import io.beacon.coordinator.admin.MigrationRecord;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +70,11 @@ final class AdminRoutes {
                     case "POST /v1/members/remove" ->
                         admin.removeMember(requireKey(
                                 parseBody(body, RemoveMemberRequest.class).name(), "name"));
+                    case "POST /v1/members/replace" -> {
+                        ReplaceMemberRequest request = parseBody(body, ReplaceMemberRequest.class);
+                        yield admin.replaceMember(
+                                requireKey(request.name(), "name"), requireKey(request.address(), "address"));
+                    }
                     case "POST /v1/partitions" -> admin.addPartition(parseBody(body, AddPartitionRequest.class));
                     case "POST /v1/partitions/{id}/drain" -> admin.setDraining(shortId, true);
                     case "POST /v1/partitions/{id}/undrain" -> admin.setDraining(shortId, false);

@@ -205,6 +205,10 @@ public final class AdminService {
         return changeMembers(catalog -> Membership.addMembers(catalog, request));
     }
 
+    public CompletableFuture<MemberList> replaceMember(String name, Address address) {
+        return changeMembers(catalog -> Membership.replaceMember(catalog, name, address, this::isRunning));
+    }
+
     public CompletableFuture<Acknowledgement> removeMember(String name) {
         return changeMembers(catalog -> Membership.removeMember(catalog, name, this::isRunning))
                 .thenApply(added -> new Acknowledgement(name + " is removed"));

@@ -7,7 +7,7 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
-import io.beacon.coordinator.catalog.CatalogMerge;
+import io.beacon.coordinator.catalog.FeedAssignment;
 import io.beacon.coordinator.catalog.KeyRegistry;
 import java.math.BigDecimal;
 import java.util.Comparator;
@@ -27,7 +27,7 @@ final class CatalogAdditions {
 
     static Catalog addPair(Catalog catalog, PairDefinition pair) {
         requireCapacity("pairs", catalog.getTradingPairs().size(), Catalog.MAX_PAIR_COUNT);
-        return CatalogMerge.assignFeeds(catalog.withPairs(appendElement(catalog.pairs(), pair)), catalog);
+        return FeedAssignment.assignFeeds(catalog.withPairs(appendElement(catalog.pairs(), pair)), catalog);
     }
 
     static Catalog revokeSessions(Catalog catalog, List<Integer> sessionIds) {

@@ -3,6 +3,7 @@ package io.beacon.coordinator;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.journal.JournalClient;
+import io.beacon.journal.JournalClientSettings;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
@@ -67,7 +68,12 @@ final class CoordinatorContext {
         traffic = new TrafficLog(this);
         Map<Integer, JournalClient> journals = new HashMap<>();
         journalSource = group -> journals.computeIfAbsent(
-                group, key -> new JournalClient(environment, view.getCatalog().withMembersOf(fileCatalog), group));
+                group,
+                key -> new JournalClient(
+                        environment,
+                        () -> view.getCatalog().withMembersOf(fileCatalog),
+                        group,
+                        JournalClientSettings.createDefault()));
     }
 
     /** Replaces the view's catalog by a newer one, which some leader has stored. */

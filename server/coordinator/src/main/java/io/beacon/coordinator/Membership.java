@@ -3,17 +3,19 @@ package io.beacon.coordinator;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.MemberChanges;
+import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
+import io.beacon.coordinator.catalog.FeedAssignment;
 import io.beacon.runtime.Address;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Validates the requests that add or remove members. Each method returns the changed catalog, or throws AdminException. */
+/** Validates the requests that add, remove or replace members. Each method returns the changed catalog, or throws AdminException. */
 final class Membership {
     /** A gatewayId has 9 bits for the index. */
     private static final int MAX_GATEWAY_COUNT = 512;
@@ -31,6 +33,8 @@ final class Membership {
         }
         return switch (role) {
             case GATEWAY, PARTITION -> appendMembers(catalog, role, addresses, request.spare());
+            case FEED -> FeedAssignment.addCopiesOnNewFeeds(appendMembers(catalog, role, addresses, false), catalog);
+            case JOURNAL -> addJournalGroup(catalog, addresses);
             default ->
                 throw createInvalidRequest("only the cluster file can add a member with role=" + role.getLabel());
         };
@@ -45,11 +49,60 @@ final class Membership {
                     throw new AdminException(Kind.CONFLICT, "no other gateway is running: member=" + name);
                 }
             }
+            case FEED -> {
+                return reassignFeeds(changed, catalog, isRunning);
+            }
+            case JOURNAL ->
+                throw createInvalidRequest("a journal group needs all its replicas; see `beacon member replace`");
             default ->
                 throw createInvalidRequest("only the cluster file can remove a member with role="
                         + member.role().getLabel());
         }
         return changed;
+    }
+
+    static Catalog replaceMember(Catalog catalog, String name, Address address, Predicate<Member> isRunning) {
+        Member member = requireMember(catalog, name);
+        if (member.role() != Role.JOURNAL) {
+            throw createInvalidRequest("only a journal replica is replaced; add another member, and remove " + name);
+        }
+        requireFreeAddress(catalog, address);
+        for (Member peer : catalog.getJournalGroup(member.index() / Catalog.JOURNAL_GROUP_SIZE)) {
+            if (!peer.equals(member) && !isRunning.test(peer)) {
+                throw new AdminException(
+                        Kind.CONFLICT, "a replacement needs both peers, and " + peer.getName() + " is not running");
+            }
+        }
+        return catalog.changeMembers(List.of(member), List.of(createReplica(member.index(), address)));
+    }
+
+    private static Catalog addJournalGroup(Catalog catalog, List<Address> addresses) {
+        if (addresses.size() != Catalog.JOURNAL_GROUP_SIZE) {
+            throw createInvalidRequest("a journal group needs " + Catalog.JOURNAL_GROUP_SIZE
+                    + " addresses: addressCount=" + addresses.size());
+        }
+        Catalog changed = catalog;
+        for (Address address : addresses) {
+            requireFreeAddress(changed, address);
+            int index = changed.getMembers(Role.JOURNAL).size();
+            CatalogAdditions.requireCapacity("journal replicas", index, Catalog.MAX_MEMBER_COUNT);
+            changed = changed.changeMembers(List.of(), List.of(createReplica(index, address)));
+        }
+        return changed;
+    }
+
+    private static Member createReplica(int index, Address address) {
+        return new Member(Role.JOURNAL, index, address.host(), address.port(), false);
+    }
+
+    private static Catalog reassignFeeds(Catalog changed, Catalog previous, Predicate<Member> isRunning) {
+        Catalog assigned = FeedAssignment.assignFeeds(changed, previous);
+        for (PairDefinition pair : assigned.pairs()) {
+            if (assigned.getFeeds(pair.pairId()).stream().noneMatch(isRunning)) {
+                throw new AdminException(Kind.CONFLICT, "no other feed of a pair is running: pairId=" + pair.pairId());
+            }
+        }
+        return assigned;
     }
 
     private static Catalog appendMembers(Catalog catalog, Role role, List<Address> addresses, boolean spare) {

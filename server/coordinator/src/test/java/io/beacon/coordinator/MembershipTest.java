@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.coordinator.admin.AdminMessages.KeyPage;
@@ -37,6 +38,28 @@ class MembershipTest {
                 .containsExactly(added);
         assertThat(addGateway("another-host").index()).isEqualTo(2);
         assertThat(addGateway("gateway-0").index()).isZero();
+    }
+
+    @Test
+    void shouldTakeNoPairFromCurrentFeedsWhenFeedsAreAdded() {
+        Catalog previous = cluster.callAdmin(AdminService::getCatalog);
+        for (int index = 0; index < 4; index++) {
+            AddMembersRequest request =
+                    new AddMembersRequest(Role.FEED, List.of(new Address("new-feed-" + index, 9_000)), false);
+            Member added = cluster.completeRequest(admin -> admin.addMembers(request))
+                    .members()
+                    .get(0);
+            cluster.restartMembers(Role.COORDINATOR);
+            cluster.runMillis(6_000);
+
+            Catalog catalog = cluster.callAdmin(AdminService::getCatalog);
+            for (PairDefinition pair : catalog.pairs()) {
+                assertThat(catalog.getFeeds(pair.pairId())).containsAll(previous.getFeeds(pair.pairId()));
+            }
+            assertThat(catalog.pairs())
+                    .anyMatch(pair -> catalog.getFeeds(pair.pairId()).contains(added));
+            previous = catalog;
+        }
     }
 
     @Test

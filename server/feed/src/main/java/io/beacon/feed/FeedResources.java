@@ -5,6 +5,7 @@ import io.beacon.cluster.LossReporter;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.journal.JournalClient;
+import io.beacon.journal.JournalClientSettings;
 import io.beacon.matching.PageAllocator;
 import io.beacon.replay.JournalReplayer;
 import io.beacon.replay.ReplayResources;
@@ -45,6 +46,7 @@ public final class FeedResources {
 
     JournalClient getJournal(PairDefinition pair) {
         return journalsByGroup.computeIfAbsent(
-                pair.journalGroup(), group -> new JournalClient(environment, catalogSource.get(), group));
+                pair.journalGroup(),
+                group -> new JournalClient(environment, catalogSource, group, JournalClientSettings.createDefault()));
     }
 }

@@ -23,17 +23,15 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
     private final StreamServices services;
     private final OutcomeStore store;
     private final PartitionLinks links;
-    private final List<Member> relayedFeeds;
     private final StreamIndex index;
     private final BlockAppender appender;
     private final StreamVerifier verifier;
+    private List<Member> relayedFeeds = List.of();
 
     /** null while the stored outcomes are not known to agree with the journal. */
     private @Nullable LiveSource source;
 
-    /** relayedFeeds receive the owner's batches through this stream. */
-    PairStream(PairDefinition pair, StreamServices services, PartitionLinks links, List<Member> relayedFeeds) {
-        this.relayedFeeds = relayedFeeds;
+    PairStream(PairDefinition pair, StreamServices services, PartitionLinks links) {
         this.pair = pair;
         this.services = services;
         this.links = links;
@@ -45,6 +43,11 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
         // A replica can lose entries only by a restart.
         journal.addReconnectListener(() -> verifier.repeatVerification(getLastEntry()));
         verifier.verifyStoredOutcomes();
+    }
+
+    /** Sets the feeds that receive the owner's batches through this stream. */
+    void setRelayedFeeds(List<Member> feeds) {
+        relayedFeeds = feeds;
     }
 
     PairDefinition getPair() {

@@ -12,7 +12,9 @@ import io.beacon.protocol.codec.CommittedEntryEncoder;
 import io.beacon.runtime.Environment;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -26,7 +28,7 @@ final class PairStreams {
 
     private final MessageBuffer message = new MessageBuffer();
     private final Int2ObjectHashMap<PairStream> streamsByPairId = new Int2ObjectHashMap<>();
-    private final Int2ObjectHashMap<RelayReceiver> receiversByFeedIndex = new Int2ObjectHashMap<>();
+    private final Map<Member, RelayReceiver> receiversByFeed = new LinkedHashMap<>();
     private Catalog catalog;
 
     PairStreams(Environment environment, Catalog catalog, Member member, StreamServices services) {
@@ -73,24 +75,27 @@ final class PairStreams {
     void updateCatalog(Catalog newCatalog) {
         catalog = newCatalog;
         links.updateCatalog(catalog);
+        receiversByFeed.values().forEach(RelayReceiver::removeStreams);
         for (PairDefinition pair : catalog.pairs()) {
-            if (!streamsByPairId.containsKey(pair.pairId())
-                    && catalog.getFeeds(pair.pairId()).stream().anyMatch(feed -> feed.index() == member.index())) {
-                addStream(pair);
+            List<Member> feeds = catalog.getFeeds(pair.pairId());
+            if (feeds.stream().anyMatch(feed -> feed.index() == member.index())) {
+                connectStream(pair, feeds);
             }
         }
+        receiversByFeed.values().removeIf(RelayReceiver::closeIfUnused);
     }
 
-    private void addStream(PairDefinition pair) {
-        List<Member> feeds = catalog.getFeeds(pair.pairId());
+    /** The pair's first feed relays to the others. */
+    private void connectStream(PairDefinition pair, List<Member> feeds) {
+        PairStream stream =
+                streamsByPairId.computeIfAbsent(pair.pairId(), (int pairId) -> new PairStream(pair, services, links));
         boolean first = feeds.get(0).index() == member.index();
-        PairStream stream = new PairStream(pair, services, links, first ? feeds.subList(1, feeds.size()) : List.of());
-        streamsByPairId.put(pair.pairId(), stream);
+        stream.setRelayedFeeds(first ? feeds.subList(1, feeds.size()) : List.of());
         if (!first) {
-            receiversByFeedIndex
+            receiversByFeed
                     .computeIfAbsent(
-                            feeds.get(0).index(),
-                            index -> new RelayReceiver(services.environment(), services.clock(), member, feeds.get(0)))
+                            feeds.get(0),
+                            sender -> new RelayReceiver(services.environment(), services.clock(), member, sender))
                     .addStream(stream);
         }
     }

@@ -22,6 +22,8 @@ final class RelayReceiver implements ConnectionHandler {
     private static final long TIMEOUT_NANOS = 3 * RelaySender.HEARTBEAT_NANOS;
 
     private final int ownFeedIndex;
+    private final Link link;
+    private final Environment.Cancellable timer;
     private final Int2ObjectHashMap<PairStream> streamsByPairId = new Int2ObjectHashMap<>();
     private final OutcomeBatchDecoder batch = new OutcomeBatchDecoder();
     private final OutcomeCodec.Decoder payload = new OutcomeCodec.Decoder();
@@ -30,8 +32,8 @@ final class RelayReceiver implements ConnectionHandler {
     RelayReceiver(Environment environment, RunClock clock, Member self, Member sender) {
         liveness = new PeerLiveness(clock);
         ownFeedIndex = self.index();
-        var unused = new Link(environment, sender.getInternalAddress(), this);
-        environment.scheduleRepeating(RelaySender.HEARTBEAT_NANOS, () -> {
+        link = new Link(environment, sender.getInternalAddress(), this);
+        timer = environment.scheduleRepeating(RelaySender.HEARTBEAT_NANOS, () -> {
             if (liveness.getSilenceNanos() >= TIMEOUT_NANOS) {
                 streamsByPairId.values().forEach(PairStream::onRelayLost);
             }
@@ -40,6 +42,18 @@ final class RelayReceiver implements ConnectionHandler {
 
     void addStream(PairStream stream) {
         streamsByPairId.put(stream.getPair().pairId(), stream);
+    }
+
+    void removeStreams() {
+        streamsByPairId.clear();
+    }
+
+    boolean closeIfUnused() {
+        if (streamsByPairId.isEmpty()) {
+            link.close();
+            timer.cancel();
+        }
+        return streamsByPairId.isEmpty();
     }
 
     @Override

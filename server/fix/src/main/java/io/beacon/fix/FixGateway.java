@@ -98,7 +98,7 @@ public final class FixGateway {
             node.startWithoutBinaryPort();
             backend = new Backend(
                     node,
-                    new JournalClient(environment, catalog, JOURNAL_GROUP, createJournalSettings()),
+                    new JournalClient(environment, context.catalogSource(), JOURNAL_GROUP, createJournalSettings()),
                     new PairIndex(node::getCatalog));
             acceptor.movePollerLast();
         }

@@ -62,6 +62,9 @@ final class FeedLinks {
     void updateCatalog(Catalog newCatalog) {
         catalog = newCatalog;
         linksByPairId.clear();
+        List<Address> removedAddresses = new ArrayList<>(linksByAddress.keySet());
+        catalog.getMembers(Role.FEED).forEach(feed -> removedAddresses.remove(feed.getInternalAddress()));
+        removedAddresses.forEach(address -> linksByAddress.remove(address).close());
         for (Member feed : catalog.getMembers(Role.FEED)) {
             linksByAddress.computeIfAbsent(
                     feed.getInternalAddress(), address -> new Link(environment, address, new Events()));

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,7 +42,7 @@ final class ArchiveRepair {
     private final JournalFiles files;
     private final JournalSettings settings;
     private final JournalStorage storage;
-    private final List<Member> group;
+    private final Supplier<List<Member>> group;
     private final ReplicaLinks peers;
     private final LongConsumer onReplaced;
     private final BackgroundJobs jobs;
@@ -67,7 +68,7 @@ final class ArchiveRepair {
             JournalFiles files,
             JournalSettings settings,
             JournalStorage storage,
-            List<Member> group,
+            Supplier<List<Member>> group,
             ReplicaLinks peers,
             LongConsumer onReplaced) {
         this.environment = environment;
@@ -236,7 +237,7 @@ final class ArchiveRepair {
 
     private ReaderChannel getReaders() {
         if (readers == null) {
-            readers = new ReaderChannel(environment, group, settings.readEntryCount());
+            readers = new ReaderChannel(environment, group.get(), settings.readEntryCount());
         }
         return readers;
     }

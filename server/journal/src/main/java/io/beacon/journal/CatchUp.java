@@ -8,6 +8,7 @@ import io.beacon.protocol.codec.JournalReadResultDecoder;
 import io.beacon.runtime.Environment;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -85,6 +86,10 @@ final class CatchUp {
             delayedCopies.remove(copy);
             copiesByRequestId.values().remove(copy);
         }
+    }
+
+    void cancelCopies() {
+        List.copyOf(copiesByPairId.keySet()).forEach(this::cancelCopy);
     }
 
     /** Returns whether some copy has failed on every route since it last made progress. */

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 
 /** Writes and reads the logs of one journal group. Create one per environment and group; it keeps its links open. */
@@ -36,9 +37,15 @@ public final class JournalClient implements EntrySource {
     }
 
     public JournalClient(Environment environment, Catalog catalog, int group, JournalClientSettings settings) {
-        List<Member> replicas = catalog.getJournalGroup(group);
+        this(environment, () -> catalog, group, settings);
+    }
+
+    /** A node needs this form, which follows a replica to a new address. */
+    public JournalClient(
+            Environment environment, Supplier<Catalog> catalogSource, int group, JournalClientSettings settings) {
+        Supplier<List<Member>> replicas = () -> catalogSource.get().getJournalGroup(group);
         writers = new WriterChannel(environment, replicas, settings);
-        readers = new ReaderChannel(environment, replicas, settings.readEntryCount());
+        readers = new ReaderChannel(environment, replicas.get(), settings.readEntryCount());
     }
 
     /** Tests the writers' links with a round trip, because an idle link may be half-open. */

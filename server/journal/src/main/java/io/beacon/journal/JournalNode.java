@@ -5,9 +5,9 @@ import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.MetricSink;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a journal group. docs/journal.md describes the protocol. */
@@ -16,6 +16,7 @@ public final class JournalNode {
     private final Catalog catalog;
     private final Member member;
     private final JournalSettings settings;
+    private Consumer<Catalog> catalogListener = received -> {};
     private @Nullable BackgroundJobs loadJobs;
     private @Nullable Replica replica;
 
@@ -26,9 +27,19 @@ public final class JournalNode {
         this.settings = settings;
     }
 
+    /** Sets the receiver of each catalog that a coordinator sends. */
+    public void setCatalogListener(Consumer<Catalog> listener) {
+        catalogListener = listener;
+    }
+
     /** Loads the files in the background, then listens and recovers from the peers. */
     public void start() {
         CoordinatorClient.Listener listener = new CoordinatorClient.Listener() {
+            @Override
+            public void onCatalog(Catalog received) {
+                catalogListener.accept(received);
+            }
+
             @Override
             public @Nullable String getNotReadyReason() {
                 return JournalNode.this.getNotReadyReason();
@@ -46,8 +57,9 @@ public final class JournalNode {
                 }
             }
         };
-        var unused = new CoordinatorClient(environment, catalog, member, environment.getEpochNanos(), listener);
-        List<Member> group = catalog.getJournalGroup(member.index() / Catalog.JOURNAL_GROUP_SIZE);
+        CoordinatorClient coordinators =
+                new CoordinatorClient(environment, catalog, member, environment.getEpochNanos(), listener);
+        GroupMembers group = new GroupMembers(coordinators::getCatalog, member);
         JournalFiles files = new JournalFiles(environment.getDisk(), member.index());
         long startTime = environment.getEpochNanos();
         AtomicReference<StorageLoader.Result> loaded = new AtomicReference<>();
@@ -57,7 +69,7 @@ public final class JournalNode {
         };
         loadJobs = new BackgroundJobs(environment, "journal-load", settings, () -> true);
         loadJobs.startJob(loadJob, () -> true, () -> {
-            replica = new Replica(environment, member, group, settings, files, Objects.requireNonNull(loaded.get()));
+            replica = new Replica(environment, group, settings, files, Objects.requireNonNull(loaded.get()));
         });
     }
 

@@ -167,7 +167,7 @@ final class PeerComparison {
         if (peers.stream().anyMatch(peer -> peer.slowResponseMillis == 0 || peer.isSilent())) {
             fastNanos = nowNanos;
         }
-        lagsByPairId.values().removeIf(this::advanceLag);
+        lagsByPairId.values().removeIf(lag -> !isRecovered.getAsBoolean() || advanceLag(lag));
         for (int index = 0; index < peers.size(); index++) {
             if (isComparisonOutdated() || hasElapsed(peers.get(index).requestSentNanos, REQUEST_INTERVAL_NANOS)) {
                 sendRequest(index);

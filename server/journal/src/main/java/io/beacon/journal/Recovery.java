@@ -35,7 +35,9 @@ final class Recovery {
         REGISTERING,
         /** Waits until what was adopted is durable. */
         SYNCING,
-        RECOVERED
+        RECOVERED,
+        /** Another process has a higher incarnation number. Waits until the queued replies have left with the old one. */
+        SUPERSEDED
     }
 
     private static final class Peer {
@@ -59,6 +61,7 @@ final class Recovery {
 
     private static final int SKIP_RETRY_TICKS = 20;
 
+    private final GroupMembers group;
     private final Member self;
     private final int replicaIndex;
     private final JournalStorage storage;
@@ -87,21 +90,21 @@ final class Recovery {
     private int lastPairId;
 
     Recovery(
-            Member self,
-            List<Member> peerMembers,
+            GroupMembers group,
             JournalStorage storage,
             DurableReplies replies,
             ReplicaLinks links,
             CatchUp catchUp,
             int pageLogCount) {
         this.pageLogCount = pageLogCount;
-        this.self = self;
+        this.group = group;
+        self = group.self();
         this.storage = storage;
         this.replies = replies;
         this.links = links;
         this.catchUp = catchUp;
         replicaIndex = self.index() % Catalog.JOURNAL_GROUP_SIZE;
-        peers = peerMembers.stream().map(Peer::new).toList();
+        peers = group.listPeers().stream().map(Peer::new).toList();
     }
 
     boolean isRecovered() {
@@ -157,6 +160,19 @@ final class Recovery {
         return null;
     }
 
+    /**
+     * Returns whether incarnationVector may be merged. A voter must never reply with the incarnation number of another process,
+     * such as its replacement, so it becomes a learner first.
+     */
+    boolean admitVector(long incarnationVector) {
+        if (isRecovered() && isSuperseded(incarnationVector)) {
+            phase = Phase.SUPERSEDED;
+            catchUp.cancelCopies();
+            replies.runWhenDurable(this::restartRecovery);
+        }
+        return phase != Phase.SUPERSEDED;
+    }
+
     void onLinkChange(int peerIndex) {
         peers.get(peerIndex).requestOutstanding = false;
         sendRequests();
@@ -187,6 +203,16 @@ final class Recovery {
             peer.answer = RecoveryPage.decodePage(answer);
             advancePhase();
         }
+    }
+
+    private boolean isSuperseded(long incarnationVector) {
+        return IncarnationVectors.getIncarnation(incarnationVector, replicaIndex) > incarnation;
+    }
+
+    private void restartRecovery() {
+        LOG.warn("another process of {} has a higher number than incarnation={}", self.getName(), incarnation);
+        phase = Phase.QUERYING;
+        requestPage(Integer.MIN_VALUE);
     }
 
     private boolean isCollecting() {
@@ -239,6 +265,7 @@ final class Recovery {
                 replies.runWhenDurable(() -> {
                     message.beginMessage(new JournalRecoverEncoder())
                             .incarnationVector(vector)
+                            .configurationId(group.computeConfigurationId())
                             .firstPairId(firstPairId);
                     links.sendMessage(peerIndex, message);
                 });
@@ -343,6 +370,10 @@ final class Recovery {
         } else {
             phase = Phase.SYNCING;
             replies.runWhenDurable(() -> storage.markComplete(() -> {
+                if (isSuperseded(storage.getState().getIncarnationVector())) {
+                    restartRecovery();
+                    return;
+                }
                 phase = Phase.RECOVERED;
                 LOG.info("{} votes from now on: incarnation={}", self.getName(), incarnation);
             }));

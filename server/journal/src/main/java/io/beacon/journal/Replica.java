@@ -43,6 +43,7 @@ final class Replica {
     private static final long TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final DurableReplies replies = new DurableReplies();
+    private final GroupMembers group;
     private final JournalStorage storage;
     private final ReplicaLinks peers;
     private final PeerRoutes routes;
@@ -62,22 +63,23 @@ final class Replica {
 
     Replica(
             Environment environment,
-            Member self,
-            List<Member> group,
+            GroupMembers group,
             JournalSettings settings,
             JournalFiles files,
             StorageLoader.Result loaded) {
-        List<Member> peerMembers =
-                group.stream().filter(member -> member.index() != self.index()).toList();
+        this.group = group;
+        Member self = group.self();
+        List<Member> peerMembers = group.listPeers();
         storage = new JournalStorage(environment, files, settings, loaded, replies::releaseSealedReplies);
-        peers = new ReplicaLinks(environment, peerMembers, new PeerListener());
+        peers = new ReplicaLinks(environment, group::listPeers, new PeerListener());
         routes = new PeerRoutes(self, peerMembers, peers, environment.getRandom());
         catchUp = new CatchUp(environment, storage, routes, settings);
-        recovery = new Recovery(self, peerMembers, storage, replies, peers, catchUp, settings.readEntryCount());
+        recovery = new Recovery(group, storage, replies, peers, catchUp, settings.readEntryCount());
         acceptor = new Acceptor(storage, replies, catchUp, recovery::isRecovered);
         readServer =
                 new ReadServer(environment, storage, settings, files, recovery::isRecovered, this::onDamagedArchive);
-        repair = new ArchiveRepair(environment, files, settings, storage, group, peers, readServer::onArchiveReplaced);
+        repair = new ArchiveRepair(
+                environment, files, settings, storage, group::listMembers, peers, readServer::onArchiveReplaced);
         RunClock clock = new RunClock(environment, 2 * TIMER_NANOS);
         comparison =
                 new PeerComparison(clock, replies, self, peerMembers, storage, peers, catchUp, recovery::isRecovered);
@@ -145,7 +147,7 @@ final class Replica {
     }
 
     private void mergeVector(long incarnationVector) {
-        if (storage.mergeVector(incarnationVector)) {
+        if (recovery.admitVector(incarnationVector) && storage.mergeVector(incarnationVector)) {
             broadcastVector();
         }
     }
@@ -172,6 +174,11 @@ final class Replica {
     }
 
     private void onRecover(Connection connection, JournalRecoverDecoder request) {
+        if (request.configurationId() != group.computeConfigurationId()
+                || !recovery.admitVector(request.incarnationVector())) {
+            connection.close(); // The learner asks again on its next connection.
+            return;
+        }
         mergeVector(request.incarnationVector());
         recovery.answerPeer(connection, request, !storage.isSkipping() && repair.getDegradedReason() == null);
     }

@@ -24,6 +24,7 @@ import io.beacon.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -86,11 +87,11 @@ final class WriterChannel implements ReplicaLinks.Listener {
     private int encodedEntryCount;
     private int encodedLength;
 
-    WriterChannel(Environment environment, List<Member> replicas, JournalClientSettings settings) {
+    WriterChannel(Environment environment, Supplier<List<Member>> replicas, JournalClientSettings settings) {
         this.environment = environment;
         this.settings = settings;
         pool = new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, settings.memoryChunkShift());
-        replicas.forEach(replica -> acceptedPairIds.add(new IntHashSet()));
+        replicas.get().forEach(replica -> acceptedPairIds.add(new IntHashSet()));
         links = new ReplicaLinks(environment, replicas, this);
         relay = new PeerRelay(links, settings.maxQueuedBytes());
         environment.scheduleRepeating(TIMER_NANOS, this::onTimer);

@@ -51,7 +51,7 @@ class ReadBudgetTest {
         SimulatedProcess process = group.world.startProcess("partition-0", environment -> {});
         process.getHost().setDirectMemoryLimitBytes(32 << 20);
         WriterChannel channel = new WriterChannel(
-                process.getEnvironment(), group.catalog.members(), new JournalClientSettings(1 << 16, 8 << 10, 48, 4));
+                process.getEnvironment(), group.catalog::members, new JournalClientSettings(1 << 16, 8 << 10, 48, 4));
         group.getDisk(2).setSyncLatencyNanos(100 * SECOND, 100 * SECOND);
         SimulatedClient listeners = new SimulatedClient(group, 1);
         UnsafeBuffer entries = new UnsafeBuffer(new byte[500 * ENTRY_LENGTH]);

@@ -44,7 +44,7 @@ final class ScriptedWriter implements ReplicaLinks.Listener {
         epoch = Epochs.createEpoch(term, 0);
         ownerId = group.createEntryId();
         process = group.world.startProcess("script", environment -> {});
-        links = new ReplicaLinks(process.getEnvironment(), group.catalog.members(), this);
+        links = new ReplicaLinks(process.getEnvironment(), group.catalog::members, this);
     }
 
     String sendFence(int replicaIndex) {

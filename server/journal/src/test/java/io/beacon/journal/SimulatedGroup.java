@@ -75,9 +75,13 @@ final class SimulatedGroup {
     }
 
     void startReplica(Member member) {
+        startReplica(member, catalog);
+    }
+
+    void startReplica(Member member, Catalog replicaCatalog) {
         int replicaIndex = member.index();
-        processes[replicaIndex] = world.startProcess(getHostName(replicaIndex), environment -> {
-            nodes[replicaIndex] = new JournalNode(environment, catalog, member, settings);
+        processes[replicaIndex] = world.startProcess(member.host(), environment -> {
+            nodes[replicaIndex] = new JournalNode(environment, replicaCatalog, member, settings);
             nodes[replicaIndex].start();
         });
     }

@@ -42,9 +42,11 @@ final class JournalRole implements NodeRole {
                 }
             }
         });
-        context.startEnvironment("journal", environment -> new JournalNode(
-                        environment, context.getCatalog(), context.getMember(), journalSettings)
-                .start());
+        context.startEnvironment("journal", environment -> {
+            JournalNode node = new JournalNode(environment, context.getCatalog(), context.getMember(), journalSettings);
+            node.setCatalogListener(context.getLiveCatalog().createWriter(environment));
+            node.start();
+        });
         context.startEnvironment(
                 "checkpoint",
                 environment -> new CheckpointServer(environment, context.getMember(), checkpointSettings).start());

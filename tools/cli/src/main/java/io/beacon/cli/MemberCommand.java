@@ -12,7 +12,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "member", description = "List, add and remove the members of a running cluster.")
+@Command(name = "member", description = "List, add, remove and replace the members of a running cluster.")
 final class MemberCommand {
     @Command(name = "list", description = "List the members in the catalog.")
     int listMembers(@Mixin AdminOptions options) {
@@ -27,7 +27,12 @@ final class MemberCommand {
     @Command(name = "add", description = "Announce new members to the running nodes. Start them afterwards.")
     int addMembers(
             @Mixin AdminOptions options,
-            @Parameters(index = "0", paramLabel = "ROLE", description = "gateway or partition.") Role role,
+            @Parameters(
+                            index = "0",
+                            paramLabel = "ROLE",
+                            description =
+                                    "gateway, partition, feed, or journal with the three replicas of a new group.")
+                    Role role,
             @Parameters(
                             index = "1..*",
                             arity = "1..*",
@@ -43,7 +48,23 @@ final class MemberCommand {
                         .collect(Collectors.joining("\n")));
     }
 
-    @Command(name = "remove", description = "Remove a gateway from the cluster, which ends its process.")
+    @Command(name = "replace", description = "Move a journal replica to a new address, which ends its old process.")
+    int replaceMember(
+            @Mixin AdminOptions options,
+            @Parameters(index = "0", paramLabel = "MEMBER", description = "The replica, such as journal-1.")
+                    String name,
+            @Parameters(
+                            index = "1",
+                            paramLabel = "HOST:PORT",
+                            converter = AddressConverter.class,
+                            description = "The first of its 8 ports.")
+                    Address address) {
+        return options.runRequest(
+                client -> client.replaceMember(name, address),
+                added -> formatAddedMember(added.members().get(0)));
+    }
+
+    @Command(name = "remove", description = "Remove a gateway or feed from the cluster, which ends its process.")
     int removeMember(
             @Mixin AdminOptions options,
             @Parameters(paramLabel = "MEMBER", description = "The member's name, such as gateway-1.") String name) {

@@ -4,9 +4,12 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.client.BeaconClient;
+import io.beacon.client.Order;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.Side;
+import io.beacon.runtime.FreePorts;
 import io.beacon.systemtests.TestCommands.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -73,6 +76,46 @@ class JournalOperationsIT {
 
         assertOrdersRest(backedUpCount);
         runCommand("replay PAIR-1");
+    }
+
+    @Test
+    void shouldReplaceReplicaAndFeedAndAddJournalGroupWhileTrading() {
+        try (BackgroundTrader trader = new BackgroundTrader(cluster.getClientAddresses(Role.GATEWAY), key)) {
+            Member replica = cluster.file.getMember("journal-2");
+            runCommand("member replace journal-2 " + findFreeAddress());
+            waitUntil(() -> !cluster.processes.isRunning(replica));
+            IoUtil.delete(cluster.file.getDataDirectory(replica).toFile(), false);
+            assertRefused("member replace journal-1 " + findFreeAddress(), "journal-2 is not running");
+            assertRefused("member add journal " + findFreeAddress(), "needs 3 addresses");
+            runCommand("member add journal " + findFreeAddress() + " " + findFreeAddress() + " " + findFreeAddress());
+            runCommand("member add feed " + findFreeAddress());
+            assertRefused("member remove feed-0", "no other feed");
+            runCommand("cluster start");
+            runCommand("member remove feed-0");
+            waitUntil(() -> !cluster.processes.isRunning(cluster.file.getMember("feed-0")));
+            runCommand("pair add NEW-PAIR --journal-group 1");
+            runCommand("cluster stop coordinator-0");
+            runCommand("cluster start");
+
+            runCommand("cluster stop journal-0");
+            trader.awaitProgress();
+        }
+        assertOrderIsAccepted("NEW-PAIR", runCommand("key create 6").strip());
+        runCommand("replay PAIR-1");
+        runCommand("replay NEW-PAIR");
+    }
+
+    private void assertOrderIsAccepted(String symbol, String apiKey) {
+        try (BeaconClient client =
+                BeaconClient.connect(cluster.getClientAddresses(Role.GATEWAY), apiKey, report -> {})) {
+            Order order = Order.createLimitOrder(1, Side.BUY, 100, 1);
+            assertThat(client.placeOrder(client.getPair(symbol), order).join().outcomeType())
+                    .isEqualTo(OutcomeType.ACCEPTED);
+        }
+    }
+
+    private static String findFreeAddress() {
+        return FreePorts.LOOPBACK_HOST + ":" + FreePorts.findRange(Member.PORT_COUNT);
     }
 
     private void offloadArchives() {

@@ -19,8 +19,10 @@ import io.beacon.coordinator.admin.AdminMessages.MemberList;
 import io.beacon.coordinator.admin.AdminMessages.MigrateRequest;
 import io.beacon.coordinator.admin.AdminMessages.PolicyRequest;
 import io.beacon.coordinator.admin.AdminMessages.RemoveMemberRequest;
+import io.beacon.coordinator.admin.AdminMessages.ReplaceMemberRequest;
 import io.beacon.coordinator.admin.AdminMessages.TradingStatusRequest;
 import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.runtime.Address;
 import io.beacon.runtime.ClientTls;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -179,6 +181,11 @@ public final class AdminClient {
     /** Returns once the change is stored; the member's process ends when it receives it. */
     public Acknowledgement removeMember(String name) {
         return transport.callLeader("POST", "/v1/members/remove", new RemoveMemberRequest(name), Acknowledgement.class);
+    }
+
+    public MemberList replaceMember(String name, Address address) {
+        return transport.callLeader(
+                "POST", "/v1/members/replace", new ReplaceMemberRequest(name, address), MemberList.class);
     }
 
     /** Returns once the setting is stored; the pairs move afterwards. */

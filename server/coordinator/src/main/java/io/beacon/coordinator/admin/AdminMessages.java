@@ -34,6 +34,9 @@ public final class AdminMessages {
 
     public record RemoveMemberRequest(@Nullable String name) {}
 
+    public record ReplaceMemberRequest(
+            @Nullable String name, @Nullable Address address) {}
+
     public record MemberList(List<Member> members) {}
 
     public record KeySummary(int sessionId, int accountId, boolean privileged, boolean revoked) {}

@@ -12,12 +12,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,7 +44,8 @@ public record CatalogMerge(Catalog catalog, List<String> conflicts) {
                         : isInUse.test(member))
                 .toList();
         Catalog merged = stored.withMembers(retained).withMembersOf(file).withPairs(pairs);
-        return new CatalogMerge(assignFeeds(merged.withFeeds(file.feedCopyCount(), Map.of()), stored), conflicts);
+        return new CatalogMerge(
+                FeedAssignment.assignFeeds(merged.withFeeds(file.feedCopyCount(), Map.of()), stored), conflicts);
     }
 
     private static List<PairDefinition> mergePairs(Catalog stored, Catalog file, List<String> conflicts) {
@@ -81,26 +78,6 @@ public record CatalogMerge(Catalog catalog, List<String> conflicts) {
             }
         }
         return List.copyOf(pairsBySymbol.values());
-    }
-
-    /** Returns target with an assignment for every pair. A pair keeps the feeds that it has in previous, if they remain. */
-    public static Catalog assignFeeds(Catalog target, Catalog previous) {
-        Set<Integer> previousPairIds =
-                previous.pairs().stream().map(PairDefinition::pairId).collect(Collectors.toSet());
-        Map<Integer, List<Integer>> assignments = new TreeMap<>();
-        for (PairDefinition pair : target.pairs()) {
-            List<Member> previousFeeds =
-                    previousPairIds.contains(pair.pairId()) ? previous.getFeeds(pair.pairId()) : List.of();
-            assignments.put(
-                    pair.pairId(),
-                    Stream.concat(previousFeeds.stream(), target.getFeeds(pair.pairId()).stream())
-                            .map(Member::index)
-                            .filter(index -> target.findMember(Role.FEED, index) != null)
-                            .distinct()
-                            .limit(target.feedCopyCount())
-                            .toList());
-        }
-        return target.withFeeds(target.feedCopyCount(), assignments);
     }
 
     /** A pair that was created without increments and a price band gets them only from an operator's command. */

@@ -80,7 +80,7 @@ public final class PartitionContext {
         spareConnections.applyCatalog(catalog);
         revocations = AccessLists.copyFromCatalog(catalog).createRevocationPredicate();
         for (int group = journals.size(); group < catalog.getJournalGroupCount(); group++) {
-            journals.add(new JournalClient(environment, catalog, group, journalSettings));
+            journals.add(new JournalClient(environment, coordinators::getCatalog, group, journalSettings));
             peers.addJournalGroup(journals.get(group));
         }
     }
