@@ -42,7 +42,10 @@ final class AdmissionQueue {
     private final Consumer<Slot> forwardEntry;
     private final Lane orders = new Lane(true);
     private final Lane cancels = new Lane(false);
-    private long overloadStartNanos;
+    /** Whether a result has arrived since the last call of {@link #expireOrders}. */
+private boolean creditReturned;
+
+private long overloadStartNanos;
     private long lastRefusalNanos;
 
     /** The one forwarded command whose result is being timed. */
@@ -105,6 +108,7 @@ final class AdmissionQueue {
 
     void returnCredit(Slot forwarded) {
         getLane(forwarded).forwardedCount--;
+creditReturned = true;
         if (forwarded == timedSlot) {
             timedSlot = null;
             long sampleNanos = resources.clock().getNanos() - timedForwardNanos;
@@ -141,6 +145,7 @@ final class AdmissionQueue {
         long latestArrivalNanos = resources.clock().getNanos() - computeMaxWaitNanos();
         expireOrders(orders, latestArrivalNanos);
         expireOrders(cancels, latestArrivalNanos);
+creditReturned = false;
     }
 
     private void expireOrders(Lane lane, long latestArrivalNanos) {
@@ -173,7 +178,8 @@ final class AdmissionQueue {
     private long computeMaxWaitNanos() {
         long waitNanos = MILLISECONDS.toNanos(resources.settings().maxQueueDelayMillis());
         long marginNanos = waitNanos / MARGIN_DIVISOR;
-        if (subscription.getExpectedDelayMicros() > 0) {
+        // While the owner pauses, a refusal would wait for the earlier results, which may free enough credits.
+if (subscription.getExpectedDelayMicros() > 0 && (creditReturned || isOverloaded())) {
             waitNanos -= marginNanos + getOwnerDelayNanos();
         }
         if (isOverloaded() && subscription.isActive()) {

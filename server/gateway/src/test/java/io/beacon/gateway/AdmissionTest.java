@@ -110,12 +110,14 @@ class AdmissionTest {
         pair.expectedDelayMicros = 10_000;
         limitCredits(1);
 
-        client.sendOrders(1, 2);
-        cluster.runForMillis(35);
-        pair.committing = true;
+        client.sendOrders(1, 3);
+cluster.runForMillis(31);
+pair.commitEntries(1);
+cluster.runForMillis(4);
+pair.committing = true;
 
-        assertThat(client.waitForResults()).containsExactly("ACCEPTED 1", "OVERLOADED 2 retryable");
-    }
+assertThat(client.waitForResults()).containsExactly("ACCEPTED 1", "ACCEPTED 2", "OVERLOADED 3 retryable");
+}
 
     @Test
     void shouldCarryCreditsAcrossHandoff() {
