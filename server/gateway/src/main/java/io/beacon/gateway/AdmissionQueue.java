@@ -43,9 +43,9 @@ final class AdmissionQueue {
     private final Lane orders = new Lane(true);
     private final Lane cancels = new Lane(false);
     /** Whether a result has arrived since the last call of {@link #expireOrders}. */
-private boolean creditReturned;
+    private boolean creditReturned;
 
-private long overloadStartNanos;
+    private long overloadStartNanos;
     private long lastRefusalNanos;
 
     /** The one forwarded command whose result is being timed. */
@@ -108,7 +108,7 @@ private long overloadStartNanos;
 
     void returnCredit(Slot forwarded) {
         getLane(forwarded).forwardedCount--;
-creditReturned = true;
+        creditReturned = true;
         if (forwarded == timedSlot) {
             timedSlot = null;
             long sampleNanos = resources.clock().getNanos() - timedForwardNanos;
@@ -145,7 +145,7 @@ creditReturned = true;
         long latestArrivalNanos = resources.clock().getNanos() - computeMaxWaitNanos();
         expireOrders(orders, latestArrivalNanos);
         expireOrders(cancels, latestArrivalNanos);
-creditReturned = false;
+        creditReturned = false;
     }
 
     private void expireOrders(Lane lane, long latestArrivalNanos) {
@@ -179,7 +179,7 @@ creditReturned = false;
         long waitNanos = MILLISECONDS.toNanos(resources.settings().maxQueueDelayMillis());
         long marginNanos = waitNanos / MARGIN_DIVISOR;
         // While the owner pauses, a refusal would wait for the earlier results, which may free enough credits.
-if (subscription.getExpectedDelayMicros() > 0 && (creditReturned || isOverloaded())) {
+        if (subscription.getExpectedDelayMicros() > 0 && (creditReturned || isOverloaded())) {
             waitNanos -= marginNanos + getOwnerDelayNanos();
         }
         if (isOverloaded() && subscription.isActive()) {

@@ -111,13 +111,13 @@ class AdmissionTest {
         limitCredits(1);
 
         client.sendOrders(1, 3);
-cluster.runForMillis(31);
-pair.commitEntries(1);
-cluster.runForMillis(4);
-pair.committing = true;
+        cluster.runForMillis(31);
+        pair.commitEntries(1);
+        cluster.runForMillis(4);
+        pair.committing = true;
 
-assertThat(client.waitForResults()).containsExactly("ACCEPTED 1", "ACCEPTED 2", "OVERLOADED 3 retryable");
-}
+        assertThat(client.waitForResults()).containsExactly("ACCEPTED 1", "ACCEPTED 2", "OVERLOADED 3 retryable");
+    }
 
     @Test
     void shouldCarryCreditsAcrossHandoff() {

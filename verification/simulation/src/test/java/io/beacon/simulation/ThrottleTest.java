@@ -22,7 +22,7 @@ class ThrottleTest {
     private static final int ROUND_ENTRY_COUNT = 16;
     private static final int WORK_UNITS_PER_ORDER = 2;
 
-    private static final int SNAPSHOT_BYTES_PER_SECOND = 9_000;
+    private static final int SNAPSHOT_BYTES_PER_SECOND = computeSnapshotRate();
 
     /** Leaves the book, and so the duration of a snapshot, unchanged. */
     private static final Trader.Command UNFILLED_ORDER = new Trader.Command(
@@ -38,7 +38,7 @@ class ThrottleTest {
 
     private record Result(MigrationRecord migration, long refusalCount) {}
 
-    private final ScriptedRun run = new ScriptedRun(1, createPlan());
+    private final ScriptedRun run = new ScriptedRun(1, createPlan(SNAPSHOT_BYTES_PER_SECOND));
     private final SimulatedProcess target = run.cluster.getProcess(run.target);
     private boolean loadRunning = true;
     private boolean cutOver;
@@ -136,11 +136,22 @@ class ThrottleTest {
         }
     }
 
-    private static ClusterPlan createPlan() {
+    /** Returns the rate at which the snapshot of this seed's random book takes 1.5 s. */
+    private static int computeSnapshotRate() {
+        int trialBytesPerSecond = 9_000;
+        ScriptedRun trial = new ScriptedRun(1, createPlan(trialBytesPerSecond));
+        MigrationRecord.Progress progress =
+                trial.waitUntilFinished(trial.startMigration()).progress();
+        return (int) (trialBytesPerSecond
+                * (progress.catchUpEpochNanos() - progress.snapshotEpochNanos())
+                / (1500 * MILLISECOND));
+    }
+
+    private static ClusterPlan createPlan(int snapshotBytesPerSecond) {
         int roundWorkUnits = ROUND_ENTRY_COUNT * WORK_UNITS_PER_ORDER;
         return TestPlans.createPlan("""
                 partition: {slice_work_units: %d, round_work_units: %d, queue_chunk_shift: 9,
                   checkpoint_entry_count: 1048576, snapshot_bytes_per_second: %d}
-                """.formatted(roundWorkUnits, roundWorkUnits, SNAPSHOT_BYTES_PER_SECOND));
+                """.formatted(roundWorkUnits, roundWorkUnits, snapshotBytesPerSecond));
     }
 }

@@ -19,6 +19,8 @@ final class MigrationRound {
     /** A hot pair displaces a spare's pair whose expected demand is lower by this factor. */
     private static final int DISPLACEMENT_FACTOR = 2;
 
+    private static final double MAX_RETURN_DELAYED_FRACTION = 0.3;
+
     private final PolicySettings settings;
     private final PlacementPlan plan;
     private final IntFunction<PairHistory> histories;
@@ -115,11 +117,17 @@ final class MigrationRound {
             return filter;
         }
         double sourceCost = plan.computeCost(pair, role, source);
-        long minReadyNanos = trigger == Trigger.RETURN ? MILLISECONDS.toNanos(settings.coolDownMillis()) : 0;
-        return filter.and(target -> target.reported.readyNanos() >= minReadyNanos
+
+        return filter.and(target -> (trigger != Trigger.RETURN || hasRecovered(target.reported))
                 && (source.getThroughput().saturated() || !history.isReversal(target.getId(), nowNanos))
                 && !isAwaitedByLargerPair(target, pair)
                 && plan.computeCost(pair, role, target) * PlacementCost.HYSTERESIS_FACTOR < sourceCost);
+    }
+
+    /** A partition that lost its pairs for being slow looks idle afterwards. */
+    private boolean hasRecovered(PartitionLoad partition) {
+        return partition.readyNanos() >= MILLISECONDS.toNanos(settings.coolDownMillis())
+                && partition.throughput().delayedFraction() <= MAX_RETURN_DELAYED_FRACTION;
     }
 
     /** A second pair on an occupied spare would keep a much busier pair from displacing the first. */

@@ -174,7 +174,9 @@ public final class SurgeDetector {
 
     /** Waiting costs more on a busy partition, so a steep surge counts faster there. While commands wait, two reports suffice. */
     private long computeEvidenceNanos(OverloadDetector.Pressure pressure, double rate, long stepNanos) {
-        double factor = Math.min(rate / getThresholdRate(), MAX_EVIDENCE_FACTOR);
+        // The limit keeps one burst from moving a quiet pair.
+        double factor = Math.max(
+                Math.min(rate / getThresholdRate(), MAX_EVIDENCE_FACTOR), rate / settings.hotCommandsPerSecond());
         if (pressure == OverloadDetector.Pressure.NONE || factor <= 1) {
             return stepNanos;
         }

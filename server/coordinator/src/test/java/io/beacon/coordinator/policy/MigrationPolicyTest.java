@@ -60,6 +60,7 @@ class MigrationPolicyTest {
     private final Map<Integer, Double> relativeSpeeds = new HashMap<>();
     private int partitionCount = 3;
     private Set<Integer> spareIds = Set.of(2);
+    private Set<Integer> delayedIds = Set.of();
     private long nowNanos;
     private long epoch = Epochs.getNextTermEpoch(0);
 
@@ -266,6 +267,16 @@ class MigrationPolicyTest {
     }
 
     @Test
+    void shouldNotReturnAPairToAnIdlePartitionWhoseReportsAreLate() {
+        addPair(1, 1, State.COOL, 0.003).homeId = 0;
+        delayedIds = Set.of(0);
+        assertThat(decideMigrations()).isEmpty();
+
+        delayedIds = Set.of();
+        assertThat(decideMigrations()).containsExactly("RETURN 1 to 0");
+    }
+
+    @Test
     void shouldDoubleTheCoolDownOfAPairThatReturnedTooEarly() {
         TestPair pair = addPairOnSpare(15);
         assertThat(decideMigrations()).containsExactly("RETURN 1 to 0");
@@ -363,6 +374,12 @@ class MigrationPolicyTest {
                 LONG_AGO_NANOS,
                 0,
                 Long.MAX_VALUE,
-                new PartitionLoad.Throughput(CAPACITY, measured, measured, 0, saturated, utilization > 0.6));
+                new PartitionLoad.Throughput(
+                        CAPACITY,
+                        measured,
+                        measured,
+                        delayedIds.contains(partitionId) ? 0.5 : 0,
+                        saturated,
+                        utilization > 0.6));
     }
 }

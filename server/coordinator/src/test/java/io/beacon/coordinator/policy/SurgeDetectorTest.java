@@ -101,7 +101,7 @@ class SurgeDetectorTest {
     void shouldConfirmASteeperSurgeSoonerOnABusyPartition(int surgePerSecond, int expectedMillis) {
         pressure = Pressure.BUSY;
         addSamples(3_000, 2_000);
-        addSamples(400_000, 50);
+        addSamples(250_000, 50);
         addSamples(3_000, 950);
         addSamples(surgePerSecond, 1_000);
 

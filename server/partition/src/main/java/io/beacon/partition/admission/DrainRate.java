@@ -1,26 +1,28 @@
 package io.beacon.partition.admission;
 
 /**
- * Measures how much work per second a partition can do. Only a saturated partition shows that rate: one whose matcher or
- * event loop had no idle moment in a period. At any other time the estimate grows without limit.
+ * Measures how much work per second a partition can do. Only a saturated partition shows that rate: one that has had
+ * a queue in every recent round. At any other time the estimate grows without limit.
  */
 final class DrainRate {
     private static final long PERIOD_NANOS = 5_000_000;
 
-    /** Until saturation is noticed the credits bound nothing, so a backlog this old ends the period at once. */
-    private static final long ONSET_NANOS = 3_000_000;
+    /** Until saturation is noticed the credits bound nothing, so a queue this old ends the period at once. */
+    private static final long ONSET_NANOS = 4_000_000;
 
-    private static final double SATURATED_UTILIZATION = 0.98;
-
-    /** A round reads all input, so a busy event loop with shorter rounds has no queue, and gains from larger batches. */
-    private static final long SATURATED_ROUND_NANOS = 2_000_000;
+    /**
+     * A round reads all input, so only one that is busy for this long shows a queue in the sockets. No round counts as longer,
+     * because a single long one may be a pause of the process.
+     */
+    private static final long LONG_ROUND_NANOS = 2_000_000;
 
     /** The time constant of the averages, and of the growth after a saturation. */
     private static final double ADAPTATION_NANOS = 20_000_000;
 
     private long periodStartNanos;
-    private long periodStartBusyNanos;
-    private long periodRoundCount;
+    private long lastRoundNanos;
+    private long lastRoundBusyNanos;
+    private long queuedNanos;
     private long periodWork;
     private long lastIdleNanos;
     private long workSinceIdle;
@@ -34,20 +36,25 @@ final class DrainRate {
 
     DrainRate(long nowNanos, long loopBusyNanos) {
         periodStartNanos = nowNanos;
-        periodStartBusyNanos = loopBusyNanos;
+        lastRoundNanos = nowNanos;
+        lastRoundBusyNanos = loopBusyNanos;
         lastIdleNanos = nowNanos;
     }
 
     /** Returns the duration of the period that this round has ended, or 0. */
     long recordRound(long nowNanos, long work, boolean matcherIdle, long loopBusyNanos) {
-        periodRoundCount++;
+
         periodWork += work;
         workSinceIdle += work;
-        if (matcherIdle) {
+        queuedNanos += Math.min(nowNanos - lastRoundNanos, LONG_ROUND_NANOS);
+        if (matcherIdle && loopBusyNanos - lastRoundBusyNanos < LONG_ROUND_NANOS) {
             lastIdleNanos = nowNanos;
             workSinceIdle = 0;
+            queuedNanos = 0;
         }
-        boolean onset = !isSaturated() && nowNanos - lastIdleNanos >= ONSET_NANOS;
+        lastRoundNanos = nowNanos;
+        lastRoundBusyNanos = loopBusyNanos;
+        boolean onset = !isSaturated() && queuedNanos >= ONSET_NANOS;
         long periodNanos = nowNanos - periodStartNanos;
         if (periodNanos < (onset ? 1 : PERIOD_NANOS)) {
             return 0;
@@ -56,12 +63,11 @@ final class DrainRate {
         double decay = StrictMath.exp(-periodNanos / ADAPTATION_NANOS);
         double periodRate = periodWork * 1e9 / periodNanos;
         throughputPerSecond = throughputPerSecond * decay + periodRate * (1 - decay);
-        boolean loopSaturated = periodNanos >= periodRoundCount * SATURATED_ROUND_NANOS
-                && (double) (loopBusyNanos - periodStartBusyNanos) >= SATURATED_UTILIZATION * periodNanos;
+
         if (onset) {
             saturatedWork = (double) workSinceIdle;
             saturatedNanos = (double) (nowNanos - lastIdleNanos);
-        } else if (lastIdleNanos < periodStartNanos || loopSaturated) {
+        } else if (queuedNanos >= ONSET_NANOS) {
             saturatedWork = saturatedWork * decay + periodWork;
             saturatedNanos = saturatedNanos * decay + periodNanos;
         } else {
@@ -74,8 +80,7 @@ final class DrainRate {
             capacityPerSecond = Math.max(throughputPerSecond, Math.max(1, saturatedWork) * 1e9 / saturatedNanos);
         }
         periodStartNanos = nowNanos;
-        periodStartBusyNanos = loopBusyNanos;
-        periodRoundCount = 0;
+
         periodWork = 0;
         return periodNanos;
     }

@@ -61,7 +61,7 @@ class PairAdmissionTest {
 
     @Test
     void shouldRecoverAfterLongCommand() {
-        runRounds(303, 0, false, 0.5); // The onset and 60 whole periods.
+        runRounds(305, 0, false, 0.5); // The onset and 60 whole periods.
         assertThat(admission.getOrderCreditLimit()).isLessThan(100);
 
         runRounds(10, 200, true, 0.5); // The first period still starts with a backlog.
@@ -106,6 +106,17 @@ class PairAdmissionTest {
         runRounds(15, 100, false, 0.5);
 
         assertThat(admission.getOrderCreditLimit()).isBetween(467, 468);
+    }
+
+    @Test
+    void shouldNotLimitABusyEventLoopWithShortRoundsBetweenPauses() {
+        for (int pause = 0; pause < 20; pause++) {
+            roundNanos = 20 * MILLISECOND;
+            runRounds(1, 20, true, 1);
+            assertThat(admission.getOrderCreditLimit()).isEqualTo(MAX_CREDIT_LIMIT);
+            roundNanos = MILLISECOND / 2;
+            runRounds(5, 20, true, 1);
+        }
     }
 
     private void runRounds(int roundCount, int entriesPerRound, boolean matcherIdle, double utilization) {
