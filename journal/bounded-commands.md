@@ -62,3 +62,31 @@ orders that a command names, crosses or needs for a limit are reported early. A 
 The worst window is the 8,000 simultaneous reconnects, on every pair. In the first run the generator's own send lag was 35 ms
 there, and in the second 1.3 ms. Spreading the reconnects over time would have hidden the gateways' share, so they stay
 simultaneous.
+
+## Removing the remaining stalls
+
+The round length for own orders only hid the account index, and five cases still grew with the book.
+
+| Case | Before | Change |
+|---|---|---|
+| A large account's first long fill-or-kill check | 60 to 200 ms | No index. The check reads the account's list, in budgeted steps, once its visit has cost as much. Rules version 2 kills an order that needs over 4,096 others if its account has over 4,096 too. |
+| A fill-or-kill order that only cancelled orders could fill | The whole book, for each order | The same limit applies while a scan is queued |
+| The first check of a sparse, saturated book | 80 ms | A tree of over 32,768 levels updates its sums eagerly. `SPARSE` took 1.07 of the time, in one run. |
+| A list, or an order at a limit, during a scan | The whole scan, and for each repeated list | It gets the entry's 1,024 steps. A list is then rejected as `REPORTS_PENDING`. |
+| An order that crosses 400,000 cancelled orders | 167 and 197 ms | Still like a sweep: 97 and 116 ms |
+
+The alternatives were rejected on estimates, and not built:
+
+- An index that is built in steps frees the other pairs, but its own pair still waits for all of it, and it does not see cancelled orders.
+- A limit on every fill-or-kill order needs no sums at all, but would kill a small account's large order that the book can fill.
+- A count of open orders per session and side would let a list be acknowledged at once. The ack would then precede the `CANCELLED` reports, and a second
+  list would still have no bound.
+- A crossing order cannot skip the cancelled orders without an index of them, and a book built from the outcomes would be crossed.
+
+Prefetching one order ahead helps the walks. With 400,000 of 2M orders, in ms, two runs each beside other work:
+
+| Version | Scan | Crossing cancelled orders | Sweep |
+|---|---|---|---|
+| Before | 116, 93 | 197, 167 | 159, 151 |
+| Segments and stores ([fifth round](matcher-speed.md#fifth-round)) | 106, 103 | 121, 138 | 128, 106 |
+| Also one order ahead | 83, 59 | 116, 97 | 133, 93 |

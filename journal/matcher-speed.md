@@ -291,3 +291,71 @@ the 25 to 45 ns of crossing cores, that can account for the difference; it was n
 
 A journal of 15.6M entries replayed at 3.7M, 3.5M and 2.7M entries/s on the 32-core machine, so the floor of 4M is missed. It was
 recorded under overload: its book grew to 3.5M orders, and 12% of its commands were rejected, which is cheaper than a change.
+
+## Fifth round
+
+The machines were 8-core and 32-core AMD EPYC (family 26) virtual machines. The method is that of the first round, with intervals of 50,000
+commands in random order. "Journal" is the replay of `scenarios/replay.yaml`, in which a temporary patch switched each variant on or off at random
+for every batch. That resolves 1%, while whole replays of one build varied by 20%.
+
+### Stores prefetch better than loads
+
+A C loop over random lines in 128 MiB took these ns per line, of which 2 are its own work:
+
+| Lines per batch | 8 | 32 | 128 | 512 |
+|---|---|---|---|---|
+| Loads | 31.8 | 12.0 | 8.4 | 7.6 |
+| One-byte stores | 12.0 | 11.4 | 6.5 | 5.3 |
+| Prefetch instructions, then loads | 32.1 | 11.9 | 6.2 | 5.0 |
+
+A load holds its place in the reorder buffer until its line arrives. That buffer is shorter than one command, which explains why the fourth round's
+overlaps lost. A store retires at once, and the processor fetches the lines of its whole store queue together. Each line therefore has a padding
+byte, to which the prefetcher writes 0. Stores still leave the queue in order, and a command's own fill it, so they do not overlap with
+execution either: leaving the neighbors to the command's stores was slower. No Intel processor was measured.
+
+### Attempts
+
+| Change | Time, relative to the version without it | Kept |
+|---|---|---|
+| No sums at all, as a bound | `DEEP_LOGNORMAL` 0.84; `DEEP` 0.97 | no |
+| Every order names a segment that never moves and holds the sum, so a cancel needs no level | `DEEP_LOGNORMAL` 0.84; `DEEP` 0.88; `SPARSE` 0.99; `SMALL` 1.05 and 1.11 | yes |
+| Convert an index to its address inside the loop of loads | 1.02 to 1.09 | no |
+| Stores instead of loads | 0.86 to 0.93 | yes |
+| Do not prefetch a cancel's neighbors; only those in its account | 1.10 and 1.16; journal 1.05 | no |
+| Prefetch two neighbors by loads and two by stores | Journal 1.06 to 1.08 | no |
+| Prefetch the best orders of each side | `DEEP` 0.94 and 0.96; `DEEP_LOGNORMAL` 1.00; journal 1.01 | yes |
+| Skip the passes for sessions below 1,024 of them | Journal 0.95 | yes |
+| Reuse the prefetcher's locators | Journal 0.97 | yes |
+| Groups of 32; of 256 | 1.00 to 1.05; journal 1.00 | no |
+| Prefetch the outcomes by stores; the entries by loads | Journal 0.99 to 1.00 each | no |
+| Find the named order without a branch, before the dispatch | `SMALL` 1.03 to 1.08 | no |
+| Prefetch sessions in a small book, by a pass; two entries ahead | `SMALL` 1.05; 1.01 | no |
+| One comparison admits a known session's command, in its own loop | `SMALL` within the noise | yes; it isolates the rare paths |
+| Forbid inlining of the rare paths | `SMALL` 0.82 to 0.98, median 0.92, in 12 JVMs | yes |
+| Factors of 32 bits in the order hash, and a remembered bucket address | 0.99 | yes |
+| A separate path and ack for a resting order | `SMALL` 0.97 | yes |
+| Test for new orders and cancels before the virtual call | `SMALL` 0.97 | yes |
+
+Overflow counts per tag parity were not measured alone. Two of these had gained nothing in earlier rounds. Whether a command reached the JIT's
+inlining limit depended on the order of compilation, and that variation of 10% hid smaller gains. It was found only in the machine code.
+
+A segment costs 64 bytes per level. A book with one order per level is therefore about half as large again, and the smallest pair has one more page.
+
+### Roofline
+
+| Part of a `DEEP` command, in a profile at 253 ns before the locators were reused | ns | Bound |
+|---|---|---|
+| Prefetching about 8 lines | 80 | 26, at the stores' 3.3 ns per line |
+| Execution | 173 | About 100, the time of `SMALL` on that machine |
+
+The two add up, for the reason above, so the bound is about 125 ns, or 8M entries/s. Execution exceeds its bound because a group's lines fit only
+the level 2 cache, and a command reads three of them in sequence. A resting order takes about 700 instructions with its dispatch. Twice exchange-core on a small book
+would need about half of that, which the ack, the index and the two lists exceed by themselves.
+
+### In the cluster
+
+With the nodes' JVM options the first changes already gave 0.76 to 0.78 on large books, against 0.82 to 0.90 with the benchmark's. The rest of the
+difference to a matcher alone is the host: `DEEP` took 235 to 413 ns with one build on one machine within half an hour.
+
+The first 200,000 commands of an open snapshot cost 100 to 240 ns more each, median 170, against 160 to 330, median 230, before. A session's undo record is now found by its
+index instead of its page header, and a cancel no longer writes to the tree.

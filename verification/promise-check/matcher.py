@@ -142,7 +142,7 @@ class Matcher:
                 self.scans.remaining_step_count -= 1
                 _, order = (self.books[p.BUY] or self.books[p.SELL])[-1]
                 if not order.listing_session_id and not order.pending_cancellation:
-                    order.pending_cancellation = PAIR_DELISTED, p.TRADING_STATUS
+                    order.pending_cancellation = PAIR_DELISTED, p.CONTINUE_SCANS
                 self.emit_pending_reports(order)
             self.scans.continue_scans()
 

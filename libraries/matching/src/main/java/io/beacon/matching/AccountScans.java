@@ -179,9 +179,9 @@ final class AccountScans {
 
     private void cancelDelistedOrder() {
         int index = book.getBestOrder(book.hasOrderWithin(EntryRecord.BUY, 0) ? EntryRecord.BUY : EntryRecord.SELL);
+        book.prefetchRemovalOutOfLine(getInt(book.getAddress(index) + OrderRecord.NEXT_IN_SEGMENT));
         if (!appendPendingReports(index)) {
-            long report = outcomes.appendCancelled(book.getAddress(index), OutcomeReason.PAIR_DELISTED, true);
-            OutcomeWriter.setEntryType(report, EntryType.TRADING_STATUS.value());
+            outcomes.appendCancelled(book.getAddress(index), OutcomeReason.PAIR_DELISTED, true);
             book.removeOrder(index);
         }
     }

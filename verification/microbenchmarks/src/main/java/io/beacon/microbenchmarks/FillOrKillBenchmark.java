@@ -21,7 +21,7 @@ import org.openjdk.jmh.annotations.Warmup;
 
 /**
  * The time of a fill-or-kill buy that 2M sells cannot fill. The warm-up iteration is the book's first such order, which
- * computes the stale sums and indexes the taker's account. Each measured iteration is 100 further orders.
+ * computes the stale sums. Each measured iteration is 100 further orders.
  */
 @OutputTimeUnit(TimeUnit.MILLISECONDS)
 @Warmup(iterations = 1)

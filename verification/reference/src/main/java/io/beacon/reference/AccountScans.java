@@ -84,7 +84,7 @@ final class AccountScans {
                     book.findBestOrder(book.findBestOrder(Side.BUY) == null ? Side.SELL : Side.BUY));
             if (!publishPendingReports(order)) {
                 order.cancelReason = OutcomeReason.PAIR_DELISTED;
-                order.cancelEntryType = EntryType.TRADING_STATUS;
+                order.cancelEntryType = entryType;
                 publishPendingReports(order);
             }
         }
