@@ -118,10 +118,6 @@ public final class OutcomeCodec {
             return position;
         }
 
-        public void appendOutcome(DirectBuffer source, int offset) {
-            appendOutcomes(source, offset, 1);
-        }
-
         public void appendOutcomes(DirectBuffer outcomes, int offset, int outcomeCount) {
             outcomes.boundsCheck(offset, Math.multiplyExact(outcomeCount, OUTCOME_LENGTH));
             byte[] source = outcomes.byteArray();

@@ -22,7 +22,7 @@ final class OutcomeBatches {
         payload.reset();
         for (OutcomeDecoder outcome : pair.outcomes.subList((int) previousCursor, (int) cursor)) {
             if (filter.test(outcome)) {
-                payload.appendOutcome(outcome.buffer(), 0);
+                payload.appendOutcomes(outcome.buffer(), 0, 1);
             }
         }
         message.beginMessage(new OutcomeBatchEncoder())

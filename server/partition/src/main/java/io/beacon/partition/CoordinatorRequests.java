@@ -123,7 +123,7 @@ final class CoordinatorRequests {
     private void abortMigration(AbortMigrationDecoder request) {
         OwnedPair owned = pairs.findOwnedPair(request.pairId());
         if (owned != null) {
-            owned.abortMigration(request.migrationId(), request.reason());
+            owned.getMigration().abortMigration(request.migrationId(), request.reason());
         }
     }
 }

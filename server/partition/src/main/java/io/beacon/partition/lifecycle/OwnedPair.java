@@ -1,15 +1,11 @@
 package io.beacon.partition.lifecycle;
 
 import io.beacon.journal.LogWriter;
-import io.beacon.matching.Snapshot;
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.checkpoint.CheckpointSchedule;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.ingress.Ingress;
 import io.beacon.partition.matcher.PairReplica;
-import io.beacon.partition.migration.MigrationReport;
-import io.beacon.partition.migration.MigrationSource;
-import io.beacon.partition.migration.SourceMigration;
 import io.beacon.partition.publisher.OutcomeRegeneration;
 import io.beacon.partition.publisher.Publisher;
 import io.beacon.partition.publisher.PublisherSchedule;
@@ -23,11 +19,8 @@ import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
-import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
-import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * A pair in an epoch that this partition owns: it sequences gateways' commands, and publishes outcomes once the epoch's
  * first entry has committed. The object ends with the epoch, by a seal and handoff or by a fence.
  */
-public final class OwnedPair implements HostedPair, MigrationSource, WriterEvents.Receiver {
+public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     interface Transitions {
         void onRoleChange();
 
@@ -68,10 +61,9 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
     private final long epoch;
     private final long epochStartSequence;
     private final Runnable onActive;
-    private @Nullable SourceMigration migration;
+    private final OutgoingMigration migration;
     private boolean active;
     private boolean sealed;
-    private boolean retainsCopy;
 
     OwnedPair(
             PairServices services,
@@ -109,7 +101,13 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
                 sequencer,
                 admission,
                 start.disconnectedTickCounts());
-
+        migration = new OutgoingMigration(
+                this,
+                services,
+                transitions,
+                checkpoints,
+                admission,
+                new EpochStages(epoch, replica, ingress, sequencer, writer, publisher));
         events.setReceiver(this);
     }
 
@@ -149,7 +147,10 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
         return regeneration;
     }
 
-    @Override
+    public OutgoingMigration getMigration() {
+        return migration;
+    }
+
     public Sequencer getSequencer() {
         return sequencer;
     }
@@ -182,17 +183,12 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
             latencies.recordPublished(replica.getAppliedSequence());
         }
         hasWork |= !sealed && regeneration.advance();
-        long firstKeptSequence = replica.getAppliedSequence() + 1;
-        if (migration != null) {
-            firstKeptSequence = Math.min(firstKeptSequence, migration.getFirstRequiredSequence());
-        }
-        replica.getEntries().removeBefore(firstKeptSequence);
+        replica.getEntries()
+                .removeBefore(Math.min(replica.getAppliedSequence() + 1, migration.getFirstRequiredSequence()));
         if (replica.getOutcomes().getRecordCount() > replica.getMaxOutcomeCount()) {
             replica.trimOutcomes(0);
         }
-        if (migration != null) {
-            migration.advance();
-        }
+        migration.advanceMigration();
         if (active && !sealed) {
             scanContinuation.enqueueIfDue();
         }
@@ -208,96 +204,21 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
 
         settingsReconciler.enqueueIfDue(context.getCatalog());
         publisherSchedule.onTick(getCommitStallNanos());
-        if (migration == null) {
-            checkpoints.storeAsOwner(replica, this::advanceCursors);
+        if (!migration.isRunning()) {
+            checkpoints.storeAsOwner(replica, publisher::advanceCursors);
         }
     }
 
-    @Override
-    public boolean tryRequestSnapshot(Consumer<Snapshot> onFrozen) {
-        if (replica.hasOpenSnapshot()) {
-            services.finalCheckpoints().cancelStore(getPairId());
-            return false;
-        }
-        replica.requestSnapshot(snapshot -> {
-            advanceCursors();
-            onFrozen.accept(snapshot);
-        });
-        return true;
+    boolean isActive() {
+        return active;
     }
 
-    @Override
-    public long planFinalCheckpoint() {
-        return checkpoints.planFinalStore(replica);
+    boolean isSealed() {
+        return sealed;
     }
 
-    @Override
-    public void limitIntake(long commandsPerSecond) {
-        admission.setLimitPerSecond(commandsPerSecond);
-    }
-
-    @Override
-    public Int2IntHashMap getDisconnectedTickCounts() {
-        return ingress.getDisconnectedTickCounts();
-    }
-
-    @Override
-    public void onHandoffEnded(boolean confirmed) {
-        if (confirmed) {
-            checkpoints.startFinalStore(replica);
-            transitions.onHandoffConfirmed(this, retainsCopy);
-        } else {
-            transitions.onHandoffUnconfirmed(this);
-        }
-    }
-
-    @Override
-    public void onTargetTakeover() {
-        transitions.onFenced(this);
-    }
-
-    void startMigration(MigrationReport report, Address targetAddress) {
-        checkpoints.cancelStore();
-        retainsCopy = false;
-        migration = new SourceMigration(context, services.snapshotEncoder(), this, report);
-        writer.setFollowedClosely(true);
-        migration.start(targetAddress);
-    }
-
-    /** Keeps the book as a standby once the running migration, if any, has completed. */
-    void followAfterMigration() {
-        retainsCopy = true;
-    }
-
-    public void abortMigration(long migrationId, AbortReason reason) {
-        if (migration != null && migration.getMigrationId() == migrationId && !sealed) {
-            migration.abort(reason);
-        }
-    }
-
-    @Override
-    public void onMigrationEnded() {
-        migration = null;
-        writer.setFollowedClosely(false);
-        admission.setLimitPerSecond(0);
-    }
-
-    @Override
-    public void sealEpoch(int targetPartitionId, long targetIncarnation) {
+    void markSealed() {
         sealed = true;
-        ingress.close();
-        long nextEpoch = Epochs.getNextHandoffEpoch(epoch);
-        sequencer.appendSeal(sequencer.getControlEntries().encodeSeal(nextEpoch, targetPartitionId, targetIncarnation));
-        transitions.onRoleChange();
-    }
-
-    @Override
-    public void redirectConsumers(int partitionId, long laterEpoch) {
-        if (active) {
-            publisher.publishOutcomes(true);
-        }
-        services.publishing().getRoutes().announceRoute(getPairId(), partitionId, laterEpoch);
-        publisher.rejectAllSubscriptions();
     }
 
     @Override
@@ -347,7 +268,7 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
 
     @Override
     public long getMigrationId() {
-        return migration == null ? 0 : migration.getMigrationId();
+        return migration.getMigrationId();
     }
 
     @Override
@@ -363,18 +284,13 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
     void releaseTransientMemory() {
         regeneration.close();
 
-        if (migration != null && replica.hasOpenSnapshot()) {
-            abortMigration(migration.getMigrationId(), AbortReason.SOURCE_REFUSED);
+        if (replica.hasOpenSnapshot()) {
+            migration.abortMigration(migration.getMigrationId(), AbortReason.SOURCE_REFUSED);
         }
     }
 
     void setSizeLimitBytes(long limitBytes) {
         credits.setSizeLimitBytes(limitBytes);
-    }
-
-    @Override
-    public long getIntakePerSecond() {
-        return admission.getThroughputPerSecond();
     }
 
     public long getOfferedCommandCount() {
@@ -397,17 +313,10 @@ public final class OwnedPair implements HostedPair, MigrationSource, WriterEvent
         onActive.run();
     }
 
-    /** A successor that starts from a snapshot has no earlier outcomes, so every consumer's cursor must reach it. */
-    private void advanceCursors() {
-        publisher.publishOutcomes(true);
-    }
-
     /** Ends the epoch here, and leaves the replica to the caller. */
     void stop() {
         sealed = true;
-        if (migration != null) {
-            migration.abort(AbortReason.SOURCE_FENCED);
-        }
+        migration.onEpochEnded();
         writer.close();
         regeneration.close();
         ingress.close();

@@ -89,7 +89,7 @@ public final class PairLifecycle {
 
     public void requestStandby() {
         if (state instanceof OwnedPair owner) {
-            owner.followAfterMigration();
+            owner.getMigration().followAfterMigration();
         } else if (state instanceof FollowedPair follower && role == PairRole.LOADING) {
             follower.loadCheckpoint();
         }
@@ -114,7 +114,7 @@ public final class PairLifecycle {
                 && role == PairRole.OWNER
                 && owner.getEpoch() == report.getEpoch()
                 && owner.getMigrationId() == 0) {
-            owner.startMigration(report, targetAddress);
+            owner.getMigration().startMigration(report, targetAddress);
             return true;
         }
         return false;
@@ -255,7 +255,9 @@ public final class PairLifecycle {
         @Override
         public void onHandoffUnconfirmed(OwnedPair owner) {
             becomeFollower(owner)
-                    .requestTakeBack(Epochs.getNextHandoffEpoch(owner.getEpoch()), owner.getDisconnectedTickCounts());
+                    .requestTakeBack(
+                            Epochs.getNextHandoffEpoch(owner.getEpoch()),
+                            owner.getMigration().getDisconnectedTickCounts());
         }
 
         @Override

@@ -231,10 +231,6 @@ public final class PairReplica {
         entries.removeFrom(committedSequence + 1);
     }
 
-    boolean hasUnappliedEntries() {
-        return getAppliedSequence() < committedSequence;
-    }
-
     /** Returns a lower bound on the work so far: a slice that did not use its whole budget counts only its entries. */
     public long getWorkUnitCount() {
         return workUnitCount;

@@ -125,6 +125,11 @@ public final class Publisher {
         flushFeeds(true);
     }
 
+    /** A successor that starts from a snapshot has no earlier outcomes, so every consumer's cursor must reach it. */
+    public void advanceCursors() {
+        publishOutcomes(true);
+    }
+
     public boolean isSubscribed(int gatewayId) {
         return findGatewaySubscription(gatewayId) != null;
     }
