@@ -7,7 +7,7 @@ import io.beacon.protocol.codec.HeartbeatDecoder;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
-import io.beacon.runtime.RunClock;
+import io.beacon.runtime.PeerLiveness;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -53,10 +53,9 @@ final class FailoverLink {
     private int addressIndex;
     private long reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
 
-    /** When the attempt began, and later when the oldest heartbeat without a response was sent. */
-    private long requestNanos = RunClock.NEVER;
+    /** Times the attempt, and then its heartbeats. */
+    private PeerLiveness roundTrips;
 
-    private long lastRoundTripNanos;
     private int silentMillis;
     private int millisSinceSend;
     private int stalledMillis;
@@ -78,6 +77,7 @@ final class FailoverLink {
         this.addresses = List.copyOf(addresses);
         this.idleHeartbeatMillis = idleHeartbeatMillis;
         this.owner = owner;
+        roundTrips = new PeerLiveness(context.clock);
     }
 
     void start() {
@@ -107,17 +107,13 @@ final class FailoverLink {
 
     /** Sends a heartbeat unless one has no response yet. */
     void measureRoundTrip() {
-        if (!isMeasuringRoundTrip()) {
+        if (!roundTrips.isWaiting()) {
             sendHeartbeat();
         }
     }
 
-    boolean isMeasuringRoundTrip() {
-        return requestNanos != RunClock.NEVER;
-    }
-
-    long getLastRoundTripNanos() {
-        return lastRoundTripNanos;
+    PeerLiveness getRoundTrips() {
+        return roundTrips;
     }
 
     /** Ends the open connection, and connects to the server with that index at once. */
@@ -213,17 +209,13 @@ final class FailoverLink {
     }
 
     private void recordRoundTrip() {
-        if (isMeasuringRoundTrip()) {
-            lastRoundTripNanos = context.clock.getNanos() - requestNanos;
-            requestNanos = RunClock.NEVER;
-            context.recordRoundTrip(getAddress(), lastRoundTripNanos);
+        if (roundTrips.isWaiting()) {
+            context.recordRoundTrip(getAddress(), roundTrips.recordResponse());
         }
     }
 
     private void sendHeartbeat() {
-        if (!isMeasuringRoundTrip()) {
-            requestNanos = context.clock.getNanos();
-        }
+        roundTrips.recordRequest();
         context.message.beginMessage(context.heartbeat);
         sendMessage();
     }
@@ -241,7 +233,8 @@ final class FailoverLink {
     private void connect() {
         if (!closed) {
             attempt = new Attempt();
-            requestNanos = context.clock.getNanos();
+            roundTrips = new PeerLiveness(context.clock);
+            roundTrips.recordRequest();
             silentMillis = 0;
             stalledMillis = 0;
             awaitAnswer();

@@ -13,7 +13,10 @@ import io.beacon.runtime.RunClock;
  * See journal/gateway-failover.md.
  */
 final class GatewaySelector {
-    private static final long MIN_SLOW_RESPONSE_NANOS = MILLISECONDS.toNanos(50);
+    private static final long MIN_SLOW_RESPONSE_NANOS = MILLISECONDS.toNanos(20);
+
+    /** The mean round trip needs a few heartbeats. */
+    private static final int MIN_MEASUREMENT_MILLIS = 300;
 
     /** How long heartbeats must stay slow before the session compares gateways. */
     private static final int SLOW_CONFIRMATION_MILLIS = 700;
@@ -89,14 +92,16 @@ final class GatewaySelector {
     private void checkSlowGateway() {
         long slowNanos = Math.max(
                 MIN_SLOW_RESPONSE_NANOS, PeerLiveness.SLOW_FACTOR * context.getMinRoundTripNanos(link.getAddress()));
-        if (link.getLastRoundTripNanos() < slowNanos) {
-            if (!link.isMeasuringRoundTrip()) {
-                endSuspicion(HEARTBEAT_INTERVAL_NANOS);
-            }
+        PeerLiveness roundTrips = link.getRoundTrips();
+        long requiredNanos = clock.hasElapsed(slowStartNanos, MIN_MEASUREMENT_MILLIS) ? slowNanos : slowNanos / 4;
+        if (roundTrips.getResponseTimeNanos() < requiredNanos) {
+            endSuspicion(HEARTBEAT_INTERVAL_NANOS);
             return;
         }
         link.measureRoundTrip();
-        if (clock.hasElapsed(slowStartNanos, SLOW_CONFIRMATION_MILLIS)) {
+        // The link's heartbeat timeout applies to a silent gateway.
+        boolean responding = roundTrips.getSilenceNanos() < clock.getNanos() - slowStartNanos;
+        if (responding && clock.hasElapsed(slowStartNanos, SLOW_CONFIRMATION_MILLIS)) {
             compareWithCandidate();
         }
     }

@@ -55,6 +55,20 @@ class GatewaySelectorTest {
     }
 
     @Test
+    void shouldLeaveASlowGatewayThatSometimesRespondsAtOnce() {
+        startSession(false);
+        first.resultMillis = 200;
+        for (int stepCount = 0; stepCount < 7; stepCount++) {
+            first.heartbeatMillis = 80;
+            runForMillis(200);
+            first.heartbeatMillis = 0;
+            runForMillis(100);
+        }
+
+        assertThat(loginGateways).containsExactly(first, second);
+    }
+
+    @Test
     void shouldNeitherMoveNorProbeWhenOnlyResultsAreSlow() {
         startSession(false);
         first.resultMillis = 2000;
@@ -144,6 +158,7 @@ class GatewaySelectorTest {
         Connection loginConnection;
         boolean ready = true;
         int responseMillis;
+        int heartbeatMillis;
         int resultMillis;
         int probeCount;
 
@@ -161,13 +176,16 @@ class GatewaySelectorTest {
         public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
             switch (Messages.getTemplateId(buffer, offset)) {
                 case HeartbeatDecoder.TEMPLATE_ID ->
-                    sendMessage(connection, 0, message -> message.beginMessage(new HeartbeatEncoder()));
+                    sendMessage(connection, heartbeatMillis, message -> message.beginMessage(new HeartbeatEncoder()));
                 case LoginDecoder.TEMPLATE_ID ->
                     acceptLogin(connection, Messages.wrapMessage(new LoginDecoder(), buffer, offset));
                 case ReadinessCheckDecoder.TEMPLATE_ID -> {
                     probeCount++;
                     if (ready) {
-                        sendMessage(connection, 0, message -> message.beginMessage(new ReadinessCheckEncoder()));
+                        sendMessage(
+                                connection,
+                                heartbeatMillis,
+                                message -> message.beginMessage(new ReadinessCheckEncoder()));
                     } else {
                         connection.close();
                     }

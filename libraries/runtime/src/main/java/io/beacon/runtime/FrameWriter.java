@@ -107,12 +107,20 @@ final class FrameWriter {
 
     private PooledBuffer getBuffer(int requiredLength) {
         PooledBuffer buffer = current;
-        if (buffer == null || buffer.view.capacity() - position < requiredLength) {
+        return buffer != null && buffer.view.capacity() - position >= requiredLength ? buffer : replaceBuffer();
+    }
+
+    /** Copying a small buffer into a larger one costs less than a write through the channel's pipeline. */
+    private PooledBuffer replaceBuffer() {
+        PooledBuffer buffer = pools.get(nextPoolIndex).acquire();
+        nextPoolIndex = Math.min(nextPoolIndex + 1, pools.size() - 1);
+        if (current != null && current.view.capacity() < buffer.view.capacity()) {
+            buffer.view.putBytes(0, current.view, 0, position);
+            current.release();
+        } else {
             passBufferToChannel();
-            buffer = pools.get(nextPoolIndex).acquire();
-            nextPoolIndex = Math.min(nextPoolIndex + 1, pools.size() - 1);
-            current = buffer;
         }
+        current = buffer;
         return buffer;
     }
 

@@ -36,7 +36,13 @@ public final class JvmOptions {
      * crash. With ZGC's small pages that takes half a second. See journal/gateway-failover.md.
      */
     private static final List<String> HUGE_PAGE_COLLECTOR_OPTIONS = List.of(
-            "-XX:+UseShenandoahGC", "-XX:+UseTransparentHugePages", "-XX:ConcGCThreads=2", "-XX:ParallelGCThreads=2");
+            "-XX:+UseShenandoahGC",
+            "-XX:+UseTransparentHugePages",
+            "-XX:+UnlockExperimentalVMOptions",
+            // The control thread otherwise wakes every millisecond.
+            "-XX:ShenandoahControlIntervalMin=10",
+            "-XX:ConcGCThreads=2",
+            "-XX:ParallelGCThreads=2");
 
     private static final int FIRST_VERSION_WITH_UNSAFE_WARNING = 24;
     private static final int MAX_PRE_TOUCHED_PERCENT = 33;
