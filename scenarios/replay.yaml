@@ -1,7 +1,7 @@
-description: One pair with 2.1M resting orders takes 200,000 commands/s for 40 s. With --keep-data, it leaves a journal for measuring beacon replay.
+description: One pair with 2.1M resting orders takes 200,000 commands/s for 70 s. With --keep-data, it leaves a journal for measuring beacon replay.
 
 cluster: {pairs: 1, partitions: 1, spares: 0, gateways: 1}
-duration_seconds: 40
+duration_seconds: 70
 warmup_seconds: 3
 
 sessions:

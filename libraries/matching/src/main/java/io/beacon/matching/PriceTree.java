@@ -75,6 +75,14 @@ final class PriceTree {
 
     /** Returns the address of the existing level with key, valid until a level is added or removed. */
     long findLevel(long key) {
+        if (key != pathKey && pathKey != NO_PATH) {
+            // A walk of the book stays in one leaf for several levels.
+            long level = searchNode(getNode(path[0]), key);
+            if (getLong(level) == key) {
+                path[0] = level;
+                pathKey = key;
+            }
+        }
         return key == pathKey ? path[0] : findSlot(key);
     }
 
