@@ -26,6 +26,11 @@ public final class CoordinatorClient {
         /** Receives each catalog whose version is higher than the previous one. */
         default void onCatalog(Catalog catalog) {}
 
+        /** Returns the version for heartbeats, which is lower while another thread has not applied the received catalog. */
+        default long getAppliedCatalogVersion(long receivedVersion) {
+            return receivedVersion;
+        }
+
         /** Receives a frame other than a catalog update. */
         default void onMessage(DirectBuffer buffer, int offset, int length) {}
 
@@ -83,12 +88,13 @@ public final class CoordinatorClient {
 
     /** Sends a heartbeat now, in addition to the periodic ones, and calls {@link Listener#onHeartbeat}. */
     public void sendHeartbeat() {
-        String notReadyReason = listener.getNotReadyReason();
+        long catalogVersion = listener.getAppliedCatalogVersion(catalog.version());
+String notReadyReason = listener.getNotReadyReason();
         message.beginMessage(heartbeat)
                 .role(self.role().getCode())
                 .memberIndex(self.index())
                 .incarnation(incarnation)
-                .catalogVersion(catalog.version())
+                .catalogVersion(catalogVersion)
                 .ready(notReadyReason == null ? BooleanType.TRUE : BooleanType.FALSE);
         String detail = notReadyReason == null ? listener.getDegradedReason() : notReadyReason;
         if (detail == null) {

@@ -1,5 +1,7 @@
 package io.beacon.cluster;
 
+import org.agrona.DirectBuffer;
+import java.util.function.ObjIntConsumer;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.PeerReportDecoder;
 import io.beacon.protocol.codec.PeerReportEncoder;
@@ -27,13 +29,13 @@ public final class PeerStatuses {
                 : statusesByKey.put(key, status) != status;
     }
 
-    public void broadcastReport(CoordinatorClient coordinators) {
+    public void broadcastReport(ObjIntConsumer<DirectBuffer> broadcast) {
         PeerReportEncoder.PeersEncoder rows = message.beginMessage(encoder).peersCount(statusesByKey.size());
         statusesByKey.forEach((key, status) -> rows.next()
                 .role((short) (key & ((1 << ROLE_BITS) - 1)))
                 .peerIndex(key >> ROLE_BITS)
                 .status(status));
-        coordinators.broadcast(message.getBuffer(), message.getLength());
+        broadcast.accept(message.getBuffer(), message.getLength());
     }
 
     /** Replaces all statuses, and returns whether one has changed. */

@@ -1,5 +1,7 @@
 package io.beacon.coordinator;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogFrames;
 import io.beacon.cluster.Role;
@@ -53,8 +55,8 @@ final class NodeConnections {
     private final CatalogDistributor distributor;
     private final MessageBuffer leaderMessage = new MessageBuffer();
     private final MessageBuffer pingMessage = new MessageBuffer();
-    /** Each member's open connections. A gateway has one per shard. */
-    private final Map<NodeView, List<Handler>> handlersByMember = new LinkedHashMap<>();
+    /** The open connections of members. */
+private final Set<Handler> memberHandlers = new LinkedHashSet<>();
 
     private long acceptedCount;
     private long catalogRequestNanos = RunClock.NEVER;
@@ -75,7 +77,7 @@ final class NodeConnections {
 
     /** Sends the view's catalog to each node that lacks it. */
     void distributeCatalog() {
-        handlersByMember.values().forEach(handlers -> handlers.forEach(Handler::sendCatalogIfNewer));
+        memberHandlers.forEach(Handler::sendCatalogIfNewer);
     }
 
     private final class Handler implements ConnectionHandler {
@@ -83,7 +85,7 @@ final class NodeConnections {
         private final CatalogFrames.Receiver catalogReceiver = new CatalogFrames.Receiver();
         private @Nullable NodeView node;
         private @Nullable Connection openConnection;
-        private long incarnation;
+        
         private long catalogVersion;
         private long sentCatalogVersion;
         private @Nullable String notReadyReason;
@@ -154,7 +156,7 @@ final class NodeConnections {
             if (node == null) {
                 return;
             }
-            getHandlers(node).remove(this);
+            memberHandlers.remove(this);
             if (node.connection == connection) {
                 LOG.info("connection lost: member={}", node.member.getName());
                 context.failures.recordDisconnect(node);
@@ -193,7 +195,7 @@ final class NodeConnections {
 
         private void onHeartbeat(Connection connection, NodeHeartbeatDecoder message) {
             openConnection = connection;
-            incarnation = message.incarnation();
+            
             catalogVersion = message.catalogVersion();
             String detail = message.detail();
             notReadyReason = message.ready() == BooleanType.TRUE ? null : detail;
@@ -220,11 +222,9 @@ final class NodeConnections {
                 return;
             }
             if (sender != node) {
-                if (node != null) {
-                    getHandlers(node).remove(this);
-                }
+                
                 node = sender;
-                getHandlers(sender).add(this);
+                memberHandlers.add(this);
             }
 
             if (leading.getAsBoolean()
@@ -246,7 +246,7 @@ final class NodeConnections {
             }
         }
 
-        /** The newest connection represents a member. A gateway is as ready and as current as its worst shard. */
+        /** The newest connection represents a member.  */
         private void updateMember(NodeView sender, Connection connection) {
             if (sender.connection != connection) {
                 sender.connection = connection;
@@ -255,20 +255,9 @@ final class NodeConnections {
             }
             sender.catalogVersion = catalogVersion;
             sender.degradedReason = degradedReason;
-            String reason = notReadyReason;
-            if (sender.member.role() == Role.GATEWAY) {
-                for (Handler shard : getHandlers(sender)) {
-                    if (shard.incarnation == incarnation) {
-                        sender.catalogVersion = Math.min(sender.catalogVersion, shard.catalogVersion);
-                        reason = reason == null ? shard.notReadyReason : reason;
-                    }
-                }
-            }
-            context.failures.recordHeartbeat(sender, reason);
+            context.failures.recordHeartbeat(sender, notReadyReason);
         }
 
-        private List<Handler> getHandlers(NodeView member) {
-            return handlersByMember.computeIfAbsent(member, key -> new ArrayList<>());
-        }
+        
     }
 }

@@ -176,13 +176,13 @@ final class SimulatedVenue implements AutoCloseable {
                 coordinator.start();
             }
             default -> {
-                Gateway gateway = new Gateway(environment, member, GatewaySettings.createDefault());
+                Gateway gateway = new Gateway(environment, catalog, member, GatewaySettings.createDefault());
                 GatewayShard shard = new GatewayShard(environment, catalog, gateway, apiKeys, 0);
                 shard.start();
                 new FixGateway(
                                 environment,
                                 new FixGateway.Context(
-                                        gateway, shard::getCatalog, shard::findConfirmedAccessLists, apiKeys, settings),
+                                        gateway,  gateway::getCatalog, shard::findConfirmedAccessLists, apiKeys, settings),
                                 0)
                         .start();
             }

@@ -1,5 +1,7 @@
 package io.beacon.gateway;
 
+import io.beacon.runtime.MetricSource;
+import io.beacon.protocol.MessageBuffer;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
@@ -33,30 +35,31 @@ public final class GatewayShard {
 
     private static final int MAX_MEMBER_COUNT = (1 << (Integer.SIZE - 1 - RANDOM_ID_BITS)) / SHARD_INDEX_COUNT;
 
-    private final Catalog initialCatalog;
+    private final Gateway gateway;
     private final Member self;
     private final int shardIndex;
-    private final long incarnation;
+    
     private final ShardResources resources;
     private final Router router;
     private final SessionManager sessionManager;
     private final BinaryAdapter binaryAdapter;
     private volatile Catalog newestCatalog;
-    private Consumer<Catalog> catalogListener = catalog -> {};
+    
 
     /** Creates the only shard of a gateway, which then serves its links on the same environment. */
     public GatewayShard(
             Environment environment, Catalog catalog, Member self, ApiKeys apiKeys, GatewaySettings settings) {
-        this(environment, catalog, new Gateway(environment, self, settings), apiKeys, 0);
+        this(environment, catalog, new Gateway(environment, catalog, self, settings), apiKeys, 0);
     }
 
     public GatewayShard(Environment environment, Catalog catalog, Gateway gateway, ApiKeys apiKeys, int shardIndex) {
         GatewaySettings settings = gateway.getSettings();
-        initialCatalog = catalog;
+        
+this.gateway = gateway;
         newestCatalog = catalog;
         self = gateway.getMember();
         this.shardIndex = shardIndex;
-        incarnation = gateway.getIncarnation();
+        
         RoundClock clock = new RoundClock(environment);
         resources = new ShardResources(
                 environment,
@@ -69,7 +72,7 @@ public final class GatewayShard {
                 new TrafficReporter(clock));
         router = new Router(resources, gateway.createPartitionConnector(environment), catalog);
         sessionManager = new SessionManager(
-                resources, router, apiKeys, catalog.getMembers(Role.GATEWAY).size() > 1);
+                resources, router, apiKeys);
         binaryAdapter = new BinaryAdapter(sessionManager);
     }
 
@@ -82,36 +85,22 @@ public final class GatewayShard {
     /** Starts a shard whose sessions all come from {@link #openSession}. */
     public void startWithoutBinaryPort() {
         Environment environment = resources.environment();
-        updateCatalog(initialCatalog);
+        ShardPipe pipe = gateway.addShard(environment, new GatewayRequests());
         environment.addPoller(this::poll);
-        environment.scheduleRepeating(
-                TimeUnit.MILLISECONDS.toNanos(SessionManager.TICK_MILLIS), sessionManager::onTick);
-        CoordinatorClient.Listener listener = new CoordinatorClient.Listener() {
-            @Override
-            public void onCatalog(Catalog catalog) {
-                updateCatalog(catalog);
-                catalogListener.accept(catalog);
-            }
-
-            @Override
-            public @Nullable String getNotReadyReason() {
-                return GatewayShard.this.getNotReadyReason();
-            }
-
+        environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(SessionManager.TICK_MILLIS), () -> {
+            sessionManager.onTick();
+            pipe.publishReadiness();
+        });
+        environment.addMetricSource(new MetricSource() {
             @Override
             public void collectMetrics(MetricSink sink) {
                 sink.addValue(CONNECTIONS, getConnectionCount());
                 sink.addValue(BUFFERED_RECORDS, getBufferedRecordCount());
                 resources.traffic().collectMetrics(sink);
             }
-        };
-        CoordinatorClient coordinators =
-                new CoordinatorClient(environment, initialCatalog, self, incarnation, listener);
-        environment.scheduleRepeating(
-                TrafficReporter.INTERVAL_NANOS,
-                () -> resources.traffic().broadcastTraffic(router.getTradingChannels(), coordinators));
+        });
         if (shardIndex == 0) {
-            new PartitionMonitor(resources, router, coordinators).start();
+            new PartitionMonitor(resources, router, this::getCatalog, pipe).start();
         }
     }
 
@@ -130,10 +119,7 @@ public final class GatewayShard {
         return router.getPartitionLinks().findConfirmedAccessLists();
     }
 
-    /** Sets the receiver of each catalog that a coordinator sends. */
-    public void setCatalogListener(Consumer<Catalog> listener) {
-        catalogListener = listener;
-    }
+    
 
     public int getGatewayId() {
         return resources.gatewayId();
@@ -153,13 +139,7 @@ public final class GatewayShard {
         return resources.slotPool().getUsedCount();
     }
 
-    void updateCatalog(Catalog catalog) {
-        newestCatalog = catalog;
-        resources.feedLinks().updateCatalog(catalog);
-        router.updateCatalog(catalog);
-        sessionManager.applyAccessLists();
-        binaryAdapter.updateCatalog(catalog);
-    }
+    
 
     private boolean poll() {
         boolean workRemains = sessionManager.getLoginScheduler().pollLogins();
@@ -181,5 +161,26 @@ public final class GatewayShard {
         }
         int shardNumber = memberIndex * SHARD_INDEX_COUNT + shardIndex;
         return shardNumber << RANDOM_ID_BITS | environment.getRandom().nextInt(1, 1 << RANDOM_ID_BITS);
+    }
+
+    private final class GatewayRequests implements ShardPipe.Shard {
+        @Override
+        public void updateCatalog(Catalog catalog) {
+            newestCatalog = catalog;
+            resources.feedLinks().updateCatalog(catalog);
+            router.updateCatalog(catalog);
+            sessionManager.updateCatalog(catalog);
+            binaryAdapter.updateCatalog(catalog);
+        }
+
+        @Override
+        public @Nullable String getNotReadyReason() {
+            return router.getNotReadyReason();
+        }
+
+        @Override
+        public MessageBuffer drainTraffic() {
+            return resources.traffic().drainTraffic(router.getTradingChannels());
+        }
     }
 }

@@ -1,5 +1,7 @@
 package io.beacon.gateway;
 
+import io.beacon.cluster.Catalog;
+import java.util.function.Supplier;
 import static io.beacon.runtime.PeerLiveness.SLOW_FACTOR;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -55,7 +57,8 @@ final class PartitionMonitor {
     private final Environment environment;
     private final Router router;
     private final SlotPool slots;
-    private final CoordinatorClient coordinators;
+    private final Supplier<Catalog> catalogSource;
+private final ShardPipe pipe;
     private final RunClock clock;
     private final AdaptiveTimeout timeout;
     private final PeerStatuses statuses = new PeerStatuses();
@@ -66,11 +69,12 @@ final class PartitionMonitor {
     private @Nullable Peer referencePeer;
     private long referenceResponseNanos;
 
-    PartitionMonitor(ShardResources resources, Router router, CoordinatorClient coordinators) {
+    PartitionMonitor(ShardResources resources, Router router, Supplier<Catalog> catalogSource, ShardPipe pipe) {
         environment = resources.environment();
         slots = resources.slotPool();
         this.router = router;
-        this.coordinators = coordinators;
+        this.catalogSource = catalogSource;
+this.pipe = pipe;
         clock = new RunClock(environment, 2 * TICK_NANOS);
         timeout = new AdaptiveTimeout(clock, MIN_TIMEOUT_NANOS, UNREACHABLE_NANOS);
     }
@@ -104,14 +108,14 @@ final class PartitionMonitor {
 
     private void pingAllPartitions() {
         peers.clear();
-        for (Member partition : coordinators.getCatalog().getMembers(Role.PARTITION)) {
+        for (Member partition : catalogSource.get().getMembers(Role.PARTITION)) {
             peers.add(peersByPartitionId.computeIfAbsent(partition.index(), Peer::new));
         }
         if (!peers.isEmpty()) {
             pingReferencePeer();
         }
         peers.forEach(this::sendPing);
-        statuses.broadcastReport(coordinators);
+        statuses.broadcastReport(pipe::sendReport);
     }
 
     private void sendPing(Peer peer) {
@@ -134,7 +138,7 @@ final class PartitionMonitor {
         recordResultDelay(router.getRegistryChannel());
         router.getTradingChannels().forEach(this::recordResultDelay);
         if (!peers.isEmpty() && updateStatuses()) {
-            statuses.broadcastReport(coordinators);
+            statuses.broadcastReport(pipe::sendReport);
         }
     }
 

@@ -1,5 +1,7 @@
 package io.beacon.gateway;
 
+import io.beacon.cluster.Role;
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.runtime.RunClock;
@@ -13,14 +15,15 @@ final class SessionManager {
     private final AccessControl accessControl;
     private final LoginScheduler loginScheduler;
     private final IsolationDetector isolation;
-    private final boolean hasOtherGateway;
+    
     private final CommandFields controlFields = new CommandFields();
     private final SessionSweep sweep;
     private final BufferBudget budget;
+private boolean hasOtherGateway;
 
-    SessionManager(ShardResources resources, Router router, ApiKeys apiKeys, boolean hasOtherGateway) {
+    SessionManager(ShardResources resources, Router router, ApiKeys apiKeys) {
         this.resources = resources;
-        this.hasOtherGateway = hasOtherGateway;
+        
         isolation = new IsolationDetector(
                 router.getPartitionLinks(), new RunClock(resources.environment(), 2 * TICK_MILLIS * 1_000_000L));
         this.router = router;
@@ -63,7 +66,12 @@ final class SessionManager {
         return controlFields;
     }
 
-    void applyAccessLists() {
+    void updateCatalog(Catalog catalog) {
+        hasOtherGateway = catalog.getMembers(Role.GATEWAY).size() > 1;
+        applyAccessLists();
+    }
+
+    private void applyAccessLists() {
         accessControl.updateLists(router.getPartitionLinks().getAccessLists());
         resources.sessionTable().copySessions().forEach(Session::checkAccess);
     }

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 /** Measures what a shard's clients receive, and reports it to the coordinators and as metrics. */
 @SuppressWarnings("EnumOrdinal") // The ordinals only index an array in memory.
 final class TrafficReporter {
-    static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    
 
     private static final Metric ACK_LATENCY = Metric.createHistogram(
             "gateway_ack_latency_seconds", "Time from the arrival of a command until its ack is sent.");
@@ -55,22 +55,21 @@ final class TrafficReporter {
         }
     }
 
-    void broadcastTraffic(List<PairChannel> channels, CoordinatorClient coordinators) {
+    MessageBuffer drainTraffic(List<PairChannel> channels) {
         activeChannels.clear();
         for (PairChannel channel : channels) {
             if (channel.traffic.hasAcks || channel.traffic.refusedCount > 0 || channel.getWaitingNanos() > 0) {
                 activeChannels.add(channel);
             }
         }
-        if (activeChannels.isEmpty()) {
-            return;
-        }
+        
         GatewayTrafficEncoder.PairsEncoder rows = message.beginMessage(encoder).pairsCount(activeChannels.size());
         for (PairChannel channel : activeChannels) {
-            rows.next().pairId(channel.getPairId()).waitingNanos(channel.getWaitingNanos());
-            drainTraffic(channel.traffic, rows);
+            channel.traffic.waitingNanos = channel.getWaitingNanos();
+addToMetrics(channel.traffic);
+channel.traffic.drainToRow(rows.next().pairId(channel.getPairId()));
         }
-        coordinators.broadcast(message.getBuffer(), message.getLength());
+        return message;
     }
 
     void collectMetrics(MetricSink sink) {
@@ -83,24 +82,10 @@ final class TrafficReporter {
         }
     }
 
-    private void drainTraffic(PairTraffic traffic, GatewayTrafficEncoder.PairsEncoder row) {
-        int usedBucketCount = 0;
-        for (int count : traffic.ackCounts) {
-            usedBucketCount += count == 0 ? 0 : 1;
-        }
-        GatewayTrafficEncoder.PairsEncoder.BucketsEncoder buckets =
-                row.refusedCount(traffic.refusedCount).bucketsCount(usedBucketCount);
+    private void addToMetrics(PairTraffic traffic) {
         for (int index = 0; index < BUCKET_COUNT; index++) {
-            int count = traffic.ackCounts[index];
-            if (count != 0) {
-                buckets.next().bucketIndex((short) index).ackCount(count);
-                totalAckCounts[(index + BUCKETS_PER_DOUBLING - 1) / BUCKETS_PER_DOUBLING] += count;
-                traffic.ackCounts[index] = 0;
-            }
+            totalAckCounts[(index + BUCKETS_PER_DOUBLING - 1) / BUCKETS_PER_DOUBLING] += traffic.ackCounts[index];
         }
         totalLatencySeconds += traffic.latencySumNanos / 1e9;
-        traffic.latencySumNanos = 0;
-        traffic.refusedCount = 0;
-        traffic.hasAcks = false;
     }
 }

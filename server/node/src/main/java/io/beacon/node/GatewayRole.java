@@ -45,7 +45,8 @@ final class GatewayRole implements NodeRole {
     }
 
     private void startThreads(NodeContext context, Environment linkEnvironment) {
-        Gateway gateway = new Gateway(linkEnvironment, context.getMember(), settings);
+        Gateway gateway = new Gateway(linkEnvironment, context.getCatalog(), context.getMember(), settings);
+gateway.setCatalogListener(context.getLiveCatalog().createWriter(linkEnvironment));
         startFixThreads(context, gateway);
         int shardCount = GatewayShards.chooseShardCount(file, context.getMember(), Machine.detectMachine());
         for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
@@ -58,9 +59,7 @@ final class GatewayRole implements NodeRole {
             environment.shortenBulkReads();
             GatewayShard node =
                     new GatewayShard(environment, context.getCatalog(), gateway, context.createApiKeys(), shardIndex);
-            if (shardIndex == 0) {
-                node.setCatalogListener(context.getLiveCatalog().createWriter(environment));
-            }
+            
             node.start();
             new WebSocketAdapter(environment, node, webSocketSettings)
                     .start(context.getMember().getWebSocketAddress());

@@ -76,7 +76,8 @@ final class SimulatedPipe implements FrameOutput {
     private void scheduleRead() {
         if (!readScheduled) {
             readScheduled = true;
-            receiver.dispatchLater(SimulatedStage.drawDelayNanos(receiver.world), readCallback);
+            // A pipe within one environment has no other thread to wait for.
+            receiver.dispatchLater(sender == receiver ? 0 : SimulatedStage.drawDelayNanos(receiver.world), readCallback);
         }
     }
 

@@ -209,7 +209,7 @@ final class SimulatedCluster {
                 node.start();
             }
             case FEED -> new FeedNode(environment, catalog, member, apiKeys, plan.feed()).start();
-            case GATEWAY -> gateways.put(member, new Gateway(environment, member, plan.gateway()));
+            case GATEWAY -> gateways.put(member, new Gateway(environment, catalog, member, plan.gateway()));
             case ZOOKEEPER -> throw new IllegalArgumentException("cannot simulate member=" + member.getName());
         }
     }

@@ -12,7 +12,7 @@ final class TestPlans {
 
     private TestPlans() {}
 
-    /** settings is YAML with the keys of docs/configuration.md, in the sections partition, feed and coordinator. */
+    /** settings is YAML with the keys of docs/configuration.md, in the sections partition, gateway, feed and coordinator. */
     static ClusterPlan createPlan(String settings) {
         return createPlan(ClusterPlan.createFixed().catalog(), settings);
     }
@@ -20,14 +20,14 @@ final class TestPlans {
     static ClusterPlan createPlan(Catalog catalog, String settings) {
         ClusterPlan fixed = ClusterPlan.createFixed();
         ObjectNode sections = YamlFiles.parseTree(settings, SOURCE_NAME);
-        assertThat(sections.fieldNames()).toIterable().isSubsetOf("partition", "feed", "coordinator");
+        assertThat(sections.fieldNames()).toIterable().isSubsetOf("partition", "gateway", "feed", "coordinator");
         return new ClusterPlan(
                 catalog,
                 applySection(fixed.partition(), sections, "partition"),
                 fixed.journal(),
                 fixed.journalClient(),
                 fixed.checkpoint(),
-                fixed.gateway(),
+                applySection(fixed.gateway(), sections, "gateway"),
                 applySection(fixed.feed(), sections, "feed"),
                 applySection(fixed.coordinator(), sections, "coordinator"));
     }

@@ -57,7 +57,7 @@ public final class GatewayWarmUp {
         Member self =
                 new Member(Role.GATEWAY, 0, cluster.remotePeers ? "localhost" : cluster.host, clientPort - 1, false);
         NettyEnvironment links = cluster.startThread("links", environment -> {});
-        Gateway gateway = links.call(() -> new Gateway(links, self, GatewaySettings.createDefault()))
+        Gateway gateway = links.call(() -> new Gateway(links, catalog, self, GatewaySettings.createDefault()))
                 .get();
         byte[] secret = new byte[Hmac.LENGTH];
         new SecureRandom().nextBytes(secret);

@@ -71,7 +71,7 @@ final class PeerMonitor {
             changed |= setReachable(Role.JOURNAL, index, getJournalWaitNanos(index) < JOURNAL_TIMEOUT_NANOS);
         }
         if (changed || probeDue) {
-            statuses.broadcastReport(coordinators);
+            statuses.broadcastReport(coordinators::broadcast);
         }
     }
 
