@@ -14,6 +14,8 @@ final class LoadReports {
     private static final long MIN_SAMPLE_NANOS = MILLISECONDS.toNanos(3);
 
     private static final long MARKET_BASELINE_INTERVAL_MILLIS = 250;
+    /** Bounds the work for each report, whose total would otherwise grow with the square of the partitions. */
+    private static final int MAX_BACKGROUND_PARTITION_COUNT = 15;
 
     private final ClusterView view;
     private final RunClock clock;
@@ -176,10 +178,10 @@ final class LoadReports {
         return copy.role == PairRole.OWNER ? Math.max(0, copy.getOfferedWorkCount() - baselineCount) : 0;
     }
 
-    /** Returns the median recent delay of the other connected partitions. */
+    /** Returns the median recent delay of other connected partitions. */
     private long computeBackgroundDelayNanos(PartitionView partition) {
         long[] delaysNanos = view.partitions.stream()
-                .filter(other -> other != partition && other.connection != null)
+                .filter(other -> other != partition && other.connection != null).limit(MAX_BACKGROUND_PARTITION_COUNT)
                 .mapToLong(other -> other.overload.getRecentDelayNanos())
                 .sorted()
                 .toArray();
