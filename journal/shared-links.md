@@ -51,7 +51,7 @@ Settings changed every 3 s within one run of the whole venue at 1.4M/s, with 6 s
 
 | Writes per round trip; a link's share of its receiver | `other` | `hot` | Gateway: UDP echo, packets/s sent, busy cores |
 |---|---|---|---|
-| 20; 1 | 21.3 / 78 | 22.8 / 89 | 3.5, 9,500, 5.2 |
+| 20; 1 (chosen) | 21.3 / 78 | 22.8 / 89 | 3.5, 9,500, 5.2 |
 | 32; 1 | 21.6 / 86 | 25.0 / 77 | 4.1, 11,800, 5.4 |
 | 32; 1, no frame marked unsolicited | 22.6 / 87 | 23.6 / 74 | 4.3, 11,700, 5.3 |
 | 32; a half | 22.8 / 87 | 25.8 / 80 | 4.2, 11,900, 5.3 |

@@ -89,7 +89,7 @@ public final class CoordinatorClient {
     /** Sends a heartbeat now, in addition to the periodic ones, and calls {@link Listener#onHeartbeat}. */
     public void sendHeartbeat() {
         long catalogVersion = listener.getAppliedCatalogVersion(catalog.version());
-String notReadyReason = listener.getNotReadyReason();
+        String notReadyReason = listener.getNotReadyReason();
         message.beginMessage(heartbeat)
                 .role(self.role().getCode())
                 .memberIndex(self.index())

@@ -1,13 +1,13 @@
 package io.beacon.cluster;
 
-import org.agrona.DirectBuffer;
-import java.util.function.ObjIntConsumer;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.PeerReportDecoder;
 import io.beacon.protocol.codec.PeerReportEncoder;
 import io.beacon.protocol.codec.PeerStatus;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
+import org.agrona.DirectBuffer;
 
 /** One node's row of the reachability matrix. A peer that it does not list is RESPONSIVE. */
 public final class PeerStatuses {

@@ -272,7 +272,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
     }
 
-    SetupQueue getSetupQueue() {
+    TimeSlicedQueue getSetupQueue() {
         return network.setupQueue;
     }
 

@@ -284,7 +284,7 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
             hasMoreWork = loop.isRunning() && pollers.runPollers();
             hasDrained = flushOutputs();
         }
-        return hasMoreWork || hasDrained;
+        return hasMoreWork || hasDrained || network.hasDirtyConnections();
     }
 
     private boolean flushOutputs() {

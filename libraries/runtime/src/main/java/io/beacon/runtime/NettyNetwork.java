@@ -29,7 +29,13 @@ final class NettyNetwork {
     private record AcceptedChannel(Channel channel, Address listenAddress, SharedListener.Share share) {}
 
     final EventLoop loop;
-    final SetupQueue setupQueue;
+
+    /**
+     * Opens, authenticates and closes client connections. It gets a third of a saturated thread, because clients that time out
+     * would connect again and lengthen the queue. See journal/reconnect-bursts.md.
+     */
+    final TimeSlicedQueue setupQueue;
+
     /** By ascending buffer size. An idle connection holds no buffer. */
     final List<BufferPool> outputPools =
             List.of(new BufferPool(1 << 10, 64), new BufferPool(8 << 10, 16), new BufferPool(64 << 10, 16));
@@ -44,8 +50,15 @@ final class NettyNetwork {
     final BufferPool plaintextPool = new BufferPool(32 << 10, 0);
 
     private final ArrayDeque<NettyConnection> dirtyConnections = new ArrayDeque<>();
-    /** Flushed last: each of a gateway's many writes to clients would delay all the commands of its round. */
     private final ArrayDeque<NettyConnection> dirtyClientConnections = new ArrayDeque<>();
+
+    /**
+     * Has a task for each of dirtyClientConnections. A shortage of CPU queues here, the only place where waiting lets a
+     * connection's frames share a system call, while rounds stay short. See journal/shared-links.md.
+     */
+    private final TimeSlicedQueue clientWrites;
+
+    private final Runnable clientWrite = this::flushNextClient;
 
     /** The acceptor thread adds to it. */
     private final Queue<AcceptedChannel> acceptedChannels = new ConcurrentLinkedQueue<>();
@@ -58,11 +71,13 @@ final class NettyNetwork {
     private @Nullable ConnectionBudget budget;
     private BlockStream.@Nullable Codec blockCodec;
     private boolean loopbackRemote;
+    private boolean hasDrained;
     private BiConsumer<Address, Channel> outgoingChannelInitializer = (address, channel) -> {};
 
     NettyNetwork(EventLoop loop, Supplier<Worker> resolverFactory) {
         this.loop = loop;
-        setupQueue = new SetupQueue(loop);
+        setupQueue = new TimeSlicedQueue(loop, /* minSliceMicros= */ 100, /* otherWorkFactor= */ 2);
+        clientWrites = new TimeSlicedQueue(loop, /* minSliceMicros= */ 500, /* otherWorkFactor= */ 4);
         this.resolverFactory = resolverFactory;
         internalReadAllocator = new ReadAllocator(loop, extraReads, 256 << 10, 16);
         clientReadAllocator = new ReadAllocator(loop, extraReads, 32 << 10, 1);
@@ -156,15 +171,28 @@ final class NettyNetwork {
     }
 
     void requestFlush(NettyConnection connection, ConnectionKind kind) {
-        (kind == ConnectionKind.INTERNAL ? dirtyConnections : dirtyClientConnections).add(connection);
+        if (kind == ConnectionKind.INTERNAL) {
+            dirtyConnections.add(connection);
+        } else {
+            dirtyClientConnections.add(connection);
+            clientWrites.addTask(clientWrite);
+        }
+    }
+
+    boolean hasDirtyConnections() {
+        return !dirtyConnections.isEmpty() || clientWrites.hasTasks();
     }
 
     /** Also runs part of the set-up queue. Returns true if that, or drained output, may have given a poller work. */
     boolean flushConnections() {
         writeBudget.runDueWrites();
-        boolean hasDrained = false;
-        for (NettyConnection next = pollDirtyConnection(); next != null; next = pollDirtyConnection()) {
-            hasDrained |= next.flushAfterRound();
+        hasDrained = false;
+        while (!dirtyConnections.isEmpty()) {
+            hasDrained |= dirtyConnections.remove().flushAfterRound();
+        }
+        clientWrites.runTasks();
+        if (!loop.isRunning()) {
+            List.copyOf(dirtyClientConnections).forEach(NettyConnection::flush); // No round follows.
         }
         if (budget != null) {
             budget.enforceByteLimits();
@@ -213,8 +241,8 @@ final class NettyNetwork {
         }
     }
 
-    private @Nullable NettyConnection pollDirtyConnection() {
-        return (dirtyConnections.isEmpty() ? dirtyClientConnections : dirtyConnections).poll();
+    private void flushNextClient() {
+        hasDrained |= dirtyClientConnections.remove().flushAfterRound();
     }
 
     private @Nullable LinkKey getLinkKey(ConnectionKind kind) {

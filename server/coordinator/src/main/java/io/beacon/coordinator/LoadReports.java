@@ -181,7 +181,8 @@ final class LoadReports {
     /** Returns the median recent delay of other connected partitions. */
     private long computeBackgroundDelayNanos(PartitionView partition) {
         long[] delaysNanos = view.partitions.stream()
-                .filter(other -> other != partition && other.connection != null).limit(MAX_BACKGROUND_PARTITION_COUNT)
+                .filter(other -> other != partition && other.connection != null)
+                .limit(MAX_BACKGROUND_PARTITION_COUNT)
                 .mapToLong(other -> other.overload.getRecentDelayNanos())
                 .sorted()
                 .toArray();

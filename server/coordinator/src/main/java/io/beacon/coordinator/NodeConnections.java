@@ -1,10 +1,7 @@
 package io.beacon.coordinator;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogFrames;
-import io.beacon.cluster.Role;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
@@ -27,10 +24,8 @@ import io.beacon.protocol.codec.RelayedLeaderHeartbeatEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.RunClock;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +51,7 @@ final class NodeConnections {
     private final MessageBuffer leaderMessage = new MessageBuffer();
     private final MessageBuffer pingMessage = new MessageBuffer();
     /** The open connections of members. */
-private final Set<Handler> memberHandlers = new LinkedHashSet<>();
+    private final Set<Handler> memberHandlers = new LinkedHashSet<>();
 
     private long acceptedCount;
     private long catalogRequestNanos = RunClock.NEVER;
@@ -85,7 +80,7 @@ private final Set<Handler> memberHandlers = new LinkedHashSet<>();
         private final CatalogFrames.Receiver catalogReceiver = new CatalogFrames.Receiver();
         private @Nullable NodeView node;
         private @Nullable Connection openConnection;
-        
+
         private long catalogVersion;
         private long sentCatalogVersion;
         private @Nullable String notReadyReason;
@@ -195,7 +190,7 @@ private final Set<Handler> memberHandlers = new LinkedHashSet<>();
 
         private void onHeartbeat(Connection connection, NodeHeartbeatDecoder message) {
             openConnection = connection;
-            
+
             catalogVersion = message.catalogVersion();
             String detail = message.detail();
             notReadyReason = message.ready() == BooleanType.TRUE ? null : detail;
@@ -222,7 +217,7 @@ private final Set<Handler> memberHandlers = new LinkedHashSet<>();
                 return;
             }
             if (sender != node) {
-                
+
                 node = sender;
                 memberHandlers.add(this);
             }
@@ -257,7 +252,5 @@ private final Set<Handler> memberHandlers = new LinkedHashSet<>();
             sender.degradedReason = degradedReason;
             context.failures.recordHeartbeat(sender, notReadyReason);
         }
-
-        
     }
 }

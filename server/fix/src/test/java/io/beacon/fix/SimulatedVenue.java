@@ -182,7 +182,11 @@ final class SimulatedVenue implements AutoCloseable {
                 new FixGateway(
                                 environment,
                                 new FixGateway.Context(
-                                        gateway,  gateway::getCatalog, shard::findConfirmedAccessLists, apiKeys, settings),
+                                        gateway,
+                                        gateway::getCatalog,
+                                        shard::findConfirmedAccessLists,
+                                        apiKeys,
+                                        settings),
                                 0)
                         .start();
             }

@@ -1,19 +1,16 @@
 package io.beacon.gateway;
 
-import io.beacon.runtime.MetricSource;
-import io.beacon.protocol.MessageBuffer;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
-import io.beacon.cluster.Role;
+import io.beacon.protocol.MessageBuffer;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Metric;
 import io.beacon.runtime.MetricSink;
+import io.beacon.runtime.MetricSource;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,13 +35,12 @@ public final class GatewayShard {
     private final Gateway gateway;
     private final Member self;
     private final int shardIndex;
-    
+
     private final ShardResources resources;
     private final Router router;
     private final SessionManager sessionManager;
     private final BinaryAdapter binaryAdapter;
     private volatile Catalog newestCatalog;
-    
 
     /** Creates the only shard of a gateway, which then serves its links on the same environment. */
     public GatewayShard(
@@ -54,12 +50,12 @@ public final class GatewayShard {
 
     public GatewayShard(Environment environment, Catalog catalog, Gateway gateway, ApiKeys apiKeys, int shardIndex) {
         GatewaySettings settings = gateway.getSettings();
-        
-this.gateway = gateway;
+
+        this.gateway = gateway;
         newestCatalog = catalog;
         self = gateway.getMember();
         this.shardIndex = shardIndex;
-        
+
         RoundClock clock = new RoundClock(environment);
         resources = new ShardResources(
                 environment,
@@ -71,8 +67,7 @@ this.gateway = gateway;
                 new FeedLinks(environment, catalog, settings),
                 new TrafficReporter(clock));
         router = new Router(resources, gateway.createPartitionConnector(environment), catalog);
-        sessionManager = new SessionManager(
-                resources, router, apiKeys);
+        sessionManager = new SessionManager(resources, router, apiKeys);
         binaryAdapter = new BinaryAdapter(sessionManager);
     }
 
@@ -119,8 +114,6 @@ this.gateway = gateway;
         return router.getPartitionLinks().findConfirmedAccessLists();
     }
 
-    
-
     public int getGatewayId() {
         return resources.gatewayId();
     }
@@ -138,8 +131,6 @@ this.gateway = gateway;
     public int getBufferedRecordCount() {
         return resources.slotPool().getUsedCount();
     }
-
-    
 
     private boolean poll() {
         boolean workRemains = sessionManager.getLoginScheduler().pollLogins();

@@ -1,7 +1,7 @@
 package io.beacon.gateway;
 
-import io.beacon.protocol.codec.GatewayTrafficEncoder;
 import io.beacon.protocol.codec.GatewayTrafficDecoder;
+import io.beacon.protocol.codec.GatewayTrafficEncoder;
 import io.beacon.runtime.LatencyBuckets;
 
 /** The results that a shard or a gateway has sent to its clients on one pair since the last GatewayTraffic report. */
@@ -11,8 +11,8 @@ final class PairTraffic {
     int refusedCount;
     boolean hasAcks;
 
-/** The age of the oldest command without a result. */
-long waitingNanos;
+    /** The age of the oldest command without a result. */
+    long waitingNanos;
 
     void recordAck(long latencyNanos) {
         ackCounts[LatencyBuckets.getBucketIndex(latencyNanos)]++;

@@ -1,10 +1,9 @@
 package io.beacon.gateway;
 
-import io.beacon.cluster.Catalog;
-import java.util.function.Supplier;
 import static io.beacon.runtime.PeerLiveness.SLOW_FACTOR;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PeerStatuses;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +58,7 @@ final class PartitionMonitor {
     private final Router router;
     private final SlotPool slots;
     private final Supplier<Catalog> catalogSource;
-private final ShardPipe pipe;
+    private final ShardPipe pipe;
     private final RunClock clock;
     private final AdaptiveTimeout timeout;
     private final PeerStatuses statuses = new PeerStatuses();
@@ -74,7 +74,7 @@ private final ShardPipe pipe;
         slots = resources.slotPool();
         this.router = router;
         this.catalogSource = catalogSource;
-this.pipe = pipe;
+        this.pipe = pipe;
         clock = new RunClock(environment, 2 * TICK_NANOS);
         timeout = new AdaptiveTimeout(clock, MIN_TIMEOUT_NANOS, UNREACHABLE_NANOS);
     }

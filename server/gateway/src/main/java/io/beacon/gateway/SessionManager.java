@@ -1,8 +1,8 @@
 package io.beacon.gateway;
 
-import io.beacon.cluster.Role;
-import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.runtime.RunClock;
 
@@ -15,15 +15,15 @@ final class SessionManager {
     private final AccessControl accessControl;
     private final LoginScheduler loginScheduler;
     private final IsolationDetector isolation;
-    
+
     private final CommandFields controlFields = new CommandFields();
     private final SessionSweep sweep;
     private final BufferBudget budget;
-private boolean hasOtherGateway;
+    private boolean hasOtherGateway;
 
     SessionManager(ShardResources resources, Router router, ApiKeys apiKeys) {
         this.resources = resources;
-        
+
         isolation = new IsolationDetector(
                 router.getPartitionLinks(), new RunClock(resources.environment(), 2 * TICK_MILLIS * 1_000_000L));
         this.router = router;

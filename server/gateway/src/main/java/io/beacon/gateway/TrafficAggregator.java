@@ -21,9 +21,12 @@ final class TrafficAggregator {
 
     /** Returns the number of reports since the last broadcast. */
     int addReport(DirectBuffer buffer, int offset) {
-        for (GatewayTrafficDecoder.PairsDecoder row : Messages.wrapMessage(new GatewayTrafficDecoder(), buffer, offset).pairs()) {
+        for (GatewayTrafficDecoder.PairsDecoder row : Messages.wrapMessage(new GatewayTrafficDecoder(), buffer, offset)
+                .pairs()) {
             reportedPairIds.add(row.pairId());
-            trafficByPairId.computeIfAbsent(row.pairId(), pairId -> new PairTraffic()).addRow(row);
+            trafficByPairId
+                    .computeIfAbsent(row.pairId(), pairId -> new PairTraffic())
+                    .addRow(row);
         }
         return ++reportCount;
     }
@@ -33,8 +36,10 @@ final class TrafficAggregator {
         if (reportedPairIds.isEmpty()) {
             return;
         }
-        GatewayTrafficEncoder.PairsEncoder rows = message.beginMessage(new GatewayTrafficEncoder()).pairsCount(reportedPairIds.size());
-        reportedPairIds.forEachInt(pairId -> trafficByPairId.get(pairId).drainToRow(rows.next().pairId(pairId)));
+        GatewayTrafficEncoder.PairsEncoder rows =
+                message.beginMessage(new GatewayTrafficEncoder()).pairsCount(reportedPairIds.size());
+        reportedPairIds.forEachInt(
+                pairId -> trafficByPairId.get(pairId).drainToRow(rows.next().pairId(pairId)));
         reportedPairIds.clear();
         coordinators.broadcast(message.getBuffer(), message.getLength());
     }

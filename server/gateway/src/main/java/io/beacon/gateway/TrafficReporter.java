@@ -3,7 +3,6 @@ package io.beacon.gateway;
 import static io.beacon.runtime.LatencyBuckets.BUCKETS_PER_DOUBLING;
 import static io.beacon.runtime.LatencyBuckets.BUCKET_COUNT;
 
-import io.beacon.cluster.CoordinatorClient;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.GatewayTrafficEncoder;
 import io.beacon.protocol.codec.RefusalReason;
@@ -12,13 +11,11 @@ import io.beacon.runtime.Metric;
 import io.beacon.runtime.MetricSink;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** Measures what a shard's clients receive, and reports it to the coordinators and as metrics. */
 @SuppressWarnings("EnumOrdinal") // The ordinals only index an array in memory.
 final class TrafficReporter {
-    
 
     private static final Metric ACK_LATENCY = Metric.createHistogram(
             "gateway_ack_latency_seconds", "Time from the arrival of a command until its ack is sent.");
@@ -62,12 +59,12 @@ final class TrafficReporter {
                 activeChannels.add(channel);
             }
         }
-        
+
         GatewayTrafficEncoder.PairsEncoder rows = message.beginMessage(encoder).pairsCount(activeChannels.size());
         for (PairChannel channel : activeChannels) {
             channel.traffic.waitingNanos = channel.getWaitingNanos();
-addToMetrics(channel.traffic);
-channel.traffic.drainToRow(rows.next().pairId(channel.getPairId()));
+            addToMetrics(channel.traffic);
+            channel.traffic.drainToRow(rows.next().pairId(channel.getPairId()));
         }
         return message;
     }

@@ -46,7 +46,7 @@ final class GatewayRole implements NodeRole {
 
     private void startThreads(NodeContext context, Environment linkEnvironment) {
         Gateway gateway = new Gateway(linkEnvironment, context.getCatalog(), context.getMember(), settings);
-gateway.setCatalogListener(context.getLiveCatalog().createWriter(linkEnvironment));
+        gateway.setCatalogListener(context.getLiveCatalog().createWriter(linkEnvironment));
         startFixThreads(context, gateway);
         int shardCount = GatewayShards.chooseShardCount(file, context.getMember(), Machine.detectMachine());
         for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
@@ -59,7 +59,7 @@ gateway.setCatalogListener(context.getLiveCatalog().createWriter(linkEnvironment
             environment.shortenBulkReads();
             GatewayShard node =
                     new GatewayShard(environment, context.getCatalog(), gateway, context.createApiKeys(), shardIndex);
-            
+
             node.start();
             new WebSocketAdapter(environment, node, webSocketSettings)
                     .start(context.getMember().getWebSocketAddress());

@@ -77,7 +77,8 @@ final class SimulatedPipe implements FrameOutput {
         if (!readScheduled) {
             readScheduled = true;
             // A pipe within one environment has no other thread to wait for.
-            receiver.dispatchLater(sender == receiver ? 0 : SimulatedStage.drawDelayNanos(receiver.world), readCallback);
+            receiver.dispatchLater(
+                    sender == receiver ? 0 : SimulatedStage.drawDelayNanos(receiver.world), readCallback);
         }
     }
 

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 class ShardedGatewayTest {
     private static final int SHARD_COUNT = 3;
 
-    private final ScriptedRun run = new ScriptedRun(1, TestPlans.createPlan("gateway: {shard_count: " + SHARD_COUNT + "}"));
+    private final ScriptedRun run =
+            new ScriptedRun(1, TestPlans.createPlan("gateway: {shard_count: " + SHARD_COUNT + "}"));
 
     @Test
     void shouldReportTheAcksOfAllShardsInOneRow() {
@@ -26,7 +27,8 @@ class ShardedGatewayTest {
         run.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
             if (Messages.getTemplateId(buffer, offset) == GatewayTrafficDecoder.TEMPLATE_ID
                     && receiver == run.cluster.getProcess(run.cluster.getMember(Role.COORDINATOR, 0))) {
-                for (var row : Messages.wrapMessage(new GatewayTrafficDecoder(), buffer, offset).pairs()) {
+                for (var row : Messages.wrapMessage(new GatewayTrafficDecoder(), buffer, offset)
+                        .pairs()) {
                     int ackCount = 0;
                     for (var bucket : row.buckets()) {
                         ackCount += bucket.ackCount();

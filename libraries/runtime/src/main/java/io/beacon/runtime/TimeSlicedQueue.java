@@ -1,0 +1,42 @@
+package io.beacon.runtime;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+
+/** Tasks of which a round runs only a time slice, in order, so that a backlog does not delay the thread's other work. */
+final class TimeSlicedQueue {
+    private final EventLoop loop;
+    private final long minSliceNanos;
+    private final int otherWorkFactor;
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private long lastBusyNanos;
+
+    /** A slice is at least the thread's other work since the last slice, divided by otherWorkFactor. */
+    TimeSlicedQueue(EventLoop loop, int minSliceMicros, int otherWorkFactor) {
+        this.loop = loop;
+        this.otherWorkFactor = otherWorkFactor;
+        minSliceNanos = TimeUnit.MICROSECONDS.toNanos(minSliceMicros);
+    }
+
+    void addTask(Runnable task) {
+        loop.markBusy();
+        tasks.add(task);
+    }
+
+    boolean hasTasks() {
+        return !tasks.isEmpty();
+    }
+
+    /** Returns true if a task ran. */
+    boolean runTasks() {
+        long startNanos = loop.getBusyNanos();
+        long sliceNanos = Math.max(minSliceNanos, (startNanos - lastBusyNanos) / otherWorkFactor);
+        boolean hadTasks = hasTasks();
+        lastBusyNanos = startNanos;
+        while (hasTasks() && loop.isRunning() && lastBusyNanos - startNanos < sliceNanos) {
+            tasks.remove().run();
+            lastBusyNanos = loop.getBusyNanos();
+        }
+        return hadTasks;
+    }
+}
