@@ -17,16 +17,37 @@ Latency includes the generator's 250 µs timer. Cores are those of all three rep
 | No sleep; the event loop syncs | 955, 884, 925 | 1205, 1118, 1277 | 1.70, 1.74 |
 | Sleep; the sync thread polls and yields | –, 861, 907 | –, 1067, 1238 | 2.86, 2.93 |
 | No sleep; the sync thread spins | 864, 818, 871 | 1074, 1024, 1232 | 2.74, 2.79 |
-| **No sleep; the sync thread polls and yields** | –, 825, 858 | –, 1018, 1112 | 2.69, 2.79 |
+| No sleep; the sync thread polls and yields | –, 825, 858 | –, 1018, 1112 | 2.69, 2.79 |
+
+I expected the sync on the event loop to be fastest, but in that benchmark it was only the cheapest. The polling thread was chosen, and
+was then never enabled: `JournalStorage` kept calling `createWorker`.
+
+## In the cluster
+
+`slice` at its peak, with the variant changed every 2 s within one run, on a host with 2.7% steal time. Cells are medians of three
+seconds, so they are rough. Cores are those of the three replicas' event loops and workers.
+
+| Variant | Sync p50, ms | Commit p50 | Client p50 | Cores |
+|---|---|---|---|---|
+| The sync thread blocks between batches | 0.52 | 1.57 | 3.8 | 2.17 |
+| It polls | 0.46 | 1.57 | 3.9 | 2.41 |
+| The event loop sleeps until the sync ends, for at most 1 ms | 0.66 | 1.57 | 3.5 | 1.99 |
+| Both | 0.59 | 1.70 | 3.9 | 2.35 |
+| **The event loop syncs** | 0.33 | 1.18 | 2.9 | 1.48 |
+
+With 25 busy threads on the machine, a wake-up often waits for a core, which the benchmark did not show.
+
+`O_DIRECT`, with `fdatasync` or `O_DSYNC`, was not adopted. Three writers of 3 KB had a p50 of 179 to 235 µs against 239 to 247 on one machine, and
+333 to 351 against 345 to 352 on another. That is about 0.04 ms per commit, and not every file system supports it.
 
 ## Choice
 
-I expected the sync on the event loop to be fastest. It is the cheapest, but its socket work then lies between two syncs
-instead of overlapping one, and a stalled sync would need a second thread for reads. To repeat that row, call
-`writeSealedBatch` and `onBatchWritten` from `JournalStorage.writeBatch`.
+The event loop syncs (`InlineWorker`). If a sync takes over 3 ms, a standby thread runs the event loop until it returns. Node logic and the
+simulator still see a `Worker`. The standby threads cost 0.06 cores in all.
 
-The sync thread therefore stays. It polls for at most 200 µs, and only while batches follow each other closely. The sleep saved
-no CPU, because a sync already collects a batch. A machine with fewer than 6 cores for each further replica keeps the sleep and
-does not poll. A batch is still one write and one `fdatasync`.
+| Rejected, and not built | Why |
+|---|---|
+| A second event loop for reads | It would share every log with the first, outside the simulator |
+| Inline only while recent syncs were fast | The first stalled sync blocks everything |
 
-Not built: a sync thread that takes the next batch itself, without waiting for the event loop to seal it.
+Netty lets an event loop's thread be set only once, so `InlineWorker` writes that private field. `InlineWorkerTest` fails if a new version renames it.

@@ -40,3 +40,11 @@ With 60,000 logs and 2M entries/s of load, an emptied replica voted 2.7 s after 
 history, and after 4.9 s with 200M on a contended host (one run each).
 In simulated time it votes within 0.5 s with 10,000 and with 100,000 entries; the old code missed that with 10,000.
 With 600,000 logs on a contended host it took 8 s and 18 s in two runs, so the time still grows with the number of logs.
+
+In a whole cluster on one saturated 8-core machine at 207,000 commands/s, it voted 8.5 s after `cluster start` with 34 MB of archive, and after 8.0 s with
+310 MB (one run each). That includes the start of two JVMs.
+
+## A slow replica
+
+A comparison is now answered after the next sync, so one response time covers the network, the CPU and the disk. The limit of 25 ms keeps a
+replica in a more distant zone from being reported forever.

@@ -237,7 +237,7 @@ final class ArchiveRepair {
 
     private ReaderChannel getReaders() {
         if (readers == null) {
-            readers = new ReaderChannel(environment, group.get(), settings.readEntryCount());
+            readers = new ReaderChannel(environment, group, settings.readEntryCount());
         }
         return readers;
     }

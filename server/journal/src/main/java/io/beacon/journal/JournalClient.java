@@ -45,7 +45,7 @@ public final class JournalClient implements EntrySource {
             Environment environment, Supplier<Catalog> catalogSource, int group, JournalClientSettings settings) {
         Supplier<List<Member>> replicas = () -> catalogSource.get().getJournalGroup(group);
         writers = new WriterChannel(environment, replicas, settings);
-        readers = new ReaderChannel(environment, replicas.get(), settings.readEntryCount());
+        readers = new ReaderChannel(environment, replicas, settings.readEntryCount());
     }
 
     /** Tests the writers' links with a round trip, because an idle link may be half-open. */

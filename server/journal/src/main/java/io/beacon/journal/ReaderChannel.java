@@ -16,6 +16,7 @@ import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -43,12 +44,12 @@ final class ReaderChannel implements ReplicaLinks.Listener {
     private final int firstReplicaIndex;
     private int nextReaderId;
 
-    ReaderChannel(Environment environment, List<Member> replicas, int readEntryCount) {
+    ReaderChannel(Environment environment, Supplier<List<Member>> replicas, int readEntryCount) {
         this.environment = environment;
         this.readEntryCount = readEntryCount;
-        firstReplicaIndex = environment.getRandom().nextInt(replicas.size());
+        firstReplicaIndex = environment.getRandom().nextInt(replicas.get().size());
         RunClock clock = new RunClock(environment, 2 * TIMER_NANOS);
-        polls = replicas.stream().map(replica -> new PeerLiveness(clock)).toList();
+        polls = replicas.get().stream().map(replica -> new PeerLiveness(clock)).toList();
         links = new ReplicaLinks(environment, replicas, this);
         environment.scheduleRepeating(TIMER_NANOS, () -> copyReaders().forEach(CommittedLogReader::onTimer));
     }

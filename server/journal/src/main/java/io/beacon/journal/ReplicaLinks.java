@@ -38,10 +38,6 @@ final class ReplicaLinks {
         environment.scheduleRepeating(ADDRESS_CHECK_NANOS, () -> updateMembers(memberSource.get()));
     }
 
-    ReplicaLinks(Environment environment, List<Member> members, Listener listener) {
-        this(environment, () -> members, listener);
-    }
-
     int getLinkCount() {
         return links.size();
     }
