@@ -455,13 +455,13 @@
   </sbe:message>
 
   <!-- Source to target; the payload, after the group, is the entries from firstSequence to the SEAL. The group has
-       the gateways with cancel-on-disconnect sessions that are not connected, and for how many ticks of 25 ms. -->
+       the gateways with cancel-on-disconnect sessions that are not connected, and for how long. -->
   <sbe:message name="Handoff" id="145">
     <field name="committedSequence" id="1" type="int64"/>
     <field name="firstSequence" id="2" type="int64"/>
     <group name="disconnectedGateways" id="3">
       <field name="gatewayId" id="4" type="int32"/>
-      <field name="tickCount" id="5" type="int32"/>
+      <field name="disconnectedMillis" id="5" type="int32"/>
     </group>
   </sbe:message>
 

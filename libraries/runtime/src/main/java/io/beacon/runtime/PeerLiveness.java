@@ -27,6 +27,11 @@ public final class PeerLiveness {
         }
     }
 
+    /** Continues a wait that another node has observed so far. */
+    public void continueWait(long waitNanos) {
+        requestNanos = clock.getNanos() - waitNanos;
+    }
+
     /** Records a response or a heartbeat. Returns the wait that it ends, or 0. */
     public long recordResponse() {
         responseNanos = clock.getNanos();

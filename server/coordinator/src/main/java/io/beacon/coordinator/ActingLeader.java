@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Orders takeovers while the store elects no leader, which lasts several seconds if ZooKeeper's own leader fails too. A
  * coordinator acts once a majority of the coordinators has heard no leader for the session timeout, when a working store
- * would have replaced it. It reads and writes no record. See journal/failure-detection.md.
+ * would have replaced it. So does one that is elected but cannot read the catalog. It reads and writes no record.
+ * See journal/failure-detection.md.
  */
 final class ActingLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ActingLeader.class);
@@ -42,7 +43,7 @@ final class ActingLeader {
 
     /** Call in each round. */
     void reconcileOwners(boolean leading) {
-        if (leading || !isLeaderMissing() || !isChosen()) {
+        if (leading || !isLeaderMissing() || !(context.openingCatalogLog || isChosen())) {
             ownership = null;
 
             return;

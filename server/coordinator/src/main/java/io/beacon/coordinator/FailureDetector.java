@@ -45,7 +45,7 @@ final class FailureDetector {
     void recordHeartbeat(NodeView node, @Nullable String notReadyReason) {
         long nowNanos = clock.getNanos();
         if (node instanceof PartitionView partition) {
-            if (!isReady(partition)) {
+            if (!isReady(partition) || partition.verdict != Verdict.HEALTHY) {
                 partition.readyNanos = nowNanos;
             }
             long gapNanos = node.heartbeats.getSilenceNanos();

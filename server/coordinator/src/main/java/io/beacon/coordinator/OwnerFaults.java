@@ -25,7 +25,9 @@ final class OwnerFaults {
     /** Returns why a running owner should be replaced, or null. */
     @Nullable
     String findFault(PairCopy owner) {
-        if (owner.partition.verdict == Verdict.CUT_OFF_FROM_GATEWAYS) {
+        // The gateways may still be connecting to a partition that has just started.
+        if (owner.partition.verdict == Verdict.CUT_OFF_FROM_GATEWAYS
+                && context.clock.hasElapsed(owner.partition.connectedNanos, context.settings.reconnectGraceMillis())) {
             return "most gateways cannot reach it";
         }
         if (isReplaceable(owner.partition, owner.pair)) {

@@ -37,26 +37,28 @@ final class PlacementInputs {
 
     /** A takeover's order is repeated, so its partition need not know the pair yet. */
     PlacementPlan createTakeoverPlan() {
-        return createPlan(0);
+        return createPlan(context.failures::isReady);
     }
 
     PlacementPlan createPlan() {
-        return createPlan(context.view.getCatalog().version());
+        return createPlan(partition -> context.failures.isReady(partition)
+                && partition.verdict == Verdict.HEALTHY
+                && partition.catalogVersion >= context.view.getCatalog().version());
     }
 
-    private PlacementPlan createPlan(long minCatalogVersion) {
+    private PlacementPlan createPlan(Predicate<PartitionView> isCandidate) {
         return new PlacementPlan(
                 context.settings.policy(),
                 context.view.partitions.stream()
                         .filter(context.failures::isRunning)
-                        .map(partition -> createPartitionLoad(partition, minCatalogVersion))
+                        .map(partition -> createPartitionLoad(partition, isCandidate.test(partition)))
                         .toList(),
                 context.view.pairs.stream().map(this::createPairLoad).toList());
     }
 
-    private PartitionLoad createPartitionLoad(PartitionView partition, long minCatalogVersion) {
+    private PartitionLoad createPartitionLoad(PartitionView partition, boolean ready) {
         long nowNanos = context.clock.getNanos();
-        boolean ready = context.failures.isReady(partition) && partition.catalogVersion >= minCatalogVersion;
+
         return new PartitionLoad(
                 partition.getId(),
                 partition.member.host(),

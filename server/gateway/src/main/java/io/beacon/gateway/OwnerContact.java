@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.PairSubscription;
 import io.beacon.cluster.PartitionLinks;
+import io.beacon.runtime.PeerLiveness;
+import io.beacon.runtime.RunClock;
 import io.beacon.runtime.TransportTimeouts;
 
 /**
@@ -13,12 +15,14 @@ import io.beacon.runtime.TransportTimeouts;
 final class OwnerContact {
     private final PartitionLinks links;
     private final PairSubscription subscription;
+    private final PeerLiveness connection;
     private long lastSubscribedNanos;
-    private long disconnectedTickCount;
+
     private boolean lost;
 
-    OwnerContact(PartitionLinks links, PairSubscription subscription, long nowNanos) {
+    OwnerContact(PartitionLinks links, PairSubscription subscription, RunClock clock, long nowNanos) {
         this.links = links;
+        connection = new PeerLiveness(clock);
         this.subscription = subscription;
         lastSubscribedNanos = nowNanos;
     }
@@ -31,8 +35,12 @@ final class OwnerContact {
     /** Runs every {@link SessionManager#TICK_MILLIS}. A pause of this process counts as time without a subscription. */
     void onTick(long nowNanos) {
         long timeoutNanos = MILLISECONDS.toNanos(links.getGatewayLossMillis());
-        disconnectedTickCount = subscription.isOwnerConnected() ? 0 : disconnectedTickCount + 1;
-        lost = MILLISECONDS.toNanos((disconnectedTickCount - 1) * SessionManager.TICK_MILLIS) >= timeoutNanos
+        if (subscription.isOwnerConnected()) {
+            connection.cancelRequest();
+        } else {
+            connection.recordRequest();
+        }
+        lost = connection.getWaitNanos() >= timeoutNanos
                 || nowNanos - lastSubscribedNanos - TransportTimeouts.SILENCE_TIMEOUT_NANOS >= timeoutNanos;
         if (subscription.isSubscribed()) {
             lastSubscribedNanos = nowNanos;

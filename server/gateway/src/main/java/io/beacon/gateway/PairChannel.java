@@ -64,7 +64,10 @@ final class PairChannel implements PairSubscription.Listener {
         subscription = partitionLinks.subscribe(pairId, Records.NEWEST_CURSOR, this);
         queue = new AdmissionQueue(subscription, resources, this::forwardEntry);
         ownerContact = new OwnerContact(
-                partitionLinks, subscription, resources.environment().getMonotonicNanos());
+                partitionLinks,
+                subscription,
+                router.getTickClock(),
+                resources.environment().getMonotonicNanos());
     }
 
     int getPairId() {

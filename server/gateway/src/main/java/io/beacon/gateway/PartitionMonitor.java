@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionMonitor {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(4);
+    private static final int DELAY_DECAY_TICK_COUNT = 125;
     private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(20);
     /** A command takes about four of the partition's rounds, and a ping one. */
     private static final long MIN_SLOW_RESPONSE_NANOS = MIN_TIMEOUT_NANOS / 4;
@@ -66,6 +67,10 @@ final class PartitionMonitor {
     private final Int2ObjectHashMap<Peer> peersByPartitionId = new Int2ObjectHashMap<>();
     private final Runnable tickTask = this::onTick;
     private boolean tickScheduled;
+    private long tickDueNanos;
+    /** The recent peak of this thread's own delays. On a contended machine, the partitions have them too. */
+    private long tickDelayNanos;
+
     private @Nullable Peer referencePeer;
     private long referenceResponseNanos;
 
@@ -128,12 +133,16 @@ final class PartitionMonitor {
     private void scheduleTick() {
         if (!tickScheduled) {
             tickScheduled = true;
+            tickDueNanos = environment.getMonotonicNanos() + TICK_NANOS;
             environment.schedule(TICK_NANOS, tickTask);
         }
     }
 
     private void onTick() {
         tickScheduled = false;
+        tickDelayNanos = Math.max(
+                tickDelayNanos - tickDelayNanos / DELAY_DECAY_TICK_COUNT,
+                Math.min(environment.getMonotonicNanos() - tickDueNanos, UNREACHABLE_NANOS / SLOW_FACTOR));
         peers.forEach(peer -> peer.resultDelayNanos = 0);
         recordResultDelay(router.getRegistryChannel());
         router.getTradingChannels().forEach(this::recordResultDelay);
@@ -211,6 +220,8 @@ final class PartitionMonitor {
     }
 
     private long getReferenceNanos() {
-        return Math.max(referenceResponseNanos, referencePeer == null ? 0 : referencePeer.pings.getWaitNanos());
+        return Math.max(
+                Math.max(referenceResponseNanos, tickDelayNanos),
+                referencePeer == null ? 0 : referencePeer.pings.getWaitNanos());
     }
 }

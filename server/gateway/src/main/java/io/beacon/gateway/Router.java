@@ -5,6 +5,7 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.protocol.Records;
 import io.beacon.runtime.Connector;
+import io.beacon.runtime.RunClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ final class Router {
 
     private final ShardResources resources;
     private final PartitionLinks partitionLinks;
+    private final RunClock tickClock;
     private final PairChannel registryChannel;
     private final List<PairChannel> tradingChannels = new ArrayList<>();
     private final Int2ObjectHashMap<PairChannel> tradingChannelsByPairId = new Int2ObjectHashMap<>();
@@ -31,6 +33,8 @@ final class Router {
 
     Router(ShardResources resources, Connector connector, Catalog catalog) {
         this.resources = resources;
+        tickClock =
+                new RunClock(resources.environment(), TimeUnit.MILLISECONDS.toNanos(2L * SessionManager.TICK_MILLIS));
         partitionLinks = new PartitionLinks(resources.environment(), connector, catalog, resources.gatewayId());
         registryChannel = new PairChannel(this, resources, partitionLinks, Records.SESSION_REGISTRY_PAIR_ID);
         updateCatalog(catalog);
@@ -49,6 +53,11 @@ final class Router {
 
     PartitionLinks getPartitionLinks() {
         return partitionLinks;
+    }
+
+    /** Returns the clock of the timeouts that are checked every {@link SessionManager#TICK_MILLIS}. */
+    RunClock getTickClock() {
+        return tickClock;
     }
 
     PairChannel getRegistryChannel() {

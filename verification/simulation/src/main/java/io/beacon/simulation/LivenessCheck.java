@@ -8,6 +8,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.partition.PartitionSettings;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.JournalFenceDecoder;
@@ -151,12 +152,21 @@ final class LivenessCheck {
         return maxWaitNanos;
     }
 
-    /** A plan may give a partition one unit of work per round, so that a long round could never serve the load. */
+    /**
+     * A slow node must leave the plan's smallest limits the capacity for the load: a partition may match one unit of work
+     * per round, and retain outcomes for less than a slow feed or replica needs to deliver them.
+     */
     private long drawRoundDelayNanos(Member member) {
-        long delayNanos = simulation.choices.drawNanos(MILLISECOND, MAX_ROUND_DELAY_NANOS);
-        return member.role() == Role.PARTITION
-                ? Math.min(delayNanos, cluster.plan.partition().roundWorkUnits() * MILLISECOND)
-                : delayNanos;
+        PartitionSettings settings = cluster.plan.partition();
+        long maxDelayMillis =
+                switch (member.role()) {
+                    case PARTITION -> settings.roundWorkUnits();
+                    case JOURNAL, FEED ->
+                        Math.max(
+                                1, Math.min(settings.outcomeRetentionMillis(), settings.maxRetainedOutcomeCount()) / 4);
+                    default -> Integer.MAX_VALUE;
+                };
+        return Math.min(simulation.choices.drawNanos(MILLISECOND, MAX_ROUND_DELAY_NANOS), maxDelayMillis * MILLISECOND);
     }
 
     /** Returns how many promises the partitions have requested. */

@@ -55,6 +55,18 @@ class PartialCutTest {
         assertThat(check.getFenceCount()).isZero();
     }
 
+    @Test
+    void shouldOrderTakeoversWhileTheNewLeaderCannotReadTheCatalog() {
+        ScriptedRun run = new ScriptedRun(1);
+        LivenessCheck check = new LivenessCheck(run.simulation);
+        run.injectFault(parseSide(run, "C1").get(0), NodeFault.CUT, 60 * SECOND, parseSide(run, "C2"));
+
+        long maxWaitNanos = check.verifyLiveness(
+                new LivenessCheck.Faults(parseSide(run, "C1 C2"), parseSide(run, "J1 J2"), parseSide(run, "L P0")));
+
+        assertThat(maxWaitNanos).isLessThan(3 * SECOND);
+    }
+
     private static List<Member> parseSide(ScriptedRun run, String names) {
         Member leader = run.cluster.findLeader();
         return Stream.of(names.split(" "))

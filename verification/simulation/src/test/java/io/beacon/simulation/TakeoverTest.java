@@ -12,6 +12,7 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.JournalAppendDecoder;
 import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.Side;
+import io.beacon.protocol.codec.StoreCheckpointDecoder;
 import io.beacon.runtime.DiskFile;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.io.IOException;
@@ -58,6 +59,23 @@ class TakeoverTest {
                 .as("replayed entries")
                 .isLessThan(500);
         run.verifyRecovery();
+    }
+
+    /** Fewer entries than any interval has, each of which visits the same 100 orders. */
+    @Test
+    void shouldStoreACheckpointAfterFewExpensiveCommands() {
+        run.sendOrders(100);
+        run.world.runFor(SECOND);
+        sendCancels(1000);
+        run.world.runFor(3 * SECOND);
+        AtomicInteger storeCount = run.countSends(run.source, StoreCheckpointDecoder.TEMPLATE_ID);
+
+        for (int count = 0; count < 20; count++) {
+            run.trader.sendCommand(Trader.Command.createWithoutOrder(PAIR_ID, EntryType.LIST_ORDERS, Side.NONE, 0));
+            run.world.runFor(50 * MILLISECOND);
+        }
+
+        assertThat(storeCount).as("two copies of each checkpoint").hasValueGreaterThanOrEqualTo(4);
     }
 
     /** Old copies of all three disks look like a restart. Either a checkpoint or the coordinator knows better. */

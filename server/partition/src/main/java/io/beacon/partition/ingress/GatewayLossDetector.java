@@ -8,10 +8,14 @@ import io.beacon.partition.sequencer.Sequencer;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.runtime.PeerLiveness;
+import io.beacon.runtime.RunClock;
 import io.beacon.runtime.TransportTimeouts;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,11 +24,17 @@ import org.slf4j.LoggerFactory;
  * Journals GATEWAY_LOST for a gateway that has cancel-on-disconnect sessions on a pair, and for gatewayLossMillis has
  * had no connection to the pair's owner. That time continues in the next epoch. A connected gateway without a
  * subscription first gets the transport's silence timeout, so a stall costs it no more across a cutover than at any other
- * time. Both times are counted in ticks, so that a pause of this process is not taken for the gateway's absence.
+ * time.
  */
 final class GatewayLossDetector {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayLossDetector.class);
 
+    private final class GatewayContact {
+        final PeerLiveness connection = new PeerLiveness(clock);
+        final PeerLiveness subscription = new PeerLiveness(clock);
+    }
+
+    private final RunClock clock;
     private final PairReplica replica;
     private final RecordQueue entries;
     private final RouteAnnouncer routes;
@@ -33,12 +43,13 @@ final class GatewayLossDetector {
     private final long timeoutNanos;
     private final IntConsumer connectionCheck = this::checkConnection;
     private final IntConsumer gatewayCheck = this::checkGateway;
-    private final Int2IntHashMap unsubscribedTickCounts = new Int2IntHashMap(0);
+    /** Only the gateways that have such sessions and no subscription. */
+    private Int2ObjectHashMap<GatewayContact> contactsByGatewayId = new Int2ObjectHashMap<>();
+
+    private Int2ObjectHashMap<GatewayContact> previousContacts = new Int2ObjectHashMap<>();
     /** The identifiers whose connection belongs to a restarted shard that {@link #admitSubscription} has refused. */
     private final IntHashSet reusedGatewayIds = new IntHashSet();
 
-    private Int2IntHashMap disconnectedTickCounts;
-    private Int2IntHashMap previousTickCounts = new Int2IntHashMap(0);
     private long lastLossSequence;
 
     GatewayLossDetector(
@@ -47,23 +58,28 @@ final class GatewayLossDetector {
             RouteAnnouncer routes,
             Publisher publisher,
             Sequencer sequencer,
-            Int2IntHashMap disconnectedTickCounts) {
+            Int2IntHashMap disconnectedMillis) {
         this.replica = replica;
         this.routes = routes;
         entries = replica.getEntries();
         this.publisher = publisher;
         this.sequencer = sequencer;
-        this.disconnectedTickCounts = disconnectedTickCounts;
+        clock = context.getRunClock();
+        disconnectedMillis.forEachInt((gatewayId, millis) -> {
+            GatewayContact contact = new GatewayContact();
+            contact.connection.continueWait(TimeUnit.MILLISECONDS.toNanos(millis));
+            contactsByGatewayId.put(gatewayId, contact);
+        });
         timeoutNanos = TimeUnit.MILLISECONDS.toNanos(context.getSettings().gatewayLossMillis());
     }
 
-    /** Also runs before the epoch is active and after its seal. Drops the counts of gateways without such sessions. */
-    void countDisconnectedTick() {
-        Int2IntHashMap emptyCounts = previousTickCounts;
-        previousTickCounts = disconnectedTickCounts;
-        disconnectedTickCounts = emptyCounts;
+    /** Also runs before the epoch is active and after its seal. Forgets the gateways without such sessions. */
+    void updateContacts() {
+        Int2ObjectHashMap<GatewayContact> emptyContacts = previousContacts;
+        previousContacts = contactsByGatewayId;
+        contactsByGatewayId = emptyContacts;
         replica.forEachCancelOnDisconnectGateway(connectionCheck);
-        previousTickCounts.clear();
+        previousContacts.clear();
     }
 
     void checkGateways() {
@@ -72,8 +88,15 @@ final class GatewayLossDetector {
         }
     }
 
-    Int2IntHashMap getDisconnectedTickCounts() {
-        return disconnectedTickCounts;
+    Int2IntHashMap getDisconnectedMillis() {
+        Int2IntHashMap millisByGatewayId = new Int2IntHashMap(-1);
+        contactsByGatewayId.forEachInt((gatewayId, contact) -> {
+            if (contact.connection.isWaiting()) {
+                millisByGatewayId.put(gatewayId, (int)
+                        TimeUnit.NANOSECONDS.toMillis(Math.min(contact.connection.getWaitNanos(), timeoutNanos)));
+            }
+        });
+        return millisByGatewayId;
     }
 
     /**
@@ -109,32 +132,38 @@ final class GatewayLossDetector {
     }
 
     private void checkConnection(int gatewayId) {
-        if (!publisher.isSubscribed(gatewayId)
-                && (!routes.isGatewayConnected(gatewayId) || reusedGatewayIds.contains(gatewayId))) {
-            disconnectedTickCounts.put(gatewayId, previousTickCounts.get(gatewayId) + 1);
+        if (publisher.isSubscribed(gatewayId)) {
+            return;
+        }
+        GatewayContact contact = Objects.requireNonNullElseGet(previousContacts.get(gatewayId), GatewayContact::new);
+        contactsByGatewayId.put(gatewayId, contact);
+        if (routes.isGatewayConnected(gatewayId) && !reusedGatewayIds.contains(gatewayId)) {
+            contact.connection.cancelRequest();
+        } else {
+            contact.connection.recordRequest();
         }
     }
 
     private void checkGateway(int gatewayId) {
-        int tickCount = unsubscribedTickCounts.remove(gatewayId) + 1;
-        if (publisher.isSubscribed(gatewayId)) {
+        GatewayContact contact = contactsByGatewayId.get(gatewayId);
+        if (contact == null) {
             return;
         }
+        contact.subscription.recordRequest();
         long absentNanos = Math.max(
-                tickCount * PartitionContext.TICK_NANOS - TransportTimeouts.SILENCE_TIMEOUT_NANOS,
-                disconnectedTickCounts.get(gatewayId) * PartitionContext.TICK_NANOS);
+                contact.subscription.getWaitNanos() - TransportTimeouts.SILENCE_TIMEOUT_NANOS,
+                contact.connection.getWaitNanos());
         if (absentNanos >= timeoutNanos && sequencer.hasCapacity()) {
             LOG.warn(
                     "gateway lost, so cancel-on-disconnect applies: pairId={}, gatewayId={}, disconnectedMillis={}, unsubscribedMillis={}",
                     replica.getPairId(),
                     gatewayId,
-                    TimeUnit.NANOSECONDS.toMillis(disconnectedTickCounts.get(gatewayId) * PartitionContext.TICK_NANOS),
-                    TimeUnit.NANOSECONDS.toMillis(tickCount * PartitionContext.TICK_NANOS));
-            // The disconnected count stays until the entry is applied, because a seal drops unsequenced entries.
+                    TimeUnit.NANOSECONDS.toMillis(contact.connection.getWaitNanos()),
+                    TimeUnit.NANOSECONDS.toMillis(contact.subscription.getWaitNanos()));
+            // The connection's wait continues until the entry is applied, because a seal drops unsequenced entries.
             lastLossSequence = entries.getNextSequence();
             sequencer.enqueueEntries(sequencer.getControlEntries().encodeGatewayLost(gatewayId), 0, 1);
-        } else {
-            unsubscribedTickCounts.put(gatewayId, tickCount);
+            contact.subscription.cancelRequest();
         }
     }
 }

@@ -30,7 +30,7 @@ public final class Ingress {
     private final RevocationReconciler revocations;
     private boolean open;
 
-    /** disconnectedTickCounts are the previous epoch's; see {@link GatewayLossDetector}. */
+    /** disconnectedMillis are the previous epoch's; see {@link GatewayLossDetector}. */
     public Ingress(
             PartitionContext context,
             PairReplica replica,
@@ -38,14 +38,14 @@ public final class Ingress {
             Publisher publisher,
             Sequencer sequencer,
             PairAdmission admission,
-            Int2IntHashMap disconnectedTickCounts) {
+            Int2IntHashMap disconnectedMillis) {
         this.context = context;
         this.admission = admission;
         this.sequencer = sequencer;
         this.publisher = publisher;
         cursors = new CursorVerifier(context.getJournal(replica.getDefinition()), context.getLosses(), replica);
         gatewayLossDetector =
-                new GatewayLossDetector(context, replica, routes, publisher, sequencer, disconnectedTickCounts);
+                new GatewayLossDetector(context, replica, routes, publisher, sequencer, disconnectedMillis);
         revocations = new RevocationReconciler(context, replica, sequencer);
     }
 
@@ -104,15 +104,15 @@ public final class Ingress {
 
     /** serving is false before the epoch is active and after its seal. */
     public void onTick(boolean serving) {
-        gatewayLossDetector.countDisconnectedTick();
+        gatewayLossDetector.updateContacts();
         if (serving) {
             gatewayLossDetector.checkGateways();
             revocations.checkSessions(() -> {});
         }
     }
 
-    public Int2IntHashMap getDisconnectedTickCounts() {
-        return gatewayLossDetector.getDisconnectedTickCounts();
+    public Int2IntHashMap getDisconnectedMillis() {
+        return gatewayLossDetector.getDisconnectedMillis();
     }
 
     /** Nothing is admitted or queued afterwards. */

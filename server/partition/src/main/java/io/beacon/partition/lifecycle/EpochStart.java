@@ -9,12 +9,12 @@ import org.agrona.collections.Int2IntHashMap;
  * What a follower passes to the owner that it becomes.
  *
  * @param replica its entries end with the writer's EPOCH_START
- * @param disconnectedTickCounts for how long each gateway was absent in the previous epoch
+ * @param disconnectedMillis for how long each gateway was absent in the previous epoch
  * @param onActive runs when EPOCH_START has committed
  */
 record EpochStart(
         PairReplica replica,
         LogWriter writer,
         WriterEvents events,
-        Int2IntHashMap disconnectedTickCounts,
+        Int2IntHashMap disconnectedMillis,
         Runnable onActive) {}

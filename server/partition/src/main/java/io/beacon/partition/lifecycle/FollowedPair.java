@@ -58,7 +58,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     private @Nullable LogWriter writer;
     private @Nullable WriterEvents writerEvents;
     private long takeoverMinimumEpoch = NO_TAKEOVER;
-    private Int2IntHashMap takeBackTickCounts = new Int2IntHashMap(0);
+    private Int2IntHashMap takeBackDisconnectedMillis = new Int2IntHashMap(0);
     private EntryMark observedEntry = EntryMark.NONE;
     private Environment.@Nullable Cancellable lossReport;
     private boolean readerPaused;
@@ -109,10 +109,10 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
 
     /**
      * Takes the pair back after an unconfirmed handoff, unless the journal shows that a later epoch has started. It
-     * continues the sealed epoch's disconnectedTickCounts.
+     * continues the sealed epoch's disconnectedMillis.
      */
-    void requestTakeBack(long grantedEpoch, Int2IntHashMap disconnectedTickCounts) {
-        takeBackTickCounts = disconnectedTickCounts;
+    void requestTakeBack(long grantedEpoch, Int2IntHashMap disconnectedMillis) {
+        takeBackDisconnectedMillis = disconnectedMillis;
         takingBack = true;
         requestTakeover(grantedEpoch);
     }
@@ -189,7 +189,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
             long sourceEpoch,
             long committedSequence,
             RecordQueue tail,
-            Int2IntHashMap disconnectedTickCounts,
+            Int2IntHashMap disconnectedMillis,
             Runnable onActive) {
         PairReplica current = replica;
         if (current == null || lossReport != null || getNewestEpoch(current) > sourceEpoch) {
@@ -212,7 +212,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
                         tail,
                         events);
         entries.appendRecords(events.getEpochStartEntry(), 0, 1);
-        transitions.becomeOwner(new EpochStart(current, handoffWriter, events, disconnectedTickCounts, onActive));
+        transitions.becomeOwner(new EpochStart(current, handoffWriter, events, disconnectedMillis, onActive));
         return true;
     }
 
@@ -293,7 +293,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
                 getPairId(),
                 Epochs.formatEpoch(writerEvents.getEpoch()),
                 writerEvents.getEpochStartSequence());
-        transitions.becomeOwner(new EpochStart(current, writer, writerEvents, takeBackTickCounts, () -> {}));
+        transitions.becomeOwner(new EpochStart(current, writer, writerEvents, takeBackDisconnectedMillis, () -> {}));
         return true;
     }
 
@@ -401,7 +401,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
         writerEvents = null;
         takeoverMinimumEpoch = NO_TAKEOVER;
         takingBack = false;
-        takeBackTickCounts.clear();
+        takeBackDisconnectedMillis.clear();
         transitions.onRoleChange();
     }
 

@@ -130,8 +130,8 @@ public final class OutgoingMigration implements MigrationSource {
     }
 
     @Override
-    public Int2IntHashMap getDisconnectedTickCounts() {
-        return stages.ingress().getDisconnectedTickCounts();
+    public Int2IntHashMap getDisconnectedMillis() {
+        return stages.ingress().getDisconnectedMillis();
     }
 
     @Override

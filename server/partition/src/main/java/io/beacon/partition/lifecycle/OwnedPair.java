@@ -100,7 +100,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
                 publisher,
                 sequencer,
                 admission,
-                start.disconnectedTickCounts());
+                start.disconnectedMillis());
         migration = new OutgoingMigration(
                 this,
                 services,

@@ -257,7 +257,7 @@ public final class PairLifecycle {
             becomeFollower(owner)
                     .requestTakeBack(
                             Epochs.getNextHandoffEpoch(owner.getEpoch()),
-                            owner.getMigration().getDisconnectedTickCounts());
+                            owner.getMigration().getDisconnectedMillis());
         }
 
         @Override

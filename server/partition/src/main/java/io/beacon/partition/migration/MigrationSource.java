@@ -29,7 +29,7 @@ public interface MigrationSource {
     void sealEpoch(int targetPartitionId, long targetIncarnation);
 
     /** Returns for how many ticks each gateway has been absent, which the next epoch continues. */
-    Int2IntHashMap getDisconnectedTickCounts();
+    Int2IntHashMap getDisconnectedMillis();
 
     /** Sends the consumers to the owner of a later epoch. Nothing is published afterwards. */
     void redirectConsumers(int partitionId, long laterEpoch);

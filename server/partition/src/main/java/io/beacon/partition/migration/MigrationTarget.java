@@ -35,7 +35,7 @@ public interface MigrationTarget {
             long sourceEpoch,
             long committedSequence,
             RecordQueue tail,
-            Int2IntHashMap disconnectedTickCounts,
+            Int2IntHashMap disconnectedMillis,
             Runnable onActive);
 
     /** The source is gone or has aborted. */

@@ -222,11 +222,11 @@ public final class SourceMigration implements ConnectionHandler {
         context.beginMessage(handoffEncoder)
                 .committedSequence(pair.getReplica().getCommittedSequence())
                 .firstSequence(firstSequence);
-        Int2IntHashMap tickCounts = pair.getDisconnectedTickCounts();
+        Int2IntHashMap millisByGatewayId = pair.getDisconnectedMillis();
         HandoffEncoder.DisconnectedGatewaysEncoder gateways =
-                handoffEncoder.disconnectedGatewaysCount(tickCounts.size());
-        tickCounts.forEachInt(
-                (gatewayId, tickCount) -> gateways.next().gatewayId(gatewayId).tickCount(tickCount));
+                handoffEncoder.disconnectedGatewaysCount(millisByGatewayId.size());
+        millisByGatewayId.forEachInt(
+                (gatewayId, millis) -> gateways.next().gatewayId(gatewayId).disconnectedMillis(millis));
         context.sendMessage(target, tail, 0, length);
         target.flush();
         report.recordSeal();

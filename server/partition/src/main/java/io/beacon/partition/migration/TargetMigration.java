@@ -234,14 +234,14 @@ public final class TargetMigration implements ConnectionHandler {
 
     private void onHandoff(DirectBuffer buffer, int offset, int length) {
         Messages.wrapMessage(handoffDecoder, buffer, offset);
-        Int2IntHashMap disconnectedTickCounts = decodeDisconnectedTickCounts(handoffDecoder);
+        Int2IntHashMap disconnectedMillis = decodeDisconnectedMillis(handoffDecoder);
         int payloadOffset = handoffDecoder.limit();
         RecordQueue tail = new RecordQueue(context.getEntryPool(), handoffDecoder.firstSequence());
         tail.appendRecords(buffer, payloadOffset, Sequencer.getEntryCount(offset + length - payloadOffset));
         pair.recordCheckpoint(checkpointSequence);
         if (JournalClient.endsWithSeal(tail, Epochs.getNextHandoffEpoch(sourceEpoch), context.getIncarnation())
                 && pair.acceptHandoff(
-                        sourceEpoch, handoffDecoder.committedSequence(), tail, disconnectedTickCounts, confirmation)) {
+                        sourceEpoch, handoffDecoder.committedSequence(), tail, disconnectedMillis, confirmation)) {
             end();
         } else {
             LOG.warn("refused a stale handoff: pairId={}, epoch={}", pair.getPairId(), Epochs.formatEpoch(sourceEpoch));
@@ -255,11 +255,11 @@ public final class TargetMigration implements ConnectionHandler {
         context.sendMessage(connection);
     }
 
-    private static Int2IntHashMap decodeDisconnectedTickCounts(HandoffDecoder handoff) {
-        Int2IntHashMap tickCounts = new Int2IntHashMap(0);
+    private static Int2IntHashMap decodeDisconnectedMillis(HandoffDecoder handoff) {
+        Int2IntHashMap millisByGatewayId = new Int2IntHashMap(-1);
         for (HandoffDecoder.DisconnectedGatewaysDecoder gateway : handoff.disconnectedGateways()) {
-            tickCounts.put(gateway.gatewayId(), gateway.tickCount());
+            millisByGatewayId.put(gateway.gatewayId(), gateway.disconnectedMillis());
         }
-        return tickCounts;
+        return millisByGatewayId;
     }
 }

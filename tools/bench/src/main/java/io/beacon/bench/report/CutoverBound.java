@@ -19,15 +19,20 @@ public record CutoverBound(
 
     private static final double BOUND_MILLIS = 50;
 
-    static CutoverBound evaluateMigrations(List<Report.Migration> migrations) {
-        List<Double> responseMillis =
-                streamValues(migrations, Report.Migration::cutoverAnswerP99Ms).toList();
+    /** takeovers are those that moved a pair from a running owner, in place of a migration. */
+    static CutoverBound evaluateCutovers(List<Report.Migration> migrations, List<Report.Takeover> takeovers) {
+        List<Double> responseMillis = Stream.concat(
+                        streamValues(migrations, Report.Migration::cutoverAnswerP99Ms),
+                        streamValues(takeovers, Report.Takeover::cutoverAnswerP99Ms))
+                .toList();
         return new CutoverBound(
                 BOUND_MILLIS,
                 responseMillis.size(),
                 responseMillis.stream().filter(millis -> millis >= BOUND_MILLIS).count(),
                 responseMillis.stream().max(Double::compare).orElse(null),
-                streamValues(migrations, Report.Migration::cutoverP99Ms)
+                Stream.concat(
+                                streamValues(migrations, Report.Migration::cutoverP99Ms),
+                                streamValues(takeovers, Report.Takeover::cutoverP99Ms))
                         .max(Double::compare)
                         .orElse(null));
     }
@@ -37,8 +42,7 @@ public record CutoverBound(
         return measuredCount == 0 ? null : missedCount == 0;
     }
 
-    private static Stream<Double> streamValues(
-            List<Report.Migration> migrations, Function<Report.Migration, @Nullable Double> getValue) {
-        return migrations.stream().map(getValue).filter(Objects::nonNull);
+    private static <T> Stream<Double> streamValues(List<T> cutovers, Function<T, @Nullable Double> getValue) {
+        return cutovers.stream().map(getValue).filter(Objects::nonNull);
     }
 }

@@ -40,6 +40,7 @@ public record Report(
         Latencies overall,
         CutoverBound cutoverBound,
         List<Migration> migrations,
+        List<Takeover> takeovers,
         List<FaultResult> faults,
         List<EventResult> events,
         Generator generator,
@@ -88,6 +89,13 @@ public record Report(
             long snapshotBytes,
             String abortReason,
             String explanation) {}
+
+    public record Takeover(
+            int pairId,
+            int targetPartition,
+            double atSeconds,
+            @Nullable Double cutoverP99Ms,
+            @Nullable Double cutoverAnswerP99Ms) {}
 
     /** phase and afterSeal say where the migration's source was when the fault was injected. */
     public record FaultResult(

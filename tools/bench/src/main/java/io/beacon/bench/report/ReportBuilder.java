@@ -25,6 +25,7 @@ public final class ReportBuilder {
     private final List<Integer> pairIds;
     private final SampleStatistics statistics;
     private final List<MigrationMeasurement> migrations = new ArrayList<>();
+    private final List<TakeoverMeasurement> takeovers;
     private final RunPeriods periods;
 
     public ReportBuilder(LoadPlan plan, RunRecord run) {
@@ -37,6 +38,7 @@ public final class ReportBuilder {
             migrations.add(new MigrationMeasurement(
                     migration, run, pairIds.indexOf(migration.record().pairId()), statistics));
         }
+        takeovers = TakeoverMeasurement.createMeasurements(run, pairIds, statistics);
         run.faults().forEach(this::trackAffectedPairs);
         periods = new RunPeriods(
                 plan.getScenario(),
@@ -58,6 +60,10 @@ public final class ReportBuilder {
         List<Report.Migration> migrationResults = migrations.stream()
                 .map(migration -> migration.createResult(measureSurgeToMigrationMillis(migration)))
                 .toList();
+        List<Report.Takeover> takeoverResults =
+                takeovers.stream().map(TakeoverMeasurement::createResult).toList();
+        boolean outagePossible =
+                attached || run.faults().stream().anyMatch(fault -> fault.fault().action != Fault.Action.RESTRICT_CPU);
         return new Report(
                 scenarioName,
                 plan.getSeed(),
@@ -78,8 +84,9 @@ public final class ReportBuilder {
                 describeTopology(catalog),
                 mapPopulations(this::summarizeGroup),
                 summarizeGroup(statistics.all),
-                CutoverBound.evaluateMigrations(migrationResults),
+                CutoverBound.evaluateCutovers(migrationResults, outagePossible ? List.of() : takeoverResults),
                 migrationResults,
+                takeoverResults,
                 run.faults().stream().map(this::measureFault).toList(),
                 run.events(),
                 describeGenerator(),

@@ -76,6 +76,11 @@ public final class ReportText {
     }
 
     private void appendFaults(Report report) {
+        if (!report.takeovers().isEmpty()) {
+            appendLine(
+                    "Takeovers: %d, the first at %.2f s",
+                    report.takeovers().size(), report.takeovers().get(0).atSeconds());
+        }
         for (Report.FaultResult fault : report.faults()) {
             appendLine(
                     "Fault at %.2f s: %s %s (%s), phase %s%s; recovery %s ms, max latency %s ms",

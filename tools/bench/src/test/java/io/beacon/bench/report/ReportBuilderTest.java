@@ -249,6 +249,22 @@ class ReportBuilderTest {
         epochChanges.add(new EpochChange(1, false, targetEpoch, 1, endNanos));
     }
 
+    @Test
+    void shouldApplyTheCutoverBoundToATakeoverWithoutAFault() throws IOException {
+        epochChanges.add(new EpochChange(1, false, Epochs.getNextTermEpoch(0), 0, convertToEpochNanos(-9_000)));
+        epochChanges.add(
+                new EpochChange(1, false, Epochs.getNextTermEpoch(SOURCE_EPOCH), 1, convertToEpochNanos(3_000)));
+
+        Report report = buildReport(millis -> millis >= 2_920 && millis < 2_940 ? 80_000 : 1_000);
+
+        assertThat(report.takeovers())
+                .singleElement()
+                .extracting(Report.Takeover::atSeconds)
+                .isEqualTo(3.0);
+        assertThat(report.takeovers().get(0).cutoverAnswerP99Ms()).isBetween(79.0, 81.0);
+        assertThat(report.cutoverBound().getMet()).isFalse();
+    }
+
     private static long convertToEpochNanos(long millis) {
         return ORIGIN_EPOCH_NANOS + millis * 1_000_000;
     }
