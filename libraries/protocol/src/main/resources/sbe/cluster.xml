@@ -306,6 +306,8 @@
       <field name="workUnitCount" id="33" type="int64"/>
       <!-- Cumulative: the commands that arrived at the gateways, including queued and refused ones. -->
       <field name="offeredCommandCount" id="34" type="int64"/>
+            <!-- The work of applying the entries after checkpointSequence. -->
+            <field name="replayWorkCount" id="60" type="int64"/>
     </group>
   </sbe:message>
 

@@ -93,7 +93,10 @@ final class LoadReports {
         if (copy.role != row.role()) {
             copy.roleNanos = nowNanos;
         }
-        if (changed || copy.appliedSequence != row.appliedSequence() || copy.sizeBytes != row.sizeBytes()) {
+        if (changed
+                || copy.appliedSequence != row.appliedSequence()
+                || copy.workUnitCount != row.workUnitCount()
+                || copy.requiredBytes != row.requiredBytes()) {
             copy.progressNanos = nowNanos;
         }
         copy.sampled &= !changed;
@@ -107,6 +110,7 @@ final class LoadReports {
         copy.commandCount = row.commandCount();
         copy.offeredCommandCount = row.offeredCommandCount();
         copy.workUnitCount = row.workUnitCount();
+        copy.replayWorkCount = row.replayWorkCount();
         copy.requiredBytes = row.requiredBytes();
         copy.busyNanos = row.busyNanos();
         copy.pendingQueueDelayNanos = Math.max(copy.pendingQueueDelayNanos, row.queueDelayNanos());

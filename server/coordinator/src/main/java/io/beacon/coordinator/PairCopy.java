@@ -16,6 +16,7 @@ final class PairCopy {
     long commandCount;
     long offeredCommandCount;
     long workUnitCount;
+    long replayWorkCount;
     long requiredBytes;
     long busyNanos;
     long commitStallNanos;
@@ -26,7 +27,7 @@ final class PairCopy {
     long reportCount;
     /** When the copy took its role. */
     long roleNanos;
-    /** When its role, epoch, applied sequence or size last changed. */
+    /** When its role or epoch last changed, or it last loaded or replayed something. */
     long progressNanos;
 
     long releaseSentNanos = RunClock.NEVER;

@@ -55,9 +55,7 @@ final class StandbyPlanner {
     /** Returns the time to load the owner's checkpoint and replay the journal after it. */
     static long estimateRecoveryMillis(PairCopy owner, CoordinatorContext context) {
         return estimateLoadMillis(owner, context)
-                + Math.max(0, owner.appliedSequence - owner.checkpointSequence)
-                        * 1_000
-                        / context.settings.replayEntriesPerSecond();
+                + owner.replayWorkCount * 1_000 / context.settings.replayEntriesPerSecond();
     }
 
     void reconcileStandbys() {

@@ -273,6 +273,18 @@ class FailoverTest {
     }
 
     @Test
+    void shouldNotReassignATakeoverThatIsStillLoading() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(13);
+        cluster.getPartition(1).takeoversStall = true;
+        cluster.getPartition(1).loadsCheckpoints = true;
+
+        cluster.getProcess("partition-0").kill();
+        cluster.runMillis(10_000);
+
+        assertThat(cluster.takeoverOrders).hasSize(3).anyMatch(order -> order.partitionId() == 1);
+    }
+
+    @Test
     void shouldNotInterfereWithASlowHandoffAcrossALeaderChange() {
         ScriptedCluster cluster = ScriptedCluster.startCluster(16);
         cluster.cutoverMillis = 700;

@@ -67,6 +67,9 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
     final CoordinatorClient client;
     boolean commitsStall;
     boolean takeoversStall;
+    /** Whether the memory of a stalled takeover keeps growing. */
+    boolean loadsCheckpoints;
+
     boolean refusesMigrations;
     boolean discardsEntries;
     /** Whether it drops a pair that another partition has taken over, without an order to release it. */
@@ -189,9 +192,10 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
                     .commitStallNanos(copy.role == PairRole.OWNER ? nowNanos - copy.stallStartNanos : 0)
                     .restingOrderCount(0)
                     .sizeBytes(log.sizeBytes)
-                    .requiredBytes(log.sizeBytes)
+                    .requiredBytes(copy.role == PairRole.TAKING_OVER && loadsCheckpoints ? nowNanos : log.sizeBytes)
                     .workUnitCount((long) copy.workUnitCount)
                     .offeredCommandCount((long) copy.offeredCommandCount)
+                    .replayWorkCount(log.replayWorkCount)
                     .migrationId(0)
                     .entrySequence(0)
                     .entryTimestampNanos(0);

@@ -26,6 +26,16 @@ class StandbyTest {
     }
 
     @Test
+    void shouldKeepAStandbyForASmallPairWithExpensiveCommands() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(14);
+
+        cluster.getLog(1).replayWorkCount = 1_000_000;
+        cluster.runMillis(1_000);
+
+        assertThat(cluster.getStatus().findPair(1).standbyPartitionId()).isNotNegative();
+    }
+
+    @Test
     void shouldKeepNoStandbyIfTheyAreDisabled() {
         ScriptedCluster cluster = ScriptedCluster.startCluster(23);
         cluster.settings = YamlFiles.applyOverrides(

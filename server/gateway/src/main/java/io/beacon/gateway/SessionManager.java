@@ -4,7 +4,6 @@ import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.DisconnectReason;
-import io.beacon.runtime.RunClock;
 
 /** Opens the sessions of a shard for the protocol adapters, and enforces the limits that span sessions. */
 final class SessionManager {
@@ -24,8 +23,7 @@ final class SessionManager {
     SessionManager(ShardResources resources, Router router, ApiKeys apiKeys) {
         this.resources = resources;
 
-        isolation = new IsolationDetector(
-                router.getPartitionLinks(), new RunClock(resources.environment(), 2 * TICK_MILLIS * 1_000_000L));
+        isolation = new IsolationDetector(router.getPartitionLinks(), router.getTickClock());
         this.router = router;
         budget = new BufferBudget(resources, router);
         sweep = new SessionSweep(resources.environment(), budget::onSweep);

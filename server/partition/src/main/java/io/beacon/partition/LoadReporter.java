@@ -70,6 +70,7 @@ final class LoadReporter {
                     .requiredBytes(MemoryBudget.computeRequiredBytes(pair.getChargedBytes()))
                     .workUnitCount(replica == null ? 0 : replica.getWorkUnitCount())
                     .offeredCommandCount(owned == null ? 0 : owned.getOfferedCommandCount())
+                    .replayWorkCount(lifecycle.getReplayWorkCount())
                     .migrationId(pair.getMigrationId())
                     .entrySequence(lastEntry.sequence())
                     .entryTimestampNanos(lastEntry.timestampNanos());
