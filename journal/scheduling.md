@@ -88,3 +88,38 @@ commit that stalled for 540 ms in the preload moved one pair that way.
 The scenario still needs about 18 cores. In a run whose host withheld 10 to 17, the hot pair's p99 was up to 13 s with every
 interval tried. The full run with seed 506322336 lost 10 to 20 cores: it had no violation, but refused 15% of the hot pair's
 commands and missed every floor.
+
+## Rounds that grow under pressure
+
+With fixed rounds of 200 µs, `slice` needs about 19 cores, and on 16 its worst window was 432 ms. The controller that was
+rejected above exists now (`RoundPacer`). Each event loop reads its mean wait for a core from the kernel every 10 ms, and
+its interval is at least 8 times the part of that wait above 20 µs, up to 1 ms. On a quiet machine the wait is 7 to 15 µs.
+
+`slice`'s peak on 16 cores, without steal time. The variants alternated every 2 s inside one run, twice each.
+
+| Interval | p50 | p99 | Cores: nodes, generator | Cores' worth of waiting |
+|---|---|---|---|---|
+| 8 times the wait, up to 2 ms | 9.5 | 27, 15 | 9.5, 3.7 | 5.5 |
+| 16 times, up to 2 ms | 8.4 | 17, 19 | 9.1, 3.7 | 3.4 |
+| 32 times, up to 4 ms | 10.0 | 21, 18 | 8.6, 3.6 | 2.3 |
+| **8 times, up to 1 ms** | 7.9 | 19, 18 | 9.5, 3.7 | 5.8 |
+| Fixed by hand, 0.5 to 2 ms by role | 8.7 | 16, 16 | 8.7, 3.6 | 2.4 |
+
+The ratio of waiting to running time was my first choice of signal. It fails on paper: a light thread on an idle machine
+waits 10 µs per 30 µs of work, as large a share as a partition of `venue-local` does.
+
+## Busy threads on one core
+
+A scheduler trace of `slice` on 32 cores showed about 130 waits above 1 ms per second in which an event loop was woken on
+the core of another, while 13 cores were idle. Compiler and history threads caused under 3 of them. The same method as above,
+with three periods each and 0.2 to 0.4 cores of steal time:
+
+| Variant | p50 | p99 | Cores of the nodes |
+|---|---|---|---|
+| Rounds of 200 µs (an earlier run) | 2.36 | 6.1, 6.9, 11.9 | 13.1 |
+| No minimum interval | 1.74 | 9.6, 6.3, 11.5 | 15.1 |
+| Plus a yield after each round | 1.67 | 14.3, 6.3, 9.2 | 14.7 |
+| Or time slices of 100 µs | 1.64 | 9.2, 8.9, 6.0 | 15.3 |
+| Or a core for each event loop, with all other threads on the remaining 7 | 1.33 | 5.2, 3.6, 4.1 | 14.8 |
+
+Two further runs, which also pinned without confining the other threads, lost 4 and 10 cores to the host and decided nothing.

@@ -11,19 +11,21 @@ import io.netty.util.UncheckedBooleanSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A listening socket whose connections go in turn to the environments of this process that listen on its address.
+ * A listening socket whose connections go to the least loaded environment of this process that listens on its address.
  * SO_REUSEPORT would distribute them unevenly, and would let a second process take some unnoticed. The socket closes with
  * the last of those environments.
  *
@@ -35,6 +37,7 @@ final class SharedListener extends ChannelInboundHandlerAdapter {
     record Share(NettyNetwork network, ConnectionKind kind, Supplier<ConnectionHandler> handlerFactory) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(SharedListener.class);
+    private static final long LOAD_SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long ACCEPT_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_ROUND_ACCEPT_COUNT = 16;
     private static final Map<Address, SharedListener> LISTENERS = new HashMap<>();
@@ -46,19 +49,21 @@ final class SharedListener extends ChannelInboundHandlerAdapter {
 
     private final Address address;
     private final Channel serverChannel;
-    private final List<Share> shares = new ArrayList<>();
-    private int nextShareIndex;
+    private final Map<Share, ThreadLoad> loadsByShare = new LinkedHashMap<>();
 
     private SharedListener(Address address, Channel serverChannel) {
         this.address = address;
         this.serverChannel = serverChannel;
     }
 
-    /** Throws UncheckedIOException if the address cannot be bound. */
+    /** Throws UncheckedIOException if the address cannot be bound. Called on the share's thread. */
     static void addShare(Address address, Share share) {
         share.network().getBudget(); // Its first use loads classes, which would delay the first connection.
+        EventLoop loop = share.network().loop;
+        ThreadLoad load = new ThreadLoad(System.nanoTime());
+        loop.scheduleRepeating(LOAD_SAMPLE_NANOS, () -> load.recordBusyTime(System.nanoTime(), loop.getBusyNanos()));
         Optional<Throwable> failure =
-                ACCEPTOR.call(() -> tryAddShare(address, share)).join();
+                ACCEPTOR.call(() -> tryAddShare(address, share, load)).join();
         if (failure.isPresent()) {
             String message = "cannot listen: address=" + address + ", cause=" + failure.get();
             throw new UncheckedIOException(message, new IOException(failure.get()));
@@ -85,8 +90,13 @@ final class SharedListener extends ChannelInboundHandlerAdapter {
             ((Channel) accepted).unsafe().closeForcibly();
             return;
         }
-        nextShareIndex %= shares.size();
-        Share share = shares.get(nextShareIndex++);
+        Map.Entry<Share, ThreadLoad> leastLoaded =
+                Collections.min(loadsByShare.entrySet(), Comparator.comparingDouble(entry -> entry.getValue()
+                        .computeLoad()));
+        AtomicInteger connectionCount = leastLoaded.getValue().connectionCount;
+        connectionCount.incrementAndGet();
+        ((Channel) accepted).closeFuture().addListener(closed -> connectionCount.decrementAndGet());
+        Share share = leastLoaded.getKey();
         share.network().adoptChannel((Channel) accepted, address, share);
     }
 
@@ -99,7 +109,7 @@ final class SharedListener extends ChannelInboundHandlerAdapter {
     }
 
     /** Returns why the address cannot be bound. */
-    private static Optional<Throwable> tryAddShare(Address address, Share share) {
+    private static Optional<Throwable> tryAddShare(Address address, Share share, ThreadLoad load) {
         SharedListener listener = LISTENERS.get(address);
         if (listener == null) {
             try {
@@ -114,7 +124,7 @@ final class SharedListener extends ChannelInboundHandlerAdapter {
             }
             LISTENERS.put(address, listener);
         }
-        listener.shares.add(share);
+        listener.loadsByShare.put(share, load);
         return Optional.empty();
     }
 
@@ -131,11 +141,11 @@ final class SharedListener extends ChannelInboundHandlerAdapter {
 
     /** Returns true if that closed the socket. */
     private boolean removeNetwork(NettyNetwork network) {
-        shares.removeIf(share -> share.network() == network);
-        if (shares.isEmpty()) {
+        loadsByShare.keySet().removeIf(share -> share.network() == network);
+        if (loadsByShare.isEmpty()) {
             serverChannel.close();
         }
-        return shares.isEmpty();
+        return loadsByShare.isEmpty();
     }
 
     /** Accepts until the backlog is empty. With epoll, Netty's own allocator stops after one connection. */

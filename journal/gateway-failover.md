@@ -1,0 +1,63 @@
+# Gateway failover: closing sockets, warming up, and choosing a gateway
+
+## A killed gateway
+
+Recovery took 1,008 ms in `failover`. I expected the 3,000 resumes to be the cost. A plot of the latency by intended send
+time showed that no session resumed for the first 550 ms. Linux frees a dead process's memory before it closes its
+sockets, and ZGC on JDK 17 maps the 1.5 GiB heap three times, in 4 KiB pages.
+
+Time from SIGKILL to the peer's end of stream, for an idle JVM with a pre-touched heap of 1,200 MiB, twice each on a busy
+machine:
+
+| Collector | ms |
+|---|---|
+| ZGC | 410, 1,624 |
+| Shenandoah | 240, 267 |
+| **Shenandoah with transparent huge pages** | 23, 147 |
+
+ZGC's heap is shared memory, for which huge pages are off by default. The alternative was a client timeout near 100 ms.
+It would also shorten a pause, but every stall of that length would then move thousands of sessions and cancel orders.
+
+`slice`'s load with a smaller book, and each gateway killed once; one run each:
+
+| Version | Recovery, ms | Steal time |
+|---|---|---|
+| ZGC, 32 replay steps per round | 1,044, 938 | 7.5% |
+| Huge pages, and login limits that grow with the round | 369, 373 | 0.7% |
+
+By the plots, huge pages gained about 450 ms. What remains is about 100 ms until the sockets close, up to 200 ms for the
+last resume on shards that are already saturated, and the busiest sessions' backlog. The goal of 200 ms is missed.
+
+A paused and a cut-off gateway took 1,262 and 1,237 ms (8 cores, 1,500 sessions, one run). Their timeouts of 1 s are
+unchanged, since they must not be below `gateway_loss_millis`.
+
+## A cold gateway
+
+A gateway now trades through the partitions' temporary warm-up cluster before it opens its ports. On 8 cores, 2,000
+sessions and 70,000 commands/s moved at once to a gateway that had just restarted. Both versions used ZGC; two runs each,
+alternating.
+
+| Version | Recovery onto a warm gateway, 1,000 sessions | Onto the restarted one, 2,000 sessions | p99 of the next second |
+|---|---|---|---|
+| No warm-up | 705, 807 | 1,360, 1,335 | 182, 291 |
+| Warm-up | 913, 705 | 909, 655 | 50, 14 |
+
+The restart takes 4 s longer, and on that shared machine the warm-up raised the other gateway's p99 to 72 and 157 ms. It
+covers the binary protocol with or without TLS, but not WebSocket, FIX or a replay from a feed. A scripted partition would
+be cheaper, and would be a second implementation of the link protocol.
+
+## Slow gateways and balance
+
+| Option | Result |
+|---|---|
+| An overfull gateway disconnects sessions | Not built. It works with every client, but a client goes to the next address of its list, not to the empty gateway, and one with a single address only loses its connection. |
+| **The client decides (`GatewaySelector`)** | Chosen. It knows its list and its response times. Released clients keep working and do not move. |
+
+A heartbeat distinguishes a slow gateway from a slow partition. It waits behind the session's own backlog, however, so the
+decision compares a `ReadinessCheck` on a new connection to each gateway. That message also keeps a session from moving to a
+gateway that is up but lacks a route.
+
+With 1,500 sessions on two gateways, all 750 had returned within 25 s of a kill and 28 s of a pause. The first rule for
+a slow gateway required consecutive heartbeats above 50 ms. At a tenth of its CPU a gateway answers some at once, so only
+394 sessions left and the p99 stayed at 110 to 230 ms. With the mean round trip and 20 ms, 579 left within 3 s, and the p99 was
+45 to 120 ms (one run each). The rest stay because the gateway then serves them within the limit.
