@@ -58,3 +58,17 @@ Same network as above, one seed per row. The three changes were measured only to
 | 6,000 | 3.5 s | 2.4 s | 3.9 s | 2.8 s |
 | 10,000 | 11.7 s | 1.7 s | 12.3 s | 2.8 s |
 | 20,000 | 13.9 s | 1.8 s | 14.4 s | 4.5 s |
+
+On two 4-core machines, three gateways had 100 to 250 ms of delay and 2% loss on their output, and reset one link per second. Four
+sessions logged on at once, abandoned a logon after 5 s, and then sent one order. One run per build.
+
+| Earlier orders | Logon, cd5a91c | 2f6bb90 | First ack, cd5a91c | 2f6bb90 |
+|---|---|---|---|---|
+| 6,000 | 16.7 s | 4.9 s | 18.2 s | 8.9 s |
+| 10,000 | 25.6 s | 15.3 s | 26.6 s | 19.7 s |
+| 15,000 | 25.2 s | 2.7 s | 26.1 s | 6.9 s |
+| 20,000 | 30.7 s | 5.6 s | 31.7 s | 10.4 s |
+
+15 logons were abandoned before, and none after. Two were refused after 1 s because the thread's journal links, which open at its
+first logon, were not ready. The 15.3 s is a third logon: the first two were answered, and ended when the gateway heard nothing
+from the cluster's only partition for 1 s.
