@@ -265,7 +265,7 @@
   <sbe:message name="ReadinessCheck" id="9">
   </sbe:message>
 
-  <!-- Client to gateway, after login. -->
+  <!-- Client to gateway or feed, after login. -->
   <sbe:message name="ListPairs" id="5">
   </sbe:message>
 
@@ -287,7 +287,14 @@
       <field name="priceIncrement" id="21" type="int64"/>
       <field name="quantityIncrement" id="22" type="int64"/>
       <field name="priceBandBasisPoints" id="23" type="int32"/>
+      <field name="tradingStatus" id="24" type="TradingStatus"/>
     </group>
+  </sbe:message>
+
+  <!-- Client to gateway, before a Login without state. The login then replays the session's acks and reports since
+       this time, on the pairs for which it has no cursor. -->
+  <sbe:message name="ReplaySince" id="7">
+    <field name="timestampNanos" id="1" type="int64"/>
   </sbe:message>
 
   <!-- Each command has the next requestSequence, starting at LoginAccepted.firstRequestSequence. -->
@@ -366,6 +373,19 @@
     <group name="outcomes" id="4">
       <field name="outcome" id="5" type="Outcome"/>
     </group>
+  </sbe:message>
+
+  <!-- Subscriber to feed, with a read-only key: the acks and order reports of its account. firstSequence 0 starts
+       after the feed's last outcome. -->
+  <sbe:message name="SubscribeDropCopy" id="33">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="firstSequence" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- Feed to subscriber: StreamOutcomes has carried all of the account's outcomes before nextSequence. -->
+  <sbe:message name="DropCopyPosition" id="34">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="nextSequence" id="2" type="int64"/>
   </sbe:message>
 
   <!-- Never sent. SBE generates codecs only for the types that a message uses. -->

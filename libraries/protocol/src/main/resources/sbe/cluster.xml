@@ -195,7 +195,7 @@
 
   <!-- Gateway to feed: the outcomes of the session chain in (cursor, lastSequence], where lastSequence is in that
        chain. The answer is OutcomeBatch messages with subscriptionId = requestId, in ascending order; it ends after
-       maxOutcomeCount outcomes, or with cursor = lastSequence. -->
+       maxOutcomeCount outcomes, or with cursor = lastSequence. An empty batch skips those before minTimestampNanos. -->
   <sbe:message name="ReadSessionOutcomes" id="111">
     <field name="pairId" id="1" type="int32"/>
     <field name="requestId" id="2" type="int32"/>
@@ -203,6 +203,7 @@
     <field name="cursor" id="4" type="int64"/>
     <field name="lastSequence" id="5" type="int64"/>
     <field name="maxOutcomeCount" id="6" type="int32"/>
+    <field name="minTimestampNanos" id="7" type="int64"/>
   </sbe:message>
 
   <!-- Consumer to partition: it needs no further outcomes of this subscription. -->

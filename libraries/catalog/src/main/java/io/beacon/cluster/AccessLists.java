@@ -38,6 +38,11 @@ public record AccessLists(
         return revokedSessionIds.equals(other.revokedSessionIds) && disabledAccountIds.equals(other.disabledAccountIds);
     }
 
+    public boolean isRevoked(int sessionId) {
+        return revokedSessionIds.contains(sessionId)
+                || revokedRanges.stream().anyMatch(range -> range.containsSession(sessionId));
+    }
+
     /** Returns a constant-time test of whether the key of a sessionId is revoked. */
     public IntPredicate createRevocationPredicate() {
         IntHashSet sessionIds = new IntHashSet();

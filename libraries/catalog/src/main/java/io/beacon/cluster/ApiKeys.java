@@ -2,15 +2,19 @@ package io.beacon.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.beacon.runtime.ClusterSecrets;
 import io.beacon.runtime.Hmac;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.HexFormat;
+import java.util.HashSet;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import org.jspecify.annotations.Nullable;
 
@@ -20,49 +24,78 @@ import org.jspecify.annotations.Nullable;
  * catalog's digest keeps it valid after the secret has changed. Thread safe.
  */
 public final class ApiKeys {
-    /** What a key proves. One key is one session; a privileged key may read the complete outcome stream. */
-    public record Identity(int sessionId, int accountId, boolean privileged) {}
+    /**
+     * What a key proves. One key is one session. A privileged key may read the complete outcome stream. A read-only key may
+     * read its account's drop copy, and nothing else.
+     */
+    public record Identity(int sessionId, int accountId, boolean privileged, boolean readOnly) {
+        public Identity(int sessionId, int accountId, boolean privileged) {
+            this(sessionId, accountId, privileged, false);
+        }
+    }
 
     private static final Pattern KEY =
-            Pattern.compile("bk1\\.([1-9]\\d{0,8})\\.([1-9]\\d{0,8})\\.([tp])\\.([\\w-]{43})");
+            Pattern.compile("bk1\\.([1-9]\\d{0,8})\\.([1-9]\\d{0,8})\\.([tpr])\\.([\\w-]{43})");
     private static final int NONCE_LENGTH = 16;
 
-    private final Mac mac;
+    private final ClusterSecrets secrets;
 
     private final Supplier<KeyState> stateSource;
 
+    // Derived from loadedSecrets, and from loadedState.
+    private List<byte[]> loadedSecrets = List.of();
+    private List<Mac> macs = List.of();
+    private List<String> fingerprints = List.of();
+    private KeyState loadedState = KeyState.EMPTY;
+    private List<Mac> rangeMacs = List.of();
+
     /** Creates an instance that accepts only the keys of clusterSecret. */
     public ApiKeys(byte[] clusterSecret) {
-        this(clusterSecret, () -> KeyState.EMPTY);
+        this(new ClusterSecrets(clusterSecret), () -> KeyState.EMPTY);
     }
 
     /** stateSource returns the state in the live catalog, on any thread. */
-    public ApiKeys(byte[] clusterSecret, Supplier<KeyState> stateSource) {
+    public ApiKeys(ClusterSecrets secrets, Supplier<KeyState> stateSource) {
         this.stateSource = stateSource;
 
-        mac = Hmac.createMac(clusterSecret);
+        this.secrets = secrets;
+        loadSecrets();
     }
 
-    /** Returns 16 hexadecimal digits that identify the cluster secret without revealing it. */
+    /** Returns 16 hexadecimal digits that identify the newest cluster secret without revealing it. */
     public synchronized String computeClusterFingerprint() {
-        return HexFormat.of().formatHex(mac.doFinal("cluster fingerprint".getBytes(UTF_8)), 0, Long.BYTES);
+        loadSecrets();
+        return fingerprints.get(0);
+    }
+
+    /** Returns whether state results from {@link #applySecrets} with the secrets that are now accepted. */
+    public synchronized boolean isStateCurrent(KeyState state) {
+        return state.secretFingerprint().equals(computeClusterFingerprint())
+                && (state.wrappedSecrets().isEmpty()
+                        || state.wrappedSecrets().keySet().equals(new HashSet<>(fingerprints)));
+    }
+
+    /** Returns a state in which the existing keys stay valid once only the newest secret is accepted. */
+    public KeyState applySecrets(KeyState state, Stream<byte[]> registeredDigests) {
+        return SecretRotation.applySecrets(state, secrets.listAccepted(), registeredDigests);
     }
 
     /** Derives a key from the secret alone, for a tool that holds it. Both identifiers range from 1 to 999,999,999. */
     public synchronized String createKey(Identity identity) {
-        String claims = formatClaims(identity);
-        return formatKey(claims, mac.doFinal(claims.getBytes(UTF_8)));
+        loadSecrets();
+        return deriveKey(macs.get(0), identity);
     }
 
     /** Creates a key with a nonce, for the registry. */
     public synchronized String issueKey(Identity identity, RandomGenerator nonceSource) {
         byte[] nonce = new byte[NONCE_LENGTH];
         nonceSource.nextBytes(nonce);
-        return signKey(identity, nonce);
+        loadSecrets();
+        return signKey(macs.get(0), identity, nonce);
     }
 
     /** Returns the key's identity, or null if this cluster did not create it. The caller checks revocation. */
-    public @Nullable Identity authenticateKey(String key) {
+    public synchronized @Nullable Identity authenticateKey(String key) {
         Matcher matcher = KEY.matcher(key);
         if (!matcher.matches()) {
             return null;
@@ -70,16 +103,56 @@ public final class ApiKeys {
         Identity identity = new Identity(
                 Integer.parseInt(matcher.group(1)),
                 Integer.parseInt(matcher.group(2)),
-                matcher.group(3).equals("p"));
-        byte[] keyBytes = key.getBytes(UTF_8);
+                matcher.group(3).equals("p"),
+                matcher.group(3).equals("r"));
         byte[] nonce = Arrays.copyOf(Base64.getUrlDecoder().decode(matcher.group(4)), NONCE_LENGTH);
-        boolean valid = MessageDigest.isEqual(signKey(identity, nonce).getBytes(UTF_8), keyBytes)
-                || MessageDigest.isEqual(createKey(identity).getBytes(UTF_8), keyBytes)
-                || stateSource.get().earlierSecretDigests().containsDigest(KeyDigests.computeDigest(key));
-        return valid ? identity : null;
+        KeyState state = stateSource.get();
+        loadSecrets();
+        boolean valid = macs.stream().anyMatch(mac -> isSignedBy(mac, identity, nonce, key))
+                || state.earlierSecretDigests().containsDigest(KeyDigests.computeDigest(key))
+                || isSignedByRangeSecret(state, identity, nonce, key);
+        return valid && state.revokedRanges().stream().noneMatch(range -> range.containsSession(identity.sessionId()))
+                ? identity
+                : null;
     }
 
-    private synchronized String signKey(Identity identity, byte[] nonce) {
+    @SuppressWarnings("ReferenceEquality") // A state is immutable, and equals compares all its digests.
+    private boolean isSignedByRangeSecret(KeyState state, Identity identity, byte[] nonce, String key) {
+        if (state != loadedState) {
+            loadedState = state;
+            rangeMacs = SecretRotation.unwrapSecrets(state, loadedSecrets).stream()
+                    .map(Hmac::createMac)
+                    .toList();
+        }
+        return IntStream.range(0, rangeMacs.size())
+                .filter(index -> state.unregisteredRanges().get(index).containsSession(identity.sessionId()))
+                .anyMatch(index -> isSignedBy(rangeMacs.get(index), identity, nonce, key));
+    }
+
+    private void loadSecrets() {
+        List<byte[]> accepted = secrets.listAccepted();
+        if (!accepted.equals(loadedSecrets)) {
+            loadedSecrets = accepted;
+            macs = accepted.stream().map(Hmac::createMac).toList();
+            fingerprints =
+                    accepted.stream().map(SecretRotation::computeFingerprint).toList();
+            loadedState = KeyState.EMPTY;
+            rangeMacs = List.of();
+        }
+    }
+
+    private static boolean isSignedBy(Mac mac, Identity identity, byte[] nonce, String key) {
+        byte[] keyBytes = key.getBytes(UTF_8);
+        return MessageDigest.isEqual(signKey(mac, identity, nonce).getBytes(UTF_8), keyBytes)
+                || MessageDigest.isEqual(deriveKey(mac, identity).getBytes(UTF_8), keyBytes);
+    }
+
+    private static String deriveKey(Mac mac, Identity identity) {
+        String claims = formatClaims(identity);
+        return formatKey(claims, mac.doFinal(claims.getBytes(UTF_8)));
+    }
+
+    private static String signKey(Mac mac, Identity identity, byte[] nonce) {
         String claims = formatClaims(identity);
         mac.update(claims.getBytes(UTF_8));
         byte[] signature = mac.doFinal(nonce);
@@ -88,7 +161,8 @@ public final class ApiKeys {
     }
 
     private static String formatClaims(Identity identity) {
-        return "bk1." + identity.sessionId() + "." + identity.accountId() + (identity.privileged() ? ".p." : ".t.");
+        return "bk1." + identity.sessionId() + "." + identity.accountId()
+                + (identity.readOnly() ? ".r." : identity.privileged() ? ".p." : ".t.");
     }
 
     private static String formatKey(String claims, byte[] signature) {

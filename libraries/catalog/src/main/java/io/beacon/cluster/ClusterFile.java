@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.beacon.runtime.Address;
+import io.beacon.runtime.ClusterSecrets;
 import io.beacon.runtime.FreePorts;
 import io.beacon.runtime.LinkKey;
 import io.beacon.runtime.NetworkSecurity;
@@ -156,17 +157,27 @@ public final class ClusterFile {
 
     /** Reads secret_file. Without that key, reads the secret in the data directory, which the first call creates. */
     public byte[] readSecret() {
-        Path file = document.secretFile == null
-                ? getDataDirectory().resolve("cluster-secret")
-                : path.resolveSibling(document.secretFile);
+        List<byte[]> secrets = readSecrets().listAccepted();
+        return secrets.get(secrets.size() - 1);
+    }
+
+    /** As {@link #readSecret}, together with a staged secret. */
+    public ClusterSecrets readSecrets() {
+        Path file = getSecretFile();
         try {
             if (document.secretFile == null) {
-                ClusterSecret.createIfAbsent(getDataDirectory(), file);
+                SecretFiles.createIfAbsent(getDataDirectory(), file);
             }
-            return ClusterSecret.readFile(file);
+            return new ClusterSecrets(SecretFiles.readSecrets(file));
         } catch (IOException e) {
             throw new ConfigurationException(sourceName, "secret_file", "cannot use " + file + ": " + e);
         }
+    }
+
+    public Path getSecretFile() {
+        return document.secretFile == null
+                ? getDataDirectory().resolve("cluster-secret")
+                : path.resolveSibling(document.secretFile);
     }
 
     public ClusterTls getTls() {
@@ -180,13 +191,17 @@ public final class ClusterFile {
 
     /** Returns what a command needs to connect to the nodes' internal and client ports. It reads no private key. */
     public NetworkSecurity createClientSecurity() {
-        return new NetworkSecurity(new LinkKey(readSecret()), null, tls.createClientTls(), tls.encryptsLinks());
+        return new NetworkSecurity(new LinkKey(readSecrets()), null, tls.createClientTls(), tls.encryptsLinks());
     }
 
     /** Returns what a node needs. A role that has no TLS port reads no TLS file. */
     public NetworkSecurity createNodeSecurity(Member member) {
+        return createNodeSecurity(member, readSecrets());
+    }
+
+    public NetworkSecurity createNodeSecurity(Member member, ClusterSecrets secrets) {
         requireProtection(member.getInternalAddress());
-        LinkKey linkKey = new LinkKey(readSecret());
+        LinkKey linkKey = new LinkKey(secrets);
         return tls.isUsedBy(member.role())
                 ? new NetworkSecurity(linkKey, tls.createServerTls(member), tls.createClientTls(), tls.encryptsLinks())
                 : new NetworkSecurity(linkKey, null, null, false);

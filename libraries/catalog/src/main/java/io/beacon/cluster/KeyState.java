@@ -1,6 +1,8 @@
 package io.beacon.cluster;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -9,17 +11,24 @@ import java.util.stream.Stream;
  * @param sessionIdLimit exceeds the session identifier of every key, except of those created in the last second
  * @param unregisteredRanges may contain keys that the registry lacks: those of release 0.1.0, and those whose entries
  *     the journal has lost
- * @param revokedRanges the unregistered ranges of earlier secrets
+ * @param revokedRanges were unregistered, and an operator has revoked them or their secret is lost
  * @param secretFingerprint identifies the secret that signs new keys, or is empty before the catalog's first entry
  * @param earlierSecretDigests the registered keys that an earlier secret has signed
+ * @param wrappedSecrets the secrets that signed the first unregistered ranges; see {@link SecretRotation}
  */
 public record KeyState(
         int sessionIdLimit,
         List<SessionIdRange> unregisteredRanges,
         List<SessionIdRange> revokedRanges,
         String secretFingerprint,
-        KeyDigests earlierSecretDigests) {
-    public static final KeyState EMPTY = new KeyState(0, List.of(), List.of(), "", KeyDigests.EMPTY);
+        KeyDigests earlierSecretDigests,
+        Map<String, String> wrappedSecrets) {
+    public static final KeyState EMPTY = new KeyState(0, List.of(), List.of(), "", KeyDigests.EMPTY, Map.of());
+
+    /** A stored document may lack wrappedSecrets. */
+    public KeyState {
+        wrappedSecrets = Objects.requireNonNullElse(wrappedSecrets, Map.of());
+    }
 
     /** The session identifiers from first to limit - 1. */
     public record SessionIdRange(int first, int limit) {
@@ -29,7 +38,8 @@ public record KeyState(
     }
 
     public KeyState withSessionIdLimit(int limit) {
-        return new KeyState(limit, unregisteredRanges, revokedRanges, secretFingerprint, earlierSecretDigests);
+        return new KeyState(
+                limit, unregisteredRanges, revokedRanges, secretFingerprint, earlierSecretDigests, wrappedSecrets);
     }
 
     /** Adds the range from firstSessionId to sessionIdLimit, unless it is empty. */
@@ -40,16 +50,21 @@ public record KeyState(
         List<SessionIdRange> ranges = Stream.concat(
                         unregisteredRanges.stream(), Stream.of(new SessionIdRange(firstSessionId, sessionIdLimit)))
                 .toList();
-        return new KeyState(sessionIdLimit, ranges, revokedRanges, secretFingerprint, earlierSecretDigests);
+        return new KeyState(
+                sessionIdLimit, ranges, revokedRanges, secretFingerprint, earlierSecretDigests, wrappedSecrets);
     }
 
-    /** After a change of the secret, only the keys in digests stay valid, so the unregistered ranges are revoked. */
-    public KeyState withSecret(String fingerprint, KeyDigests digests) {
-        if (secretFingerprint.isEmpty()) {
-            return new KeyState(sessionIdLimit, unregisteredRanges, revokedRanges, fingerprint, digests);
-        }
-        List<SessionIdRange> ranges = Stream.concat(revokedRanges.stream(), unregisteredRanges.stream())
+    /** Revokes the unregistered ranges from firstIndex on. */
+    public KeyState revokeUnregisteredRanges(int firstIndex) {
+        List<SessionIdRange> ranges = Stream.concat(
+                        revokedRanges.stream(), unregisteredRanges.stream().skip(firstIndex))
                 .toList();
-        return new KeyState(sessionIdLimit, List.of(), ranges, fingerprint, digests);
+        return new KeyState(
+                sessionIdLimit,
+                unregisteredRanges.subList(0, firstIndex),
+                ranges,
+                secretFingerprint,
+                earlierSecretDigests,
+                firstIndex == 0 ? Map.of() : wrappedSecrets);
     }
 }

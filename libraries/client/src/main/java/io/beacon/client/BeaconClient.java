@@ -4,7 +4,12 @@ import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.NetworkSecurity;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +18,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * One trading session (docs/java-client.md). It reconnects and resumes by itself, and never sends a command twice.
@@ -32,7 +38,12 @@ public final class BeaconClient implements AutoCloseable {
     private volatile List<Pair> pairs = List.of();
 
     @SuppressWarnings("FutureReturnValueIgnored") // failRemainingCommands reports through the driver's futures.
-    private BeaconClient(List<Address> gateways, String apiKey, ClientOptions options, Consumer<Report> listener) {
+    private BeaconClient(
+            List<Address> gateways,
+            String apiKey,
+            ClientOptions options,
+            long replaySinceNanos,
+            Consumer<Report> listener) {
         this.gateways = gateways;
         this.options = options;
         environment = NettyEnvironment.start("beacon-client");
@@ -41,7 +52,7 @@ public final class BeaconClient implements AutoCloseable {
         queue = new CommandQueue(options, () -> environment.execute(() -> {}));
         driver = new SessionDriver(environment, gateways, apiKey, options, queue, listener);
         environment.getTermination().whenComplete((unused, failure) -> driver.failRemainingCommands(failure));
-        environment.execute(driver::start);
+        environment.execute(() -> driver.start(replaySinceNanos));
     }
 
     /** Connects with the default options. */
@@ -57,6 +68,30 @@ public final class BeaconClient implements AutoCloseable {
      */
     public static BeaconClient connect(
             List<Address> gateways, String apiKey, ClientOptions options, Consumer<Report> listener) {
+        return openSession(gateways, apiKey, options, 0, listener);
+    }
+
+    /** Connects as above. Before it returns, the listener has received the key's earlier acks and reports since replaySince. */
+    public static BeaconClient connect(
+            List<Address> gateways,
+            String apiKey,
+            ClientOptions options,
+            Instant replaySince,
+            Consumer<Report> listener) {
+        return openSession(
+                gateways,
+                apiKey,
+                options,
+                Math.max(1, TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, replaySince))),
+                listener);
+    }
+
+    private static BeaconClient openSession(
+            List<Address> gateways,
+            String apiKey,
+            ClientOptions options,
+            long replaySinceNanos,
+            Consumer<Report> listener) {
         if (gateways.isEmpty()) {
             throw new IllegalArgumentException("gateways is empty");
         }
@@ -64,6 +99,7 @@ public final class BeaconClient implements AutoCloseable {
                 List.copyOf(gateways),
                 Objects.requireNonNull(apiKey, "apiKey"),
                 Objects.requireNonNull(options, "options"),
+                replaySinceNanos,
                 Objects.requireNonNull(listener, "listener"));
         try {
             client.refreshPairs();
@@ -149,6 +185,17 @@ public final class BeaconClient implements AutoCloseable {
         return submitCommand(pair, session -> session.sendListOrders(pair.pairId(), 0, 0));
     }
 
+    /** Cancels the account's orders on every pair, and completes with one ack per pair. A halted pair's ack is a rejection. */
+    public CompletableFuture<List<Report>> cancelAllOrders(Side side) {
+        Objects.requireNonNull(side, "side");
+        return submitForEveryPair((session, pairId) -> session.sendMassCancel(pairId, side, 0));
+    }
+
+    /** As {@link #listOrders(Pair)} for every pair, with one ack per pair. */
+    public CompletableFuture<List<Report>> listOrders() {
+        return submitForEveryPair((session, pairId) -> session.sendListOrders(pairId, 0, 0));
+    }
+
     /** Completes after {@link #close}, or fails with ClientException when a gateway ends the session permanently. */
     public CompletableFuture<Void> getTermination() {
         return driver.getTermination().copy();
@@ -158,6 +205,29 @@ public final class BeaconClient implements AutoCloseable {
     @Override
     public void close() {
         environment.close();
+    }
+
+    /** The known pairs keep their position among the calls. Those that were added since follow the gateway's pair list. */
+    private CompletableFuture<List<Report>> submitForEveryPair(ObjIntConsumer<ClientSession> sender) {
+        Map<Integer, CompletableFuture<Report>> acksByPairId = new LinkedHashMap<>();
+        Consumer<Pair> submit = pair -> {
+            var unused = acksByPairId.computeIfAbsent(
+                    pair.pairId(), pairId -> queue.addCommand(session -> sender.accept(session, pairId)));
+        };
+        pairs.forEach(submit);
+        CompletableFuture<List<Pair>> currentPairs = new CompletableFuture<>();
+        environment.execute(() -> driver.requestPairs(currentPairs));
+        return collectAcks(acksByPairId.values())
+                .thenCompose(knownAcks -> currentPairs)
+                .thenCompose(list -> {
+                    list.forEach(submit);
+                    return collectAcks(acksByPairId.values());
+                });
+    }
+
+    private static CompletableFuture<List<Report>> collectAcks(Collection<CompletableFuture<Report>> acks) {
+        return CompletableFuture.allOf(acks.toArray(CompletableFuture<?>[]::new))
+                .thenApply(unused -> acks.stream().map(CompletableFuture::join).toList());
     }
 
     /** A gateway cannot resume a session that has an unresolved command on an unknown pair, so none is sent. */

@@ -13,6 +13,7 @@ import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.PairListDecoder;
 import io.beacon.protocol.codec.RefusalDecoder;
+import io.beacon.protocol.codec.ReplaySinceEncoder;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.Address;
@@ -43,6 +44,7 @@ public final class ClientSession {
     private final Long2LongHashMap cursorByPairId = new Long2LongHashMap(NO_CURSOR);
     private int generation;
     private int maxUnresolvedCount;
+    private long replaySinceNanos;
     private boolean loggedIn;
 
     /** Logins that were sent and not answered. A slow gateway can still complete one, which supersedes a later one. */
@@ -61,6 +63,11 @@ public final class ClientSession {
         this.listener = listener;
         this.link = new FailoverLink(context, gateways, context.settings.idleHeartbeatMillis(), new LinkEvents());
         selector = new GatewaySelector(context, link, unresolved, !cancelOnDisconnect);
+    }
+
+    /** Makes the first login replay the session's acks and reports since timestampNanos. Call it before start. */
+    public void setReplaySinceNanos(long timestampNanos) {
+        replaySinceNanos = timestampNanos;
     }
 
     public void start() {
@@ -205,6 +212,10 @@ public final class ClientSession {
     }
 
     private void sendLogin() {
+        if (replaySinceNanos > 0) {
+            context.message.beginMessage(new ReplaySinceEncoder()).timestampNanos(replaySinceNanos);
+            link.sendMessage();
+        }
         Map<Integer, Long> cursors = new TreeMap<>();
         for (int index = 0; index < unresolved.getCount(); index++) {
             cursors.put(unresolved.getPairId(index), 0L);
@@ -233,6 +244,7 @@ public final class ClientSession {
             cursorByPairId.putIfAbsent(cursor.pairId(), cursor.sequence());
         }
         generation = login.generation();
+        replaySinceNanos = 0;
         maxUnresolvedCount = login.maxUnresolvedCount();
         unresolved.restartAt(login.firstRequestSequence());
         abandonedLoginCount--;
@@ -245,7 +257,8 @@ public final class ClientSession {
     private void onExecutionReport(ExecutionReportDecoder report) {
         int pairId = report.pairId();
         OutcomeDecoder outcome = report.outcome();
-        long cursor = getCursor(pairId);
+        boolean startsReplay = replaySinceNanos > 0 && !cursorByPairId.containsKey(pairId);
+        long cursor = startsReplay ? outcome.previousSessionSequence() : getCursor(pairId);
         if (outcome.previousSessionSequence() != cursor || outcome.sequence() <= cursor) {
             reportViolation("broken chain: pairId=" + pairId + ", cursor=" + cursor + ", sequence=" + outcome.sequence()
                     + ", previousSessionSequence=" + outcome.previousSessionSequence());

@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads complete outcome streams from feed nodes (docs/java-client.md). Thread safe. All listeners run on the client's
+ * Reads outcome streams and drop copies from feed nodes (docs/java-client.md). Thread safe. All listeners run on the client's
  * one I/O thread; a slow listener delays them, and loses nothing.
  */
 public final class FeedClient implements AutoCloseable {
@@ -33,7 +33,7 @@ public final class FeedClient implements AutoCloseable {
 
     /**
      * @param feeds the client addresses of the cluster's feeds; one that does not store a pair is skipped
-     * @param apiKey a privileged key
+     * @param apiKey a privileged key, or a read-only key for a drop copy
      * @param tls the trusted CAs, or null for plaintext on a trusted network
      */
     public FeedClient(List<Address> feeds, String apiKey, @Nullable ClientTls tls) {
@@ -53,11 +53,33 @@ public final class FeedClient implements AutoCloseable {
      * @return the subscription; cancel it to unsubscribe. It completes after {@link #close}, and fails with
      *     ClientException if the key or pair is refused, or with the exception that listener threw.
      */
-    @SuppressWarnings("FutureReturnValueIgnored") // The dependent actions cannot fail.
     public CompletableFuture<Void> subscribeToOutcomes(int pairId, long firstSequence, Consumer<Report> listener) {
+        return subscribe(pairId, firstSequence, false, listener);
+    }
+
+    /** As {@link #subscribeToOutcomes}, for the acks and order reports of the key's account. firstSequence 0 starts now. */
+    public CompletableFuture<Void> subscribeToDropCopy(int pairId, long firstSequence, Consumer<Report> listener) {
+        return subscribe(pairId, firstSequence, true, listener);
+    }
+
+    /** Reads all pairs of the cluster. The future fails with ClientException if the key is refused or the client closes. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The dependent actions cannot fail.
+    public CompletableFuture<List<Pair>> listPairs() {
+        PairListRequest request = new PairListRequest(context, feeds, apiKey);
+        environment.execute(request::start);
+        request.result.whenComplete((unused, failure) -> environment.execute(request::close));
+        CompletableFuture.anyOf(request.result, environment.getTermination())
+                .whenComplete((unused, failure) ->
+                        request.result.completeExceptionally(new ClientException("the client is closed")));
+        return request.result;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The dependent actions cannot fail.
+    private CompletableFuture<Void> subscribe(
+            int pairId, long firstSequence, boolean dropCopy, Consumer<Report> listener) {
         CompletableFuture<Void> subscription = new CompletableFuture<>();
         OutcomeSubscriber subscriber = new OutcomeSubscriber(
-                context, feeds, apiKey, pairId, firstSequence, new Events(listener, subscription));
+                context, feeds, apiKey, pairId, firstSequence, dropCopy, new Events(listener, subscription));
         environment.execute(subscriber::start);
         subscription.whenComplete((unused, failure) -> environment.execute(subscriber::close));
         environment.getTermination().whenComplete((unused, failure) -> {

@@ -2,9 +2,11 @@ package io.beacon.client;
 
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.DropCopyPositionDecoder;
 import io.beacon.protocol.codec.FeedLoginEncoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.StreamOutcomesDecoder;
+import io.beacon.protocol.codec.SubscribeDropCopyEncoder;
 import io.beacon.protocol.codec.SubscribeOutcomesEncoder;
 import io.beacon.runtime.Address;
 import java.util.List;
@@ -38,6 +40,7 @@ public final class OutcomeSubscriber {
     private final Listener listener;
     private final FailoverLink link;
     private final StreamOutcomesDecoder batch = new StreamOutcomesDecoder();
+    private final boolean dropCopy;
     private long nextSequence;
     private long requiredSequence;
 
@@ -52,9 +55,24 @@ public final class OutcomeSubscriber {
             int pairId,
             long firstSequence,
             Listener listener) {
-        if (firstSequence < 1) {
-            throw new IllegalArgumentException("firstSequence must be at least 1: firstSequence=" + firstSequence);
+        this(context, feeds, apiKey, pairId, firstSequence, false, listener);
+    }
+
+    /** A drop copy has only the outcomes of the read-only key's account, and can start at the stream's end with 0. */
+    OutcomeSubscriber(
+            ClientContext context,
+            List<Address> feeds,
+            String apiKey,
+            int pairId,
+            long firstSequence,
+            boolean dropCopy,
+            Listener listener) {
+        long minSequence = dropCopy ? 0 : 1;
+        if (firstSequence < minSequence) {
+            throw new IllegalArgumentException(
+                    "firstSequence must be at least " + minSequence + ": firstSequence=" + firstSequence);
         }
+        this.dropCopy = dropCopy;
         this.context = context;
         this.apiKey = apiKey;
         this.pairId = pairId;
@@ -99,14 +117,15 @@ public final class OutcomeSubscriber {
         StreamOutcomesDecoder.OutcomesDecoder outcomes = batch.outcomes();
         while (outcomes.hasNext() && !link.isClosed()) {
             OutcomeDecoder outcome = outcomes.next().outcome();
-            if (batch.pairId() != pairId || outcome.sequence() != nextSequence) {
+            if (batch.pairId() != pairId
+                    || (dropCopy ? outcome.sequence() < nextSequence : outcome.sequence() != nextSequence)) {
                 String description = "unexpected outcome: expectedPairId=" + pairId + ", pairId=" + batch.pairId()
                         + ", expectedSequence=" + nextSequence + ", sequence=" + outcome.sequence();
                 listener.onProtocolViolation(description);
                 link.failOver(description);
                 return;
             }
-            nextSequence++;
+            nextSequence = outcome.sequence() + 1;
             link.recordProgress();
             listener.onOutcome(pairId, partitionId, epoch, outcome);
         }
@@ -117,10 +136,17 @@ public final class OutcomeSubscriber {
         public void onConnected() {
             context.message.beginMessage(new FeedLoginEncoder()).apiKey(apiKey);
             link.sendMessage();
-            context.message
-                    .beginMessage(new SubscribeOutcomesEncoder())
-                    .pairId(pairId)
-                    .firstSequence(nextSequence);
+            if (dropCopy) {
+                context.message
+                        .beginMessage(new SubscribeDropCopyEncoder())
+                        .pairId(pairId)
+                        .firstSequence(nextSequence);
+            } else {
+                context.message
+                        .beginMessage(new SubscribeOutcomesEncoder())
+                        .pairId(pairId)
+                        .firstSequence(nextSequence);
+            }
             link.sendMessage();
         }
 
@@ -129,6 +155,9 @@ public final class OutcomeSubscriber {
             if (templateId == StreamOutcomesDecoder.TEMPLATE_ID) {
                 Messages.wrapMessage(batch, buffer, offset);
                 deliverBatch();
+            } else if (dropCopy && templateId == DropCopyPositionDecoder.TEMPLATE_ID) {
+                nextSequence = Messages.wrapMessage(new DropCopyPositionDecoder(), buffer, offset)
+                        .nextSequence();
             }
         }
 

@@ -1,6 +1,10 @@
 package io.beacon.client;
 
+import io.beacon.protocol.codec.PairListDecoder;
+import io.beacon.protocol.codec.TradingStatus;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A trading pair. Prices are in ticks and quantities in lots. priceBandBasisPoints is 0 for no band. */
 public record Pair(
@@ -13,9 +17,10 @@ public record Pair(
         long maxQuantity,
         long priceIncrement,
         long quantityIncrement,
-        int priceBandBasisPoints) {
+        int priceBandBasisPoints,
+        TradingStatus tradingStatus) {
 
-    /** A pair with increments of 1 and no price band. */
+    /** An open pair with increments of 1 and no price band. */
     public Pair(
             int pairId,
             String symbol,
@@ -24,10 +29,10 @@ public record Pair(
             long maxPrice,
             long minQuantity,
             long maxQuantity) {
-        this(pairId, symbol, tickSize, lotSize, maxPrice, minQuantity, maxQuantity, 1, 1, 0);
+        this(pairId, symbol, tickSize, lotSize, maxPrice, minQuantity, maxQuantity, 1, 1, 0, TradingStatus.OPEN);
     }
 
-    Pair withRules(long newPriceIncrement, long newQuantityIncrement, int newBasisPoints) {
+    Pair withRules(long newPriceIncrement, long newQuantityIncrement, int newBasisPoints, TradingStatus newStatus) {
         return new Pair(
                 pairId,
                 symbol,
@@ -38,7 +43,8 @@ public record Pair(
                 maxQuantity,
                 newPriceIncrement,
                 newQuantityIncrement,
-                newBasisPoints);
+                newBasisPoints,
+                newStatus);
     }
 
     /** Throws IllegalArgumentException unless price is a whole number of ticks. */
@@ -68,5 +74,32 @@ public record Pair(
                             + symbol,
                     e);
         }
+    }
+
+    static List<Pair> decodePairs(PairListDecoder message) {
+        List<Pair> pairs = new ArrayList<>();
+        for (PairListDecoder.PairsDecoder pair : message.pairs()) {
+            pairs.add(new Pair(
+                    pair.pairId(),
+                    pair.symbol(),
+                    BigDecimal.valueOf(pair.tickUnscaledValue(), pair.tickScale()),
+                    BigDecimal.valueOf(pair.lotUnscaledValue(), pair.lotScale()),
+                    pair.maxPrice(),
+                    pair.minQuantity(),
+                    pair.maxQuantity()));
+        }
+        int index = 0;
+        for (PairListDecoder.RulesDecoder rules : message.rules()) {
+            pairs.set(
+                    index,
+                    pairs.get(index)
+                            .withRules(
+                                    rules.priceIncrement(),
+                                    rules.quantityIncrement(),
+                                    rules.priceBandBasisPoints(),
+                                    rules.tradingStatus()));
+            index++;
+        }
+        return List.copyOf(pairs);
     }
 }

@@ -1,7 +1,7 @@
 package io.beacon.client;
 
+import io.beacon.protocol.ConfigurationFields;
 import io.beacon.protocol.codec.TradingStatus;
-import java.math.BigDecimal;
 
 /** The content of a CONTROL outcome that concerns a whole pair. */
 public sealed interface PairEvent {
@@ -9,16 +9,7 @@ public sealed interface PairEvent {
     record StatusChange(TradingStatus tradingStatus) implements PairEvent {}
 
     /** A PAIR_CONFIGURATION entry. */
-    record Configuration(
-            int rulesVersion,
-            BigDecimal tickSize,
-            BigDecimal lotSize,
-            long maxPriceTicks,
-            long minQuantityLots,
-            long maxQuantityLots,
-            int maxAccountOrderCount,
-            int maxRestingOrderCount)
-            implements PairEvent {}
+    record Configuration(ConfigurationFields fields) implements PairEvent {}
 
     /** A TRADING_RULES entry. */
     record Rules(long priceIncrementTicks, long quantityIncrementLots, int priceBandBasisPoints) implements PairEvent {}

@@ -1,6 +1,6 @@
 package io.beacon.client;
 
-import io.beacon.protocol.codec.ConfigurationEntryDecoder;
+import io.beacon.protocol.ConfigurationFields;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.protocol.codec.OrderType;
@@ -11,7 +11,6 @@ import io.beacon.protocol.codec.Placement;
 import io.beacon.protocol.codec.RulesEntryDecoder;
 import io.beacon.protocol.codec.Side;
 import io.beacon.protocol.codec.StatusEntryDecoder;
-import java.math.BigDecimal;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -99,19 +98,8 @@ public record Report(
                 EpochEntryDecoder entry = new EpochEntryDecoder().wrap(outcome.buffer(), outcome.offset());
                 yield new PairEvent.OwnerChange(entry.epoch(), entry.partitionId());
             }
-            case PAIR_CONFIGURATION -> {
-                ConfigurationEntryDecoder entry =
-                        new ConfigurationEntryDecoder().wrap(outcome.buffer(), outcome.offset());
-                yield new PairEvent.Configuration(
-                        entry.rulesVersion(),
-                        BigDecimal.valueOf(entry.tickUnscaledValue(), entry.tickScale()),
-                        BigDecimal.valueOf(entry.lotUnscaledValue(), entry.lotScale()),
-                        entry.maxPrice(),
-                        entry.minQuantity(),
-                        entry.maxQuantity(),
-                        entry.maxAccountOrderCount(),
-                        entry.maxRestingOrderCount());
-            }
+            case PAIR_CONFIGURATION ->
+                new PairEvent.Configuration(ConfigurationFields.decodeEntry(outcome.buffer(), outcome.offset()));
             default -> null;
         };
     }

@@ -8,7 +8,6 @@ import io.beacon.protocol.codec.PairListDecoder;
 import io.beacon.protocol.codec.RefusalDecoder;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.NettyEnvironment;
-import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +56,8 @@ final class SessionDriver implements SessionListener {
         return failure == null ? "" : ", lastHandshakeFailure=" + failure;
     }
 
-    void start() {
+    void start(long replaySinceNanos) {
+        session.setReplaySinceNanos(replaySinceNanos);
         environment.addPoller(this::sendCommands);
         environment.scheduleRepeating(EXPIRY_INTERVAL_NANOS, queue::refuseExpiredCommands);
         session.start();
@@ -84,6 +84,7 @@ final class SessionDriver implements SessionListener {
             command.result().completeExceptionally(new ClientException("the command's status is unknown: " + cause));
         }
         queue.close(cause);
+        pairRequests.forEach(request -> request.completeExceptionally(new ClientException(cause)));
         if (failure == null) {
             termination.complete(null);
         } else {
@@ -117,27 +118,8 @@ final class SessionDriver implements SessionListener {
 
     @Override
     public void onPairList(PairListDecoder message) {
-        List<Pair> pairs = new ArrayList<>();
-        for (PairListDecoder.PairsDecoder pair : message.pairs()) {
-            pairs.add(new Pair(
-                    pair.pairId(),
-                    pair.symbol(),
-                    BigDecimal.valueOf(pair.tickUnscaledValue(), pair.tickScale()),
-                    BigDecimal.valueOf(pair.lotUnscaledValue(), pair.lotScale()),
-                    pair.maxPrice(),
-                    pair.minQuantity(),
-                    pair.maxQuantity()));
-        }
-        int index = 0;
-        for (PairListDecoder.RulesDecoder rules : message.rules()) {
-            pairs.set(
-                    index,
-                    pairs.get(index)
-                            .withRules(
-                                    rules.priceIncrement(), rules.quantityIncrement(), rules.priceBandBasisPoints()));
-            index++;
-        }
-        pairRequests.forEach(request -> request.complete(List.copyOf(pairs)));
+        List<Pair> pairs = Pair.decodePairs(message);
+        pairRequests.forEach(request -> request.complete(pairs));
         pairRequests.clear();
     }
 

@@ -2,6 +2,7 @@ package io.beacon.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.protocol.ConfigurationFields;
 import io.beacon.protocol.codec.ConfigurationEntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryEncoder;
@@ -43,7 +44,8 @@ class ReportTest {
                 .maxQuantity(30)
                 .maxAccountOrderCount(40)
                 .maxRestingOrderCount(50);
-        assertOnlyPairEvent(new PairEvent.Configuration(1, new BigDecimal("0.05"), BigDecimal.ONE, 900, 2, 30, 40, 50));
+        assertOnlyPairEvent(new PairEvent.Configuration(
+                new ConfigurationFields(1, new BigDecimal("0.05"), BigDecimal.ONE, 900, 2, 30, 40, 50)));
     }
 
     @Test

@@ -1,9 +1,10 @@
 package io.beacon.runtime;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -69,7 +70,7 @@ final class LinkHandshake {
             verifyVersion(Byte.toUnsignedInt(received[MAGIC.length]) - '0');
         }
         if (connector && previousLength < HELLO_LENGTH && receivedLength >= HELLO_LENGTH) {
-            output.accept(createProof(true));
+            output.accept(key.createProof(createTranscript(true)));
         }
         if (receivedLength == received.length) {
             verifyProof();
@@ -86,10 +87,10 @@ final class LinkHandshake {
     }
 
     private void verifyProof() throws GeneralSecurityException {
-        complete = MessageDigest.isEqual(
-                createProof(!connector), Arrays.copyOfRange(received, HELLO_LENGTH, received.length));
+        complete = key.verifyProof(
+                createTranscript(!connector), Arrays.copyOfRange(received, HELLO_LENGTH, received.length));
         if (!connector) {
-            output.accept(complete ? createProof(false) : new byte[Hmac.LENGTH]);
+            output.accept(complete ? key.createProof(createTranscript(false)) : new byte[Hmac.LENGTH]);
         }
         if (!complete) {
             throw new GeneralSecurityException("link authentication failed: the peer has a different cluster secret,"
@@ -97,9 +98,18 @@ final class LinkHandshake {
         }
     }
 
-    private byte[] createProof(boolean byConnector) {
+    /**
+     * The nonces prevent a replay, byConnector a reflection, and listenAddress a relay by a process that took the port
+     * of a stopped node.
+     */
+    private byte[] createTranscript(boolean byConnector) {
         byte[] peerNonce = Arrays.copyOfRange(received, NONCE_OFFSET, HELLO_LENGTH);
-        return key.createProof(
-                byConnector, connector ? ownNonce : peerNonce, connector ? peerNonce : ownNonce, listenAddress);
+        byte[] address = listenAddress.toString().getBytes(UTF_8);
+        return ByteBuffer.allocate(1 + 2 * NONCE_LENGTH + address.length)
+                .put((byte) (byConnector ? 'C' : 'L'))
+                .put(connector ? ownNonce : peerNonce)
+                .put(connector ? peerNonce : ownNonce)
+                .put(address)
+                .array();
     }
 }

@@ -1,17 +1,23 @@
 package io.beacon.runtime;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import java.security.MessageDigest;
 import java.security.SecureRandom;
-import javax.crypto.Mac;
+import java.util.Arrays;
+import java.util.List;
 
 /** The key with which nodes prove to each other that they have the cluster secret. Thread safe. */
 public final class LinkKey {
+    private static final int HALF_LENGTH = Hmac.LENGTH / 2;
+
     private final SecureRandom random = new SecureRandom();
-    private final Mac mac;
+    private final ClusterSecrets secrets;
 
     public LinkKey(byte[] clusterSecret) {
-        mac = Hmac.createMac(Hmac.deriveKey(clusterSecret, "beacon-link-1"));
+        this(new ClusterSecrets(clusterSecret));
+    }
+
+    public LinkKey(ClusterSecrets secrets) {
+        this.secrets = secrets;
     }
 
     byte[] createNonce(int length) {
@@ -20,15 +26,29 @@ public final class LinkKey {
         return nonce;
     }
 
-    /**
-     * The nonces prevent a replay, byConnector a reflection, and listenAddress a relay by a process that took the port
-     * of a stopped node.
-     */
-    synchronized byte[] createProof(
-            boolean byConnector, byte[] connectorNonce, byte[] listenerNonce, Address listenAddress) {
-        mac.update((byte) (byConnector ? 'C' : 'L'));
-        mac.update(connectorNonce);
-        mac.update(listenerNonce);
-        return mac.doFinal(listenAddress.toString().getBytes(UTF_8));
+    /** Returns the first half of the transcript's HMAC under the newest secret, and the second half under the oldest. */
+    byte[] createProof(byte[] transcript) {
+        List<byte[]> accepted = secrets.listAccepted();
+        byte[] proof = computeHmac(accepted.get(accepted.size() - 1), transcript);
+        System.arraycopy(computeHmac(accepted.get(0), transcript), 0, proof, 0, HALF_LENGTH);
+        return proof;
+    }
+
+    /** Returns whether either half of proof is valid under an accepted secret. */
+    boolean verifyProof(byte[] transcript, byte[] proof) {
+        boolean valid = false;
+        for (byte[] secret : secrets.listAccepted()) {
+            byte[] expected = computeHmac(secret, transcript);
+            for (int offset = 0; offset < Hmac.LENGTH; offset += HALF_LENGTH) {
+                valid |= MessageDigest.isEqual(
+                        Arrays.copyOfRange(expected, offset, offset + HALF_LENGTH),
+                        Arrays.copyOfRange(proof, offset, offset + HALF_LENGTH));
+            }
+        }
+        return valid;
+    }
+
+    private static byte[] computeHmac(byte[] secret, byte[] transcript) {
+        return Hmac.createMac(Hmac.deriveKey(secret, "beacon-link-1")).doFinal(transcript);
     }
 }

@@ -62,7 +62,10 @@ public enum Field {
     BIDS,
     ASKS,
     TRADES,
-    TAKER_SIDE;
+    TAKER_SIDE,
+    TRADING_STATUS,
+    PAIR_COUNT,
+    REPLAY_SINCE_NANOS;
 
     public final String label = name().toLowerCase(Locale.ROOT);
 

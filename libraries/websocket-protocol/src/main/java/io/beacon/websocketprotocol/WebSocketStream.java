@@ -67,6 +67,7 @@ public final class WebSocketStream extends ChannelInboundHandlerAdapter implemen
     private static final int MASK_FLAG = 0x80;
     private static final int TEXT_OPCODE = 1;
     private static final int CLOSE_OPCODE = 8;
+    private static final int PING_OPCODE = 9;
     private static final int PONG_OPCODE = 10;
     private static final int LENGTH_16_MARKER = 126;
     private static final int LENGTH_64_MARKER = 127;
@@ -109,6 +110,10 @@ public final class WebSocketStream extends ChannelInboundHandlerAdapter implemen
     /** Has no effect unless the handshake has completed and the stream is open. A client's bytes are overwritten. */
     public void sendText(byte[] bytes, int length) {
         sendFrame(TEXT_OPCODE, bytes, length);
+    }
+
+    public void sendPing() {
+        sendFrame(PING_OPCODE, new byte[0], 0);
     }
 
     public boolean tryAdmit(long outputBudgetBytes) {

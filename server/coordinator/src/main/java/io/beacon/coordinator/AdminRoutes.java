@@ -80,10 +80,9 @@ final class AdminRoutes {
                     case "POST /v1/partitions/{id}/undrain" -> admin.setDraining(shortId, false);
                     case "GET /v1/keys" -> admin.listKeysAfter(0);
                     case "GET /v1/keys/{id}/after" -> admin.listKeysAfter(shortId);
-                    case "POST /v1/keys" -> {
-                        CreateKeyRequest request = parseBody(body, CreateKeyRequest.class);
-                        yield admin.createKey(request.accountId(), request.privileged());
-                    }
+                    case "POST /v1/keys" -> admin.createKey(parseBody(body, CreateKeyRequest.class));
+                    case "POST /v1/keys/revoke-unregistered" -> admin.revokeUnregisteredKeys();
+                    case "GET /v1/secret" -> admin.getSecretStatus();
                     case "POST /v1/keys/{id}/revoke" -> admin.revokeKey(shortId);
                     case "POST /v1/keys/{id}/revoke-after" -> admin.revokeKeysAfter(shortId);
                     case "POST /v1/accounts/{id}/disable" -> admin.setAccountDisabled(shortId, true);

@@ -12,6 +12,7 @@ import io.beacon.monitoring.HttpResult;
 import io.beacon.monitoring.NodeMonitor;
 import io.beacon.monitoring.ReadAccess;
 import io.beacon.runtime.Address;
+import io.beacon.runtime.ClusterSecrets;
 import io.beacon.runtime.ServerTls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
@@ -39,7 +40,6 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.security.MessageDigest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -63,7 +63,7 @@ final class AdminServer implements AutoCloseable {
     private final AdminConnectionLimit connectionLimit = new AdminConnectionLimit();
     private final AdminService admin;
     private final Executor environmentThread;
-    private final byte[] expectedAuthorization;
+    private final ClusterSecrets secrets;
     private final NodeMonitor monitor;
     private final ReadAccess readAccess;
     /** The console of each coordinator may call every other one, to follow the leader. */
@@ -75,12 +75,12 @@ final class AdminServer implements AutoCloseable {
             Address address,
             List<Member> coordinators,
             @Nullable ServerTls tls,
-            byte[] clusterSecret,
+            ClusterSecrets secrets,
             AdminService admin,
             NodeMonitor monitor,
             Executor environmentThread) {
         this.monitor = monitor;
-        readAccess = new ReadAccess(address, clusterSecret);
+        readAccess = new ReadAccess(address, secrets);
         consoleOrigins = coordinators.stream()
                 .map(member -> member.formatHttpOrigin(tls != null))
                 .toList();
@@ -88,7 +88,7 @@ final class AdminServer implements AutoCloseable {
                 + "; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
         this.admin = admin;
         this.environmentThread = environmentThread;
-        expectedAuthorization = ("Bearer " + AdminTokens.createToken(clusterSecret)).getBytes(UTF_8);
+        this.secrets = secrets;
         ChannelFuture bound = new ServerBootstrap()
                 .group(group)
                 .channel(NioServerSocketChannel.class)
@@ -134,7 +134,7 @@ final class AdminServer implements AutoCloseable {
         }
         String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
         boolean authorized =
-                authorization != null && MessageDigest.isEqual(authorization.getBytes(UTF_8), expectedAuthorization);
+                authorization != null && secrets.acceptsBearerToken(authorization, AdminTokens::createToken);
         if (method.equals("GET")) {
             boolean readAllowed =
                     authorized || readAccess.isAllowed(request.headers().get(HttpHeaderNames.HOST), authorization);

@@ -12,10 +12,12 @@ import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
+import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.coordinator.admin.AdminMessages.KeyPage;
 import io.beacon.coordinator.admin.AdminMessages.Leadership;
 import io.beacon.coordinator.admin.AdminMessages.MemberList;
+import io.beacon.coordinator.admin.AdminMessages.SecretStatus;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.Overview;
@@ -236,11 +238,15 @@ public final class AdminService {
     }
 
     public CompletableFuture<CreatedKey> createKey(int accountId, boolean privileged) {
+        return createKey(new CreateKeyRequest(accountId, privileged, false));
+    }
+
+    public CompletableFuture<CreatedKey> createKey(CreateKeyRequest request) {
         Leader leader = requireLeader();
-        requireIdentifier("accountId", accountId);
-        CreatedKey key = leader.keys.createKey(accountId, privileged);
+        requireIdentifier("accountId", request.accountId());
+        CreatedKey key = leader.keys.createKey(request);
         CompletableFuture<CreatedKey> result = leader.requests.addRequest(STORE);
-        LOG.info("creating a key: sessionId={}, accountId={}, privileged={}", key.sessionId(), accountId, privileged);
+        LOG.info("creating a key: {}", key);
         leader.keys.registerKey(key, () -> result.complete(key));
         return result;
     }
@@ -273,6 +279,27 @@ public final class AdminService {
                 createAcknowledger(
                         result, "the keys after session " + sessionId + " are revoked: keyCount=" + sessionIds.size()));
         return result;
+    }
+
+    public CompletableFuture<Acknowledgement> revokeUnregisteredKeys() {
+        Leader leader = requireLeader();
+        Catalog catalog = leader.catalogs.getLatest();
+        CompletableFuture<Acknowledgement> result = leader.requests.addRequest(STORE);
+        leader.catalogs.storeCatalog(
+                catalog.withKeys(catalog.keys().revokeUnregisteredRanges(0)),
+                createAcknowledger(result, "the unregistered keys are revoked"));
+        return result;
+    }
+
+    public SecretStatus getSecretStatus() {
+        requireLeader();
+        Catalog catalog = context.view.getCatalog();
+        return new SecretStatus(
+                catalog.keys().secretFingerprint(),
+                context.view.nodes.stream()
+                        .filter(node -> node.catalogVersion < catalog.version())
+                        .map(node -> node.member.getName())
+                        .toList());
     }
 
     public CompletableFuture<Acknowledgement> setAccountDisabled(int accountId, boolean disabled) {

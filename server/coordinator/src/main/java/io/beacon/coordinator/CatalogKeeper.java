@@ -1,5 +1,6 @@
 package io.beacon.coordinator;
 
+import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.LegacyCatalog;
@@ -28,7 +29,7 @@ final class CatalogKeeper {
     private final CoordinatorContext context;
     private final ControlState control;
     private final CatalogLog log;
-    private final String secretFingerprint;
+    private final ApiKeys apiKeys;
     private final Runnable distributeCatalog;
     private final boolean hasLegacyRecord;
 
@@ -42,12 +43,12 @@ final class CatalogKeeper {
             ControlState control,
             CatalogLog log,
             Map<String, String> storeRecords,
-            String secretFingerprint,
+            ApiKeys apiKeys,
             Runnable distributeCatalog) {
         this.context = context;
         this.control = control;
         this.log = log;
-        this.secretFingerprint = secretFingerprint;
+        this.apiKeys = apiKeys;
         this.distributeCatalog = distributeCatalog;
         LegacyCatalog legacy = StoredRecord.parseRecord(storeRecords, LEGACY_RECORD_KEY, LegacyCatalog.class);
         hasLegacyRecord = legacy != null;
@@ -77,6 +78,9 @@ final class CatalogKeeper {
         boolean recovering = context.view.getCatalog().version() > getLatest().version();
         if (merged && !recovering) {
             TradingStatusPublisher.publishStatuses(context, this);
+        }
+        if (merged && !recovering && !apiKeys.isStateCurrent(getLatest().keys())) {
+            storeCatalog(applySecret(getLatest()), () -> {});
         }
         if ((merged && !recovering) || !haveNodesReported() || (recovering && isWaitingForLegacyCopies())) {
             return;
@@ -155,18 +159,18 @@ final class CatalogKeeper {
 
     private Catalog applySecret(Catalog catalog) {
         KeyState keys = catalog.keys();
-        if (keys.secretFingerprint().equals(secretFingerprint)) {
+        if (apiKeys.isStateCurrent(keys)) {
             return catalog;
         }
+        KeyState changed = apiKeys.applySecrets(keys, log.getKeys().streamDigests());
         if (!keys.secretFingerprint().isEmpty()) {
             LOG.warn(
-                    "the cluster secret has changed: retainedKeyCount={}, revokedRanges={}",
+                    "the cluster secret has changed: fingerprint={}, retainedKeyCount={}, revokedRanges={}",
+                    changed.secretFingerprint(),
                     log.getKeys().getKeyCount(),
-                    keys.unregisteredRanges());
+                    changed.revokedRanges());
         }
-        return catalog.withKeys(keys.withSecret(
-                secretFingerprint,
-                keys.earlierSecretDigests().addDigests(log.getKeys().streamDigests())));
+        return catalog.withKeys(changed);
     }
 
     /** Without ZooKeeper's record of release 0.1.0, any gateway or feed may hold the only copy of the newest catalog. */

@@ -2,6 +2,7 @@ package io.beacon.coordinator;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.store.EmbeddedZooKeeper;
@@ -10,6 +11,7 @@ import io.beacon.coordinator.store.ZooKeeperMonitor;
 import io.beacon.coordinator.store.ZooKeeperStore;
 import io.beacon.coordinator.store.ZooKeeperTls;
 import io.beacon.monitoring.NodeMonitor;
+import io.beacon.runtime.ClusterSecrets;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.ServerTls;
 import java.security.SecureRandom;
@@ -37,7 +39,7 @@ public final class CoordinatorServer implements AutoCloseable {
             Catalog storedCatalog,
             Consumer<Catalog> catalogListener,
             Member member,
-            byte[] clusterSecret,
+            ClusterSecrets secrets,
             @Nullable ServerTls tls,
             @Nullable ZooKeeperTls zooKeeperTls,
             NodeMonitor monitor,
@@ -49,21 +51,23 @@ public final class CoordinatorServer implements AutoCloseable {
             throw new IllegalArgumentException("the cluster has no ZooKeeper member, and"
                     + " settings.coordinator.zookeeper_connect_string is empty");
         }
+        ZooKeeperCredentials credentials = new ZooKeeperCredentials(
+                secrets.getNewest(), !settings.zookeeperConnectString().isEmpty(), zooKeeperTls);
+        secrets.addListener(() -> credentials.replaceSaslSecret(secrets.getNewest()));
         ZooKeeperStore store = new ZooKeeperStore(
                 environmentThread,
                 member.getName(),
                 connectString,
-                new ZooKeeperCredentials(
-                        clusterSecret, !settings.zookeeperConnectString().isEmpty(), zooKeeperTls),
+                credentials,
                 settings.zookeeperRootPath(),
                 settings.zookeeperSessionTimeoutMillis());
-        CoordinatorNode node =
-                new CoordinatorNode(environment, catalog, member, new ApiKeys(clusterSecret), store, settings);
+        CoordinatorNode node = new CoordinatorNode(
+                environment, catalog, member, new ApiKeys(secrets, () -> KeyState.EMPTY), store, settings);
         AdminServer adminServer = new AdminServer(
                 member.getHttpAddress(),
                 catalog.getMembers(Role.COORDINATOR),
                 tls,
-                clusterSecret,
+                secrets,
                 node.getAdmin(),
                 monitor,
                 environmentThread);

@@ -5,6 +5,7 @@ import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
+import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.coordinator.admin.AdminMessages.KeyPage;
 import io.beacon.coordinator.admin.AdminMessages.KeySummary;
@@ -37,7 +38,10 @@ final class KeyIssuer {
     }
 
     /** Returns a key with the next session identifier, and changes nothing. Throws AdminException at a limit. */
-    CreatedKey createKey(int accountId, boolean privileged) {
+    CreatedKey createKey(CreateKeyRequest request) {
+        if (request.privileged() && request.readOnly()) {
+            throw new AdminException(Kind.INVALID_REQUEST, "a key cannot be both privileged and read-only");
+        }
         int usedLimit = Math.max(
                 log.getKeys().getSessionIdLimit(), log.getCatalog().keys().sessionIdLimit());
         int sessionId = Math.max(usedLimit, KeyRegistry.computeClockSessionId(clock.getEpochNanos()));
@@ -46,12 +50,19 @@ final class KeyIssuer {
                     Kind.CONFLICT, "no session identifier is left: maxSessionId=" + KeyRegistry.MAX_ID);
         }
         CatalogAdditions.requireCapacity("keys", log.getKeys().getKeyCount(), KeyRegistry.MAX_KEY_COUNT);
-        String key = apiKeys.issueKey(new ApiKeys.Identity(sessionId, accountId, privileged), nonceSource);
-        return new CreatedKey(key, sessionId, accountId, privileged);
+        ApiKeys.Identity identity =
+                new ApiKeys.Identity(sessionId, request.accountId(), request.privileged(), request.readOnly());
+        return new CreatedKey(
+                apiKeys.issueKey(identity, nonceSource),
+                sessionId,
+                request.accountId(),
+                request.privileged(),
+                request.readOnly());
     }
 
     void registerKey(CreatedKey key, Runnable onCommitted) {
-        ApiKeys.Identity identity = new ApiKeys.Identity(key.sessionId(), key.accountId(), key.privileged());
+        ApiKeys.Identity identity =
+                new ApiKeys.Identity(key.sessionId(), key.accountId(), key.privileged(), key.readOnly());
         log.appendKey(IssuedKey.describeKey(identity, key.key()), onCommitted);
         updateSessionIdLimit();
     }
@@ -69,7 +80,11 @@ final class KeyIssuer {
                 .streamKeysAfter(sessionId)
                 .limit(PAGE_KEY_COUNT)
                 .map(key -> new KeySummary(
-                        key.sessionId(), key.accountId(), key.privileged(), revoked.test(key.sessionId())))
+                        key.sessionId(),
+                        key.accountId(),
+                        key.privileged(),
+                        key.readOnly(),
+                        revoked.test(key.sessionId())))
                 .toList();
         boolean hasMore = !keys.isEmpty()
                 && keys.get(keys.size() - 1).sessionId() + 1 < log.getKeys().getSessionIdLimit();

@@ -45,8 +45,7 @@ final class Leader {
             log.writeRecord(ControlState.KEY, legacyControl, () -> {});
         }
         control = new ControlState(log, log.getRecords());
-        catalogs = new CatalogKeeper(
-                context, control, log, records, apiKeys.computeClusterFingerprint(), distributeCatalog);
+        catalogs = new CatalogKeeper(context, control, log, records, apiKeys, distributeCatalog);
         keys = new KeyIssuer(context, log, catalogs, apiKeys);
         placements = new Placements(context, log, log.getRecords(), store, records);
         ownership = new OwnershipReconciler(context, control, placements);

@@ -18,6 +18,7 @@ import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
 import io.beacon.monitoring.NodeMonitor;
 import io.beacon.monitoring.ReadAccess;
+import io.beacon.runtime.ClusterSecrets;
 import io.beacon.runtime.FreePorts;
 import io.beacon.runtime.NettyEnvironment;
 import java.io.IOException;
@@ -175,7 +176,7 @@ class CoordinatorServerTest {
                             catalog,
                             received -> {},
                             member,
-                            SECRET,
+                            new ClusterSecrets(SECRET),
                             null,
                             null,
                             new NodeMonitor(),

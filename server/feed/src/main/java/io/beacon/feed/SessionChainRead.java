@@ -18,6 +18,7 @@ final class SessionChainRead extends RecoveryRead {
     private static final int INTERVAL_OUTCOME_COUNT = 256;
 
     private final SessionChain chain;
+    private final long minTimestampNanos;
     private final OutcomeDecoder outcome = new OutcomeDecoder();
 
     /** The outcomes of the current interval, one per block, in ascending order. */
@@ -29,6 +30,7 @@ final class SessionChainRead extends RecoveryRead {
     SessionChainRead(RecoveryConnection gateway, ReadSessionOutcomesDecoder request, SessionChain chain) {
         super(gateway, request.pairId(), request.requestId(), request.cursor());
         this.chain = chain;
+        minTimestampNanos = request.minTimestampNanos();
         remainingCount = Math.max(1, request.maxOutcomeCount());
     }
 
@@ -53,7 +55,7 @@ final class SessionChainRead extends RecoveryRead {
                 return Progress.MISSING;
             } else if (block == null) {
                 return Progress.WAITING;
-            } else if (!collectOutcome(block)) {
+            } else if (!collectOutcome(stream, block)) {
                 return Progress.FINISHED;
             }
         }
@@ -91,7 +93,7 @@ final class SessionChainRead extends RecoveryRead {
     }
 
     /** Returns false if the outcome belongs to another session; such a request gets no response. */
-    private boolean collectOutcome(Block block) {
+    private boolean collectOutcome(PairStream stream, Block block) {
         Block copy = Block.copyOutcome(
                 block.partitionId, block.epoch, nextSequence, block.outcomes, block.getOffset(nextSequence));
         if (outcome.wrap(copy.outcomes, 0).sessionId() != chain.sessionId) {
@@ -103,8 +105,12 @@ final class SessionChainRead extends RecoveryRead {
                     outcome.sessionId());
             return false;
         }
-        collected.addFirst(copy);
-        nextSequence = outcome.previousSessionSequence();
+        if (outcome.timestampNanos() < minTimestampNanos) {
+            sendBatch(stream, 0, 0, nextSequence, gateway.getBatchBuffer(), 0);
+        } else {
+            collected.addFirst(copy);
+            nextSequence = outcome.previousSessionSequence();
+        }
         return true;
     }
 

@@ -12,8 +12,10 @@ import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.FeedLoginDecoder;
 import io.beacon.protocol.codec.HeartbeatDecoder;
 import io.beacon.protocol.codec.HeartbeatEncoder;
+import io.beacon.protocol.codec.ListPairsDecoder;
 import io.beacon.protocol.codec.MessageHeaderDecoder;
 import io.beacon.protocol.codec.StreamOutcomesEncoder;
+import io.beacon.protocol.codec.SubscribeDropCopyDecoder;
 import io.beacon.protocol.codec.SubscribeOutcomesDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SubscriberConnection implements ConnectionHandler {
     private static final int SEND_LIMIT_BYTES = 256 << 10;
-    /** Only answers to heartbeats can take the queue this far past SEND_LIMIT_BYTES. */
+    /** Only responses to requests can take the queue this far past SEND_LIMIT_BYTES. */
     private static final int MAX_QUEUED_BYTES = 1 << 20;
 
     /** The unsent output of all subscribers. */
@@ -48,6 +50,10 @@ final class SubscriberConnection implements ConnectionHandler {
         private long nextSequence;
         private @Nullable PairStream stream;
         private int unknownSeconds;
+
+        /** The last position that a drop copy was sent. */
+        private long reportedSequence;
+
         private int waitSeconds;
 
         /** Whether the last attempt to send found the next outcome missing from memory. */
@@ -96,20 +102,32 @@ final class SubscriberConnection implements ConnectionHandler {
                 || header.wrap(buffer, offset).schemaId() != HeartbeatDecoder.SCHEMA_ID
                 || header.blockLength() > length - Messages.HEADER_LENGTH) {
             disconnect(DisconnectReason.PROTOCOL_ERROR, false, "invalid message header: frameLength=" + length);
+        } else if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+            disconnect(DisconnectReason.SLOW_CONSUMER, true, "unread output exceeds maxBytes=" + MAX_QUEUED_BYTES);
         } else if (header.templateId() == HeartbeatDecoder.TEMPLATE_ID) {
-            answerHeartbeat(connection);
+            message.beginMessage(new HeartbeatEncoder());
+            connection.send(message.getBuffer(), message.getLength());
         } else if (header.templateId() == FeedLoginDecoder.TEMPLATE_ID && identity == null) {
             authenticateKey(buffer, Messages.getPayloadOffset(buffer, offset), offset + length);
         } else if (header.templateId() == SubscribeOutcomesDecoder.TEMPLATE_ID
                 && header.blockLength() >= SubscribeOutcomesDecoder.BLOCK_LENGTH
-                && identity != null) {
-            addSubscription(Messages.wrapMessage(new SubscribeOutcomesDecoder(), buffer, offset));
+                && identity != null
+                && !isDropCopy()) {
+            SubscribeOutcomesDecoder request = Messages.wrapMessage(new SubscribeOutcomesDecoder(), buffer, offset);
+            addSubscription(request.pairId(), request.firstSequence());
+        } else if (header.templateId() == SubscribeDropCopyDecoder.TEMPLATE_ID
+                && header.blockLength() >= SubscribeDropCopyDecoder.BLOCK_LENGTH
+                && isDropCopy()) {
+            SubscribeDropCopyDecoder request = Messages.wrapMessage(new SubscribeDropCopyDecoder(), buffer, offset);
+            addSubscription(request.pairId(), request.firstSequence());
+        } else if (header.templateId() == ListPairsDecoder.TEMPLATE_ID && identity != null) {
+            server.pairList.sendPairList(connection, server.streams.getCatalog());
         } else {
             disconnect(
                     DisconnectReason.PROTOCOL_ERROR,
                     false,
                     "unexpected message: templateId=" + header.templateId() + ", blockLength=" + header.blockLength()
-                            + ", loggedIn=" + (identity != null));
+                            + ", loggedIn=" + (identity != null) + ", readOnlyKey=" + isDropCopy());
         }
     }
 
@@ -138,7 +156,12 @@ final class SubscriberConnection implements ConnectionHandler {
         return hasMoreOutcomes;
     }
 
+    boolean isDropCopy() {
+        return identity != null && identity.readOnly();
+    }
+
     void onSecond() {
+        subscriptions.forEach(this::reportPosition);
         if (identity == null && ++ageSeconds > LOGIN_TIMEOUT_SECONDS) {
             disconnect(DisconnectReason.LOGIN_TIMEOUT, true, "no login within timeoutSeconds=" + LOGIN_TIMEOUT_SECONDS);
         } else if (++silentSeconds > SILENCE_TIMEOUT_SECONDS) {
@@ -190,12 +213,7 @@ final class SubscriberConnection implements ConnectionHandler {
     }
 
     void disconnectIfRevoked() {
-        if (identity != null
-                && server.streams
-                        .getLinks()
-                        .getAccessLists()
-                        .revokedSessionIds()
-                        .contains(identity.sessionId())) {
+        if (identity != null && server.streams.getLinks().getAccessLists().isRevoked(identity.sessionId())) {
             disconnect(DisconnectReason.KEY_REVOKED, false, "the key is revoked: sessionId=" + identity.sessionId());
         }
     }
@@ -206,12 +224,10 @@ final class SubscriberConnection implements ConnectionHandler {
                 && server.streams.getLinks().findConfirmedAccessLists() != null;
     }
 
-    private void answerHeartbeat(Connection connection) {
-        if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
-            disconnect(DisconnectReason.SLOW_CONSUMER, true, "unread output exceeds maxBytes=" + MAX_QUEUED_BYTES);
-        } else {
-            message.beginMessage(new HeartbeatEncoder());
-            connection.send(message.getBuffer(), message.getLength());
+    private void reportPosition(Subscription subscription) {
+        if (isDropCopy() && subscription.nextSequence > subscription.reportedSequence) {
+            subscription.reportedSequence = subscription.nextSequence;
+            server.dropCopy.sendPosition(getConnection(), subscription.pairId, subscription.nextSequence);
         }
     }
 
@@ -224,8 +240,11 @@ final class SubscriberConnection implements ConnectionHandler {
         }
         ApiKeys.Identity claimed =
                 server.apiKeys.authenticateKey(buffer.getStringWithoutLengthUtf8(keyOffset, keyLength));
-        if (claimed == null || !claimed.privileged()) {
-            disconnect(DisconnectReason.AUTHENTICATION_FAILED, false, "apiKey is not a privileged key of this cluster");
+        if (claimed == null || !(claimed.privileged() || claimed.readOnly())) {
+            disconnect(
+                    DisconnectReason.AUTHENTICATION_FAILED,
+                    false,
+                    "apiKey is not a privileged or read-only key of this cluster");
             return;
         }
         if (!getConnection().tryAdmit(OUTPUT_BUDGET_BYTES)) {
@@ -237,18 +256,18 @@ final class SubscriberConnection implements ConnectionHandler {
     }
 
     /** A second subscription to a pair replaces the first. */
-    private void addSubscription(SubscribeOutcomesDecoder request) {
-        if (request.firstSequence() < 1 || subscriptions.size() >= MAX_SUBSCRIPTION_COUNT) {
+    private void addSubscription(int pairId, long firstSequence) {
+        if (firstSequence < (isDropCopy() ? 0 : 1) || subscriptions.size() >= MAX_SUBSCRIPTION_COUNT) {
             disconnect(
                     DisconnectReason.PROTOCOL_ERROR,
                     false,
                     "a subscription needs firstSequence >= 1 and subscriptionCount < " + MAX_SUBSCRIPTION_COUNT
-                            + ": firstSequence=" + request.firstSequence() + ", subscriptionCount="
+                            + ": firstSequence=" + firstSequence + ", subscriptionCount="
                             + subscriptions.size());
             return;
         }
-        Subscription subscription = new Subscription(request.pairId());
-        subscription.nextSequence = request.firstSequence();
+        Subscription subscription = new Subscription(pairId);
+        subscription.nextSequence = firstSequence;
         if (!subscriptions.removeIf(previous -> previous.pairId == subscription.pairId)) {
             if (server.subscriptionCount == SubscriberServer.MAX_TOTAL_SUBSCRIPTION_COUNT) {
                 disconnect(
@@ -277,6 +296,11 @@ final class SubscriberConnection implements ConnectionHandler {
     }
 
     private int sendBlock(Subscription subscription, PairStream stream) {
+        if (subscription.nextSequence == 0) {
+            subscription.nextSequence = stream.getLastSequence() + 1;
+            reportPosition(subscription);
+            return 0;
+        }
         Block block = stream.requestBlock(subscription.nextSequence, ReadPattern.SUBSCRIPTION);
         subscription.awaitingBlock = block == null;
         if (block == null) {
@@ -285,17 +309,21 @@ final class SubscriberConnection implements ConnectionHandler {
         subscription.waitSeconds = 0;
         int outcomeCount = (int) (block.getEndSequence() - subscription.nextSequence);
         int length = outcomeCount * OUTCOME_LENGTH;
-        // The elements of the group are the outcome records themselves, so they follow as the payload.
-        message.beginMessage(outcomesEncoder)
-                .pairId(block.pairId)
-                .partitionId(block.partitionId)
-                .epoch(block.epoch)
-                .outcomesCount(outcomeCount);
-        int offset = block.getOffset(subscription.nextSequence);
-        getConnection().send(message.getBuffer(), message.getLength(), block.outcomes, offset, length);
+        if (identity != null && identity.readOnly()) {
+            server.dropCopy.sendOutcomes(getConnection(), identity.accountId(), block, subscription.nextSequence);
+        } else {
+            // The elements of the group are the outcome records themselves, so they follow as the payload.
+            message.beginMessage(outcomesEncoder)
+                    .pairId(block.pairId)
+                    .partitionId(block.partitionId)
+                    .epoch(block.epoch)
+                    .outcomesCount(outcomeCount);
+            int offset = block.getOffset(subscription.nextSequence);
+            getConnection().send(message.getBuffer(), message.getLength(), block.outcomes, offset, length);
+            silentSeconds = 0;
+        }
         subscription.nextSequence = block.getEndSequence();
         hasMoreOutcomes |= subscription.nextSequence <= stream.getLastSequence();
-        silentSeconds = 0;
         return length;
     }
 

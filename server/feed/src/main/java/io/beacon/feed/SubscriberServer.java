@@ -1,6 +1,7 @@
 package io.beacon.feed;
 
 import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.PairListMessage;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
@@ -16,6 +17,8 @@ final class SubscriberServer {
     final PairStreams streams;
     final ApiKeys apiKeys;
     final MessageBuffer message = new MessageBuffer();
+    final PairListMessage pairList = new PairListMessage();
+    final DropCopy dropCopy = new DropCopy(message);
 
     private final int maxConnectionCount;
     private final List<SubscriberConnection> connections = new ArrayList<>();
@@ -40,6 +43,11 @@ final class SubscriberServer {
     /** Returns false if the feed has its maximum number of connections. */
     boolean tryAddConnection(SubscriberConnection connection) {
         return connections.size() < maxConnectionCount && connections.add(connection);
+    }
+
+    /** Drop copies get half of the connections, so that traders cannot exclude the venue's own subscribers. */
+    boolean hasDropCopyCapacity() {
+        return 2 * connections.stream().filter(SubscriberConnection::isDropCopy).count() < maxConnectionCount;
     }
 
     int getConnectionCount() {

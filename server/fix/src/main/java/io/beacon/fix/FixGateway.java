@@ -81,9 +81,10 @@ public final class FixGateway {
     }
 
     public void start() {
+        // The other shards report the gateway as ready without waiting for this thread, so the port opens first.
+        acceptor.listenAt(context.gateway().getMember().getFixAddress());
         // A gateway's first Logon often follows another gateway's failure, and must not wait for the dictionary.
         var unused = QuickFixSessions.getDictionary();
-        acceptor.listenAt(context.gateway().getMember().getFixAddress());
     }
 
     private Backend getOrStartBackend() {
@@ -115,9 +116,10 @@ public final class FixGateway {
         @Override
         public int authenticateLogon(InboundMessage logon) throws LogonException {
             ApiKeys.Identity identity = context.apiKeys().authenticateKey(logon.getValue(Password.FIELD));
-            if (identity == null) {
+            if (identity == null || identity.readOnly()) {
                 throw new LogonException(
-                        "AUTHENTICATION_FAILED retryable=false: Password (554) is not an API key of this cluster",
+                        "AUTHENTICATION_FAILED retryable=false: Password (554) is "
+                                + (identity == null ? "not an API key of this cluster" : "a read-only key"),
                         true);
             }
             // The session layer resends stored reports without the core, so it cannot rely on the core's check.

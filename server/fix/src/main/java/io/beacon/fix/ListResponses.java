@@ -2,6 +2,7 @@ package io.beacon.fix;
 
 import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.PairIndex;
+import io.beacon.cluster.TradingRules;
 import io.beacon.fixprotocol.QuickFixSessions;
 import io.beacon.protocol.codec.Side;
 import java.util.ArrayDeque;
@@ -123,17 +124,18 @@ final class ListResponses {
 
     /** FIX 4.4 has no field for a tick size or a maximum, so Text has them. */
     private static Group describePair(DecimalPair pair) {
-        Group group = new Group(
-                NoRelatedSym.FIELD, Symbol.FIELD, new int[] {Symbol.FIELD, RoundLot.FIELD, MinTradeVol.FIELD, Text.FIELD
-                });
+        TradingRules rules = pair.definition().rules();
+        int[] fieldOrder = {Symbol.FIELD, RoundLot.FIELD, MinTradeVol.FIELD, Text.FIELD};
+        Group group = new Group(NoRelatedSym.FIELD, Symbol.FIELD, fieldOrder);
         group.setString(Symbol.FIELD, pair.getSymbol());
-        group.setString(RoundLot.FIELD, pair.lot().formatCount(1));
+        group.setString(RoundLot.FIELD, pair.lot().formatCount(rules.quantityIncrement()));
         group.setString(
                 MinTradeVol.FIELD, pair.lot().formatCount(pair.definition().minQuantity()));
         group.setString(
                 Text.FIELD,
                 "trading_status=" + pair.tradingStatus() + " tick_size="
-                        + pair.tick().formatCount(1)
+                        + pair.tick().formatCount(rules.priceIncrement()) + " price_band_basis_points="
+                        + rules.priceBandBasisPoints()
                         + " max_price="
                         + pair.tick().formatCount(pair.definition().maxPrice())
                         + " max_quantity="

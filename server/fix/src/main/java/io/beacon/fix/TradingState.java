@@ -124,7 +124,8 @@ final class TradingState {
                 generation,
                 nextRequestSequence - unresolvedCount,
                 unresolvedCount,
-                cursors);
+                cursors,
+                0);
     }
 
     void applyLogin(long firstRequestSequence, List<PairCursor> cursors) {

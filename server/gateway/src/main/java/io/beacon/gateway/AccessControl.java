@@ -2,22 +2,23 @@ package io.beacon.gateway;
 
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
+import java.util.function.IntPredicate;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** API keys, with the revocations and disabled accounts of the newest catalog. */
 final class AccessControl {
     private final ApiKeys apiKeys;
-    private final IntHashSet revokedSessionIds = new IntHashSet();
+
     private final IntHashSet disabledAccountIds = new IntHashSet();
+    private IntPredicate revoked = sessionId -> false;
 
     AccessControl(ApiKeys apiKeys) {
         this.apiKeys = apiKeys;
     }
 
     void updateLists(AccessLists lists) {
-        revokedSessionIds.clear();
-        revokedSessionIds.addAll(lists.revokedSessionIds());
+        revoked = lists.createRevocationPredicate();
         disabledAccountIds.clear();
         disabledAccountIds.addAll(lists.disabledAccountIds());
     }
@@ -27,7 +28,7 @@ final class AccessControl {
     }
 
     boolean isSessionRevoked(int sessionId) {
-        return revokedSessionIds.contains(sessionId);
+        return revoked.test(sessionId);
     }
 
     boolean isAccountDisabled(int accountId) {

@@ -63,6 +63,7 @@ final class BinaryAdapter {
         private final RateLimiter pairListLimiter = new RateLimiter(MAX_PAIR_LISTS_PER_SECOND, clock.getNanos());
         private final Connection connection;
         private final Session session;
+        private long replaySinceNanos;
 
         Client(Connection connection) {
             this.connection = connection;
@@ -71,7 +72,15 @@ final class BinaryAdapter {
 
         @Override
         public void onLogin(LoginRequest request) {
-            session.startLogin(request);
+            session.startLogin(request.withReplaySinceNanos(replaySinceNanos));
+        }
+
+        @Override
+        public void onReplaySince(long timestampNanos) {
+            replaySinceNanos = timestampNanos;
+            if (session.isAuthenticated()) {
+                session.disconnect(DisconnectReason.PROTOCOL_ERROR, "ReplaySince after Login");
+            }
         }
 
         @Override

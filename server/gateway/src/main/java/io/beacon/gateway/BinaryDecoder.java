@@ -15,6 +15,7 @@ import io.beacon.protocol.codec.MessageHeaderDecoder;
 import io.beacon.protocol.codec.NewOrderDecoder;
 import io.beacon.protocol.codec.ReadinessCheckDecoder;
 import io.beacon.protocol.codec.ReplaceOrderDecoder;
+import io.beacon.protocol.codec.ReplaySinceDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -36,6 +37,8 @@ final class BinaryDecoder {
         void onReadinessCheck();
 
         void onListPairs();
+
+        void onReplaySince(long timestampNanos);
     }
 
     /** A frame that violates the protocol. */
@@ -75,6 +78,11 @@ final class BinaryDecoder {
             case LoginDecoder.TEMPLATE_ID -> listener.onLogin(decodeLogin(buffer, offset + length));
             case HeartbeatDecoder.TEMPLATE_ID -> listener.onHeartbeat();
             case ReadinessCheckDecoder.TEMPLATE_ID -> listener.onReadinessCheck();
+            case ReplaySinceDecoder.TEMPLATE_ID -> {
+                ReplaySinceDecoder replay = new ReplaySinceDecoder();
+                wrapBlock(replay, ReplaySinceDecoder.BLOCK_LENGTH);
+                listener.onReplaySince(replay.timestampNanos());
+            }
             case ListPairsDecoder.TEMPLATE_ID -> listener.onListPairs();
             default -> throw new MalformedFrameException("unexpected templateId=" + header.templateId());
         }
@@ -149,7 +157,8 @@ final class BinaryDecoder {
                 login.previousGeneration(),
                 login.firstUnresolvedRequestSequence(),
                 login.unresolvedCount(),
-                cursors);
+                cursors,
+                0);
     }
 
     private void wrapBlock(MessageDecoderFlyweight decoder, int blockLength) throws MalformedFrameException {

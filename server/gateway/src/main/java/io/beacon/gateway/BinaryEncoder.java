@@ -3,7 +3,7 @@ package io.beacon.gateway;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.PairListMessage;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
@@ -12,7 +12,6 @@ import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.ExecutionReportEncoder;
 import io.beacon.protocol.codec.HeartbeatEncoder;
 import io.beacon.protocol.codec.LoginAcceptedEncoder;
-import io.beacon.protocol.codec.PairListEncoder;
 import io.beacon.protocol.codec.ReadinessCheckEncoder;
 import io.beacon.protocol.codec.RefusalEncoder;
 import io.beacon.protocol.codec.RefusalReason;
@@ -28,38 +27,19 @@ final class BinaryEncoder {
 
     private final MessageBuffer message = new MessageBuffer();
     private final MessageBuffer reportMessage = new MessageBuffer();
-    private final MessageBuffer pairListMessage = new MessageBuffer();
+    private final PairListMessage pairList = new PairListMessage();
     private final ExecutionReportEncoder report = reportMessage.beginMessage(new ExecutionReportEncoder());
     private final RefusalEncoder refusal = new RefusalEncoder();
     private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
 
+    private Catalog catalog = Catalog.EMPTY;
+
     void updateCatalog(Catalog catalog) {
-        List<PairDefinition> pairs = catalog.getTradingPairs();
-        PairListEncoder message = pairListMessage.beginMessage(new PairListEncoder());
-        PairListEncoder.PairsEncoder group = message.pairsCount(pairs.size());
-        for (PairDefinition pair : pairs) {
-            group.next()
-                    .pairId(pair.pairId())
-                    .tickUnscaledValue(pair.tickSize().unscaledValue().intValueExact())
-                    .tickScale((byte) pair.tickSize().scale())
-                    .lotUnscaledValue(pair.lotSize().unscaledValue().intValueExact())
-                    .lotScale((byte) pair.lotSize().scale())
-                    .maxPrice(pair.maxPrice())
-                    .minQuantity(pair.minQuantity())
-                    .maxQuantity(pair.maxQuantity())
-                    .symbol(pair.symbol());
-        }
-        PairListEncoder.RulesEncoder rules = message.rulesCount(pairs.size());
-        for (PairDefinition pair : pairs) {
-            rules.next()
-                    .priceIncrement(pair.rules().priceIncrement())
-                    .quantityIncrement(pair.rules().quantityIncrement())
-                    .priceBandBasisPoints(pair.rules().priceBandBasisPoints());
-        }
+        this.catalog = catalog;
     }
 
     void sendPairList(Connection connection) {
-        connection.send(pairListMessage.getBuffer(), pairListMessage.getLength());
+        pairList.sendPairList(connection, catalog);
     }
 
     void sendReport(Connection connection, int pairId, int partitionId, long epoch, DirectBuffer outcome, int offset) {

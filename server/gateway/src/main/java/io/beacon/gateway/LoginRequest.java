@@ -5,19 +5,38 @@ import java.util.List;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
-/** The untrusted fields of a login, in any client protocol. */
+/**
+ * The untrusted fields of a login, in any client protocol.
+ *
+ * @param replaySinceNanos unless it is 0, the outcomes since this time are replayed on each pair without a cursor
+ */
 public record LoginRequest(
         String apiKey,
         boolean cancelOnDisconnect,
         int previousGeneration,
         long firstUnresolvedRequestSequence,
         int unresolvedCount,
-        List<PairCursor> cursors) {
+        List<PairCursor> cursors,
+        long replaySinceNanos) {
     static final int MAX_UNRESOLVED_COUNT = 1 << 24;
+
+    LoginRequest withReplaySinceNanos(long timestampNanos) {
+        return new LoginRequest(
+                apiKey,
+                cancelOnDisconnect,
+                previousGeneration,
+                firstUnresolvedRequestSequence,
+                unresolvedCount,
+                cursors,
+                timestampNanos);
+    }
 
     /** Returns why the fields contradict each other, or null if they do not. */
     @Nullable
     String findError() {
+        if (replaySinceNanos < 0 || (replaySinceNanos > 0 && previousGeneration > 0)) {
+            return "replaySinceNanos=" + replaySinceNanos + " must be positive and needs previousGeneration=0";
+        }
         if (previousGeneration < 0 || previousGeneration > RequestSequences.MAX_GENERATION) {
             return "previousGeneration=" + previousGeneration + " is out of range";
         }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * have to regenerate them again.
  */
 final class MissedOutcomes implements FeedLinks.Reader {
-    /** The outcomes in (cursor, lastSequence] of a pair. */
-    record Range(int pairId, long cursor, long lastSequence) {}
+    /** The outcomes in (cursor, lastSequence] of a pair, after the last one that is older than minTimestampNanos. */
+    record Range(int pairId, long cursor, long lastSequence, long minTimestampNanos) {}
 
     private final SlotPool slotPool;
     private final int sessionId;
@@ -82,13 +82,17 @@ final class MissedOutcomes implements FeedLinks.Reader {
                 .sessionId(sessionId)
                 .cursor(cursor)
                 .lastSequence(range.lastSequence())
-                .maxOutcomeCount(requestedCount);
+                .maxOutcomeCount(requestedCount)
+                .minTimestampNanos(cursor == 0 ? range.minTimestampNanos() : 0);
     }
 
     @Override
     public void onBatch(OutcomeBatchDecoder batch, DirectBuffer buffer, int offset, int length) {
         long previousCursor = cursor;
         int endOffset = payload.decodeFrame(buffer, offset, length) * OUTCOME_LENGTH;
+        if (endOffset == 0 && cursor == 0 && range.minTimestampNanos() > 0) {
+            cursor = batch.cursor();
+        }
         int outcomeOffset = 0;
         for (; outcomeOffset < endOffset && outcomes.getSlotCount() < maxSlotCount; outcomeOffset += OUTCOME_LENGTH) {
             outcome.wrap(payload.getOutcomes(), outcomeOffset);

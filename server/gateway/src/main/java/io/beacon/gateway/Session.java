@@ -121,8 +121,10 @@ public final class Session {
             return;
         }
         ApiKeys.Identity identity = manager.getAccessControl().authenticateKey(request.apiKey());
-        if (identity == null) {
-            disconnect(DisconnectReason.AUTHENTICATION_FAILED, "apiKey is not valid for this cluster");
+        if (identity == null || identity.readOnly()) {
+            disconnect(
+                    DisconnectReason.AUTHENTICATION_FAILED,
+                    identity == null ? "apiKey is not valid for this cluster" : "apiKey is read-only");
             return;
         }
         if (!transport.tryAdmit(manager.getBudget().getOutputBudgetBytes())) {
@@ -267,6 +269,8 @@ public final class Session {
             disconnect(
                     active ? DisconnectReason.IDLE_TIMEOUT : DisconnectReason.LOGIN_TIMEOUT,
                     (active ? "no message" : "no login progress") + " for timeoutMillis=" + timeoutMillis);
+        } else if (active && idleTickCount == Math.max(1, timeoutMillis / 3 / SessionManager.TICK_MILLIS)) {
+            transport.probeClient();
         }
     }
 

@@ -120,8 +120,11 @@ final class SessionLogin {
             session.removeUnusedPair(pairId);
         } else if (cursor == NO_CURSOR) {
             unnamedCursors.add(new PairCursor(pairId, chainEnd));
+            if (request.replaySinceNanos() > 0) {
+                missedRanges.add(new MissedOutcomes.Range(pairId, 0, chainEnd, request.replaySinceNanos()));
+            }
         } else if (cursor < chainEnd) {
-            missedRanges.add(new MissedOutcomes.Range(pairId, cursor, chainEnd));
+            missedRanges.add(new MissedOutcomes.Range(pairId, cursor, chainEnd, 0));
         }
         addPendingFences(-1);
         if (pendingFenceCount == 0) {

@@ -23,6 +23,9 @@ public interface SessionTransport {
 
     void sendRefusal(long requestSequence, RefusalReason reason, boolean retryable);
 
+    /** The client has been silent for a part of the idle timeout. A protocol that can ask it for a response does so. */
+    default void probeClient() {}
+
     /** Sends a last message and closes the connection. */
     void disconnect(DisconnectReason reason, boolean retryable, String text);
 

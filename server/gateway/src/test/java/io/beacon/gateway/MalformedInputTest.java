@@ -178,6 +178,9 @@ class MalformedInputTest {
         public void onReadinessCheck() {}
 
         @Override
+        public void onReplaySince(long timestampNanos) {}
+
+        @Override
         public void onListPairs() {}
     }
 }

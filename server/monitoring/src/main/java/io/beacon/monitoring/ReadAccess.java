@@ -1,22 +1,20 @@
 package io.beacon.monitoring;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.beacon.runtime.Address;
+import io.beacon.runtime.ClusterSecrets;
 import io.beacon.runtime.FreePorts;
 import io.beacon.runtime.Hmac;
-import java.security.MessageDigest;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who may read metrics and the console's data: anyone on a loopback port, else the monitoring token's holder. */
 public final class ReadAccess {
     private final Address serverAddress;
-    private final byte[] expectedAuthorization;
+    private final ClusterSecrets secrets;
 
-    public ReadAccess(Address serverAddress, byte[] clusterSecret) {
+    public ReadAccess(Address serverAddress, ClusterSecrets secrets) {
         this.serverAddress = serverAddress;
-        expectedAuthorization = ("Bearer " + createToken(clusterSecret)).getBytes(UTF_8);
+        this.secrets = secrets;
     }
 
     /** Returns the monitoring token, which reveals neither the secret nor the admin token. */
@@ -27,7 +25,7 @@ public final class ReadAccess {
     /** The parameters are the request's Host and Authorization headers. */
     public boolean isAllowed(@Nullable String host, @Nullable String authorization) {
         if (authorization != null) {
-            return MessageDigest.isEqual(authorization.getBytes(UTF_8), expectedAuthorization);
+            return secrets.acceptsBearerToken(authorization, ReadAccess::createToken);
         }
         // Another name in the Host header means a proxy, or a web page whose name resolves to loopback.
         String hostName = host == null ? "" : host.replaceFirst(":\\d+$", "");

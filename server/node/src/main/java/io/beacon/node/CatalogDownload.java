@@ -2,6 +2,8 @@ package io.beacon.node;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.SecretRotation;
+import io.beacon.runtime.ClusterSecrets;
 import io.beacon.runtime.NettyEnvironment;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -11,17 +13,18 @@ import org.jspecify.annotations.Nullable;
  * it may give a symbol another pair's identifier, and it lists no keys.
  */
 final class CatalogDownload implements CoordinatorClient.Listener {
-    private final String secretFingerprint;
+    private final ClusterSecrets secrets;
     private final CompletableFuture<Catalog> received = new CompletableFuture<>();
     private volatile boolean roleStarted;
+    private Catalog newestCatalog = Catalog.EMPTY;
 
-    private CatalogDownload(String secretFingerprint) {
-        this.secretFingerprint = secretFingerprint;
+    private CatalogDownload(ClusterSecrets secrets) {
+        this.secrets = secrets;
     }
 
     /** Runs startRole at once if the stored catalog is usable, and otherwise later on another thread. */
     static void runWithCatalog(NodeContext context, Runnable startRole) {
-        CatalogDownload download = new CatalogDownload(context.createApiKeys().computeClusterFingerprint());
+        CatalogDownload download = new CatalogDownload(context.getSecrets());
         if (download.isUsable(context.getCatalog())) {
             startRole.run();
         } else {
@@ -31,8 +34,14 @@ final class CatalogDownload implements CoordinatorClient.Listener {
 
     @Override
     public void onCatalog(Catalog catalog) {
-        if (isUsable(catalog)) {
-            received.complete(catalog);
+        newestCatalog = catalog;
+    }
+
+    /** Also runs after each catalog. A staged secret may arrive later than the catalog that names it. */
+    @Override
+    public void onHeartbeat() {
+        if (isUsable(newestCatalog)) {
+            received.complete(newestCatalog);
         }
     }
 
@@ -62,6 +71,10 @@ final class CatalogDownload implements CoordinatorClient.Listener {
     /** A catalog of release 0.1.0 has no fingerprint. */
     private boolean isUsable(Catalog catalog) {
         String recorded = catalog.keys().secretFingerprint();
-        return catalog.isCommitted() && (recorded.isEmpty() || recorded.equals(secretFingerprint));
+        return catalog.isCommitted()
+                && (recorded.isEmpty()
+                        || secrets.listAccepted().stream()
+                                .map(SecretRotation::computeFingerprint)
+                                .anyMatch(recorded::equals));
     }
 }

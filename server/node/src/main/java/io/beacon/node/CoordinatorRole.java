@@ -24,7 +24,7 @@ final class CoordinatorRole implements NodeRole {
                         context.getCatalog(),
                         context.getLiveCatalog().createWriter(environment),
                         context.getMember(),
-                        context.readSecret(),
+                        context.getSecrets(),
                         context.getSecurity().serverTls(),
                         context.createZooKeeperTls(),
                         context.getMonitor(),

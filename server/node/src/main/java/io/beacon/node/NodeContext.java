@@ -12,6 +12,7 @@ import io.beacon.monitoring.NodeMonitor;
 import io.beacon.monitoring.ReadAccess;
 import io.beacon.partition.MigrationObserver;
 import io.beacon.runtime.Address;
+import io.beacon.runtime.ClusterSecrets;
 import io.beacon.runtime.FileDisk;
 import io.beacon.runtime.Metric;
 import io.beacon.runtime.MetricSink;
@@ -48,6 +49,7 @@ public final class NodeContext {
     private final Member member;
     private final FileDisk disk;
     private final NodeHooks hooks;
+    private final ClusterSecrets secrets;
     private final NetworkSecurity security;
     private final LiveCatalog liveCatalog;
     private final CompletableFuture<String> failureMessage = new CompletableFuture<>();
@@ -57,7 +59,9 @@ public final class NodeContext {
         this.member = member;
         this.disk = disk;
         this.hooks = hooks;
-        security = file.createNodeSecurity(member);
+        secrets = file.readSecrets();
+        security = file.createNodeSecurity(member, secrets);
+        new SecretWatcher(file.getSecretFile(), secrets).start();
         liveCatalog = new LiveCatalog(getDataDirectory(), file.getCatalog(), this::checkMembership);
     }
 
@@ -103,8 +107,7 @@ public final class NodeContext {
         });
         if (member.role() != Role.COORDINATOR) {
             Address address = member.getHttpAddress();
-            var unused =
-                    new MonitoringServer(address, security.serverTls(), monitor, new ReadAccess(address, readSecret()));
+            var unused = new MonitoringServer(address, security.serverTls(), monitor, new ReadAccess(address, secrets));
         }
     }
 
@@ -147,8 +150,8 @@ public final class NodeContext {
         return file.getDataDirectory(member);
     }
 
-    byte[] readSecret() {
-        return file.readSecret();
+    ClusterSecrets getSecrets() {
+        return secrets;
     }
 
     MigrationObserver getMigrationObserver() {
@@ -156,7 +159,7 @@ public final class NodeContext {
     }
 
     ApiKeys createApiKeys() {
-        return new ApiKeys(readSecret(), () -> getCatalog().keys());
+        return new ApiKeys(secrets, () -> getCatalog().keys());
     }
 
     /** Starts a supervised event loop on the member's disk, and runs main on it. */

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class MarketDataServer {
     private static final Logger LOG = LoggerFactory.getLogger(MarketDataServer.class);
     private static final int MAX_BYTES_PER_POLL = 1 << 20;
+    private static final long CATALOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     final Environment environment;
     final MarketDataSettings settings;
@@ -44,6 +45,7 @@ public final class MarketDataServer {
     private final List<PublishedBook> books = new ArrayList<>();
     private final List<SubscriberConnection> connections = new ArrayList<>();
     private int nextConnectionIndex;
+    private long publishedCatalogVersion;
     /** The connections that have not had their turn since the books were last polled. */
     private int unservedCount;
 
@@ -62,6 +64,7 @@ public final class MarketDataServer {
     public void start() {
         environment.addPoller(this::poll);
         environment.scheduleRepeating(TimeUnit.SECONDS.toNanos(1), this::onSecond);
+        environment.scheduleRepeating(CATALOG_POLL_NANOS, this::publishStatuses);
         environment.listen(
                 member.getWebSocketAddress(), ConnectionKind.CLIENT_STREAM, () -> new SubscriberConnection(this)
                         .getStream());
@@ -162,6 +165,14 @@ public final class MarketDataServer {
     private void endSubscriptions(PublishedBook book, String description) {
         MessageException cause = new MessageException(ErrorCode.UNAVAILABLE, null, description);
         connections.forEach(connection -> connection.endSubscriptions(book, cause));
+    }
+
+    private void publishStatuses() {
+        long version = catalogSource.get().version();
+        if (version != publishedCatalogVersion) {
+            publishedCatalogVersion = version;
+            connections.forEach(SubscriberConnection::sendStatusChanges);
+        }
     }
 
     private void onSecond() {

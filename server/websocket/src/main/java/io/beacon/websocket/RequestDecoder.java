@@ -36,6 +36,7 @@ import io.beacon.websocketprotocol.PairMessages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Converts a parsed message to a login or a command. It checks representation; the matcher checks ranges. */
 final class RequestDecoder {
@@ -51,7 +52,8 @@ final class RequestDecoder {
             PREVIOUS_GENERATION,
             FIRST_UNRESOLVED_REQUEST_ID,
             UNRESOLVED_COUNT,
-            CURSORS);
+            CURSORS,
+            Field.REPLAY_SINCE_NANOS);
 
     private final JsonInput input;
     private final PairIndex pairs;
@@ -81,7 +83,8 @@ final class RequestDecoder {
                 generation,
                 RequestSequences.createRequestSequence(generation, firstRequestId),
                 (int) input.getOptionalInteger(UNRESOLVED_COUNT, Integer.MAX_VALUE),
-                cursors);
+                cursors,
+                input.getOptionalIdentifier(Field.REPLAY_SINCE_NANOS));
     }
 
     /** The result is valid until the next call. */
@@ -107,6 +110,24 @@ final class RequestDecoder {
                         TYPE,
                         "must be one of new_order, cancel, replace, mass_cancel, list_orders");
         }
+        return fields;
+    }
+
+    /** Returns the part for pair of a message with pair_count. pair is null beyond the gateway's list. */
+    CommandFields decodeCommandForPair(String type, long requestSequence, @Nullable DecimalPair pair)
+            throws MessageException {
+        boolean massCancel = type.equals("mass_cancel");
+        if (!massCancel && !type.equals("list_orders")) {
+            throw MessageException.createForField(
+                    ErrorCode.INVALID_FIELD, TYPE, "must be mass_cancel or list_orders with pair_count");
+        }
+        input.requireOnlyFields(TYPE.bit | REQUEST_ID.bit | Field.PAIR_COUNT.bit | (massCancel ? SIDE.bit : 0));
+        if (pair == null) {
+            throw MessageException.createForField(
+                    ErrorCode.UNKNOWN_PAIR, Field.PAIR_COUNT, "is above the number of pairs");
+        }
+        fields.reset(massCancel ? EntryType.MASS_CANCEL : EntryType.LIST_ORDERS, requestSequence, pair.getPairId());
+        fields.side = input.getConstant(SIDE, Labels.SIDES, Side.NONE).value();
         return fields;
     }
 

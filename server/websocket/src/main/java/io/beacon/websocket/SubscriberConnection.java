@@ -35,6 +35,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
     private final RateLimiter messageLimiter;
     private final RateLimiter pairListLimiter;
     private final List<Subscription> subscriptions = new ArrayList<>();
+    private final StatusSubscriptions statuses;
     private int nextIndex;
     private int unsubscribedSeconds;
     private int blockedSeconds;
@@ -50,6 +51,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
         messageLimiter = new RateLimiter(MAX_MESSAGES_PER_SECOND, nowNanos);
         pairListLimiter = new RateLimiter(MAX_PAIR_LISTS_PER_SECOND, nowNanos);
         stream = new WebSocketStream(server.environment, Handshake.createForServer(MAX_MESSAGE_BYTES), this);
+        statuses = new StatusSubscriptions(server, stream);
     }
 
     WebSocketStream getStream() {
@@ -155,19 +157,27 @@ final class SubscriberConnection implements WebSocketStream.Listener {
         }
     }
 
+    void sendStatusChanges() {
+        statuses.sendChanges();
+    }
+
     void onSecond() {
         int timeoutSeconds = server.settings.timeoutSeconds();
         boolean blocked = !sentInSecond && stream.getQueuedBytes() > 0;
         blockedSeconds = blocked ? blockedSeconds + 1 : 0;
-        unsubscribedSeconds = subscriptions.isEmpty() ? unsubscribedSeconds + 1 : 0;
+        unsubscribedSeconds = hasSubscription() ? 0 : unsubscribedSeconds + 1;
         if (blockedSeconds > timeoutSeconds) {
             onInvalidInput(ErrorCode.SLOW_CONSUMER, "nothing was read for timeout_seconds=" + timeoutSeconds);
         } else if (unsubscribedSeconds > (admitted ? timeoutSeconds : 1)) {
             onInvalidInput(ErrorCode.IDLE_TIMEOUT, "no subscription for timeout_seconds=" + timeoutSeconds);
-        } else if (!sentInSecond && !blocked && !subscriptions.isEmpty()) {
+        } else if (!sentInSecond && !blocked && hasSubscription()) {
             output.beginMessage("heartbeat").sendMessage(stream);
         }
         sentInSecond = false;
+    }
+
+    private boolean hasSubscription() {
+        return !subscriptions.isEmpty() || !statuses.isEmpty();
     }
 
     private void checkLimits(RateLimiter limiter, int maxPerSecond) throws MessageException {
@@ -187,14 +197,19 @@ final class SubscriberConnection implements WebSocketStream.Listener {
             input.requireOnlyFields(SUBSCRIPTION_FIELDS);
             DecimalPair pair = PairMessages.decodePair(input, server.pairs);
             String channel = input.getString(Field.CHANNEL);
-            if (!channel.equals("book") && !channel.equals("trades")) {
-                throw MessageException.createForField(ErrorCode.INVALID_FIELD, Field.CHANNEL, "must be book or trades");
+            if (!channel.equals("book") && !channel.equals("trades") && !channel.equals(StatusSubscriptions.CHANNEL)) {
+                throw MessageException.createForField(
+                        ErrorCode.INVALID_FIELD, Field.CHANNEL, "must be book, trades or status");
             }
             long afterSequence = input.hasField(Field.AFTER_SEQUENCE)
                     ? input.getInteger(Field.AFTER_SEQUENCE, JsonInput.MAX_SAFE_INTEGER)
                     : Subscription.NO_SEQUENCE;
             removeSubscription(pair, channel);
-            if (subscribe) {
+            if (subscribe && channel.equals(StatusSubscriptions.CHANNEL)) {
+                requireSubscriptionCapacity();
+                beginAnswer("subscribed", pair, channel).sendMessage(stream);
+                statuses.addSubscription(pair);
+            } else if (subscribe) {
                 requireSubscriptionCapacity();
                 PublishedBook book = server.openBook(pair);
                 server.subscriptionCount++;
@@ -214,7 +229,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
     /** A connection's first subscription is exempt, so that a few connections cannot exclude all others. */
     private void requireSubscriptionCapacity() throws MessageException {
         int maxCount = server.settings.maxSubscriptionCount();
-        if (server.subscriptionCount >= maxCount && !subscriptions.isEmpty()) {
+        if (server.subscriptionCount >= maxCount && hasSubscription()) {
             throw new MessageException(
                     ErrorCode.UNAVAILABLE, null, "the feed has max_subscription_count=" + maxCount + " subscriptions");
         }
@@ -239,6 +254,9 @@ final class SubscriberConnection implements WebSocketStream.Listener {
     }
 
     private void removeSubscription(DecimalPair pair, String channel) {
+        if (channel.equals(StatusSubscriptions.CHANNEL)) {
+            statuses.removeSubscription(pair);
+        }
         for (int index = 0; index < subscriptions.size(); index++) {
             Subscription subscription = subscriptions.get(index);
             if (subscription.book.pair.getPairId() == pair.getPairId()
@@ -252,6 +270,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
     private void removeSubscriptions() {
         subscriptions.forEach(this::releaseSubscription);
         subscriptions.clear();
+        statuses.removeSubscriptions();
     }
 
     private void disconnect(MessageException cause) {

@@ -1,5 +1,7 @@
 package io.beacon.websocket;
 
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.DecimalPair;
 import io.beacon.gateway.CommandFields;
 import io.beacon.gateway.PairCursor;
 import io.beacon.gateway.RateLimiter;
@@ -25,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 /** One trader's WebSocket and its session. The session orders results, admits commands and enforces the timeouts. */
 final class TraderConnection implements WebSocketStream.Listener, SessionTransport {
     private record InvalidCommand(long requestSequence, MessageException error) {}
+
+    private interface CommandSource {
+        CommandFields decodeCommand() throws MessageException;
+    }
 
     /** A pair list is thousands of times larger than its request. */
     private static final int MAX_PAIR_LISTS_PER_SECOND = 10;
@@ -75,7 +81,10 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
                     output.beginMessage("heartbeat").sendMessage(stream);
                     session.recordOutput();
                 }
-                case "list_pairs" -> sendPairList();
+                case "list_pairs" -> {
+                    input.requireOnlyFields(Field.TYPE.bit);
+                    sendPairList();
+                }
                 default -> submitCommand(type);
             }
         } catch (MessageException e) {
@@ -143,10 +152,16 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
     }
 
     @Override
+    public void probeClient() {
+        stream.sendPing();
+    }
+
+    @Override
     public void disconnect(DisconnectReason reason, boolean retryable, String text) {
         output.beginMessage("disconnect");
         if (reason == DisconnectReason.AUTHENTICATION_FAILED) {
-            output.writeError(Labels.formatLabel(reason), false, Field.API_KEY.label, "api_key is not valid");
+            output.writeError(
+                    Labels.formatLabel(reason), false, Field.API_KEY.label, "api_key is not valid for trading");
         } else if (disconnectCause == null) {
             output.writeError(Labels.formatLabel(reason), retryable, null, text);
         } else {
@@ -181,7 +196,7 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
         if (!session.isAuthenticated()) {
             throw new MessageException(ErrorCode.PROTOCOL_ERROR, null, "list_pairs before login");
         }
-        input.requireOnlyFields(Field.TYPE.bit);
+
         if (!pairListLimiter.tryAcquirePermit(adapter.environment.getMonotonicNanos())) {
             throw new MessageException(
                     ErrorCode.RATE_LIMIT, null, "more than " + MAX_PAIR_LISTS_PER_SECOND + " list_pairs per second");
@@ -205,12 +220,34 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
             throw MessageException.createForField(
                     ErrorCode.INVALID_FIELD, Field.REQUEST_ID, "must be " + expectedRequestId + ", not " + requestId);
         }
+        if (input.hasField(Field.PAIR_COUNT)) {
+            submitCommandPerPair(type);
+        } else {
+            decodeAndSubmit(() -> adapter.decoder.decodeCommand(type, requestSequence));
+        }
+    }
+
+    /** Each of the first pair_count pairs gets its own command, so that results and resumes are those of single commands. */
+    private void submitCommandPerPair(String type) throws MessageException {
+        int pairCount = (int) input.getInteger(Field.PAIR_COUNT, Catalog.MAX_PAIR_COUNT);
+        List<DecimalPair> pairs = List.copyOf(adapter.pairs.listPairs());
+        if (pairCount != pairs.size()) {
+            sendPairList();
+        }
+        for (int index = 0; index < pairCount && !session.isClosed(); index++) {
+            recordMessage();
+            DecimalPair pair = index < pairs.size() ? pairs.get(index) : null;
+            decodeAndSubmit(() -> adapter.decoder.decodeCommandForPair(type, session.getNextRequestSequence(), pair));
+        }
+    }
+
+    private void decodeAndSubmit(CommandSource source) {
         CommandFields fields;
         try {
-            fields = adapter.decoder.decodeCommand(type, requestSequence);
+            fields = source.decodeCommand();
         } catch (MessageException e) {
-            invalidCommands.addLast(new InvalidCommand(requestSequence, e));
-            fields = adapter.decoder.createPlaceholder(requestSequence);
+            invalidCommands.addLast(new InvalidCommand(session.getNextRequestSequence(), e));
+            fields = adapter.decoder.createPlaceholder(session.getNextRequestSequence());
         }
         session.submitCommand(fields);
     }

@@ -158,7 +158,10 @@ class OrderEntryTest {
                         .asText())
                 .isEqualTo("request_id must be 1, not 2");
         superseded.expectDisconnect("superseded", false);
+        idle.setReadPaused(true); // A client that does not read answers no ping.
         silent.expectDisconnect("login_timeout", true);
+        venue.runForMillis(1000);
+        idle.setReadPaused(false);
         idle.expectDisconnect("idle_timeout", true);
     }
 }

@@ -48,6 +48,7 @@ final class SimulatedVenue {
     final MarketDataServer[] marketDataServers = new MarketDataServer[3];
 
     private final Map<Member, SimulatedProcess> processes = new HashMap<>();
+    private final Map<Member, Catalog> feedCatalogs = new HashMap<>();
     private final InMemoryEnsemble ensemble = new InMemoryEnsemble();
     private final String webSocketOverrides;
     private final String marketDataOverrides;
@@ -141,7 +142,8 @@ final class SimulatedVenue {
         } else if (member.role() == Role.FEED) {
             MarketDataSettings settings = applyOverrides(MarketDataSettings.createDefault(), marketDataOverrides);
             process.startEnvironment(environment -> {
-                marketDataServers[member.index()] = new MarketDataServer(environment, () -> catalog, member, settings);
+                marketDataServers[member.index()] = new MarketDataServer(
+                        environment, () -> feedCatalogs.getOrDefault(member, catalog), member, settings);
                 marketDataServers[member.index()].start();
             });
         }
@@ -156,7 +158,11 @@ final class SimulatedVenue {
                         "{reserve_mebibytes: 1, spare_reserve_mebibytes: 1, checkpoint_entry_count: 300}");
                 new PartitionNode(environment, catalog, member, settings).start();
             }
-            case FEED -> new FeedNode(environment, catalog, member, apiKeys, FeedSettings.createDefault()).start();
+            case FEED -> {
+                FeedNode feed = new FeedNode(environment, catalog, member, apiKeys, FeedSettings.createDefault());
+                feed.setCatalogListener(received -> feedCatalogs.put(member, received));
+                feed.start();
+            }
             case COORDINATOR -> {
                 coordinator = new CoordinatorNode(
                         environment,

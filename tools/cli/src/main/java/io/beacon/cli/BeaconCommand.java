@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
             MemberCommand.class,
             PolicyCommand.class,
             KeyCommand.class,
+            SecretCommand.class,
             TlsCommand.class,
             AccountCommand.class,
             ExportCommand.class,

@@ -1,6 +1,8 @@
 package io.beacon.cli;
 
 import io.beacon.cluster.KeyState;
+import io.beacon.coordinator.admin.AdminClient;
+import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.coordinator.admin.AdminMessages.KeyPage;
 import io.beacon.coordinator.admin.AdminTokens;
@@ -24,8 +26,11 @@ final class KeyCommand {
             @Parameters(paramLabel = "ACCOUNT", description = "The account's identifier, from 1 to 999999999.")
                     int accountId,
             @Option(names = "--privileged", description = "Allow reading the complete outcome stream.")
-                    boolean privileged) {
-        return options.runRequest(client -> client.createKey(accountId, privileged), CreatedKey::key);
+                    boolean privileged,
+            @Option(names = "--read-only", description = "Allow only reading the account's drop copy.")
+                    boolean readOnly) {
+        return options.runRequest(
+                client -> client.createKey(new CreateKeyRequest(accountId, privileged, readOnly)), CreatedKey::key);
     }
 
     @Command(name = "list", description = "List the session, account, privilege and state of each key.")
@@ -56,6 +61,13 @@ final class KeyCommand {
         return options.runRequest(client -> client.revokeKeysAfter(sessionId));
     }
 
+    @Command(
+            name = "revoke-unregistered",
+            description = "Revoke the keys that list omits, such as those of release 0.1.0.")
+    int revokeUnregisteredKeys(@Mixin AdminOptions options) {
+        return options.runRequest(AdminClient::revokeUnregisteredKeys);
+    }
+
     @Command(name = "monitoring-token", description = "Print the read-only bearer token for metrics and the console.")
     int printMonitoringToken(@Mixin AdminOptions options) {
         String token = ReadAccess.createToken(options.cluster.readFile().readSecret());
@@ -72,12 +84,12 @@ final class KeyCommand {
 
     private static String formatKeys(KeyPage page) {
         StringBuilder text = new StringBuilder(AdminText.formatTable(
-                "SESSION ACCOUNT PRIVILEGED STATE",
+                "SESSION ACCOUNT ACCESS STATE",
                 page.keys(),
                 key -> List.of(
                         key.sessionId(),
                         key.accountId(),
-                        key.privileged() ? "yes" : "no",
+                        key.readOnly() ? "read-only" : key.privileged() ? "privileged" : "trading",
                         key.revoked() ? "revoked" : "valid")));
         for (KeyState.SessionIdRange range : page.unregisteredRanges()) {
             text.append("\nNot listed: the unregistered keys, such as those of release 0.1.0, with sessions from ")

@@ -13,6 +13,7 @@ import io.beacon.cluster.Json;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.cluster.YamlFiles;
+import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.protocol.codec.OutcomeType;
@@ -147,6 +148,45 @@ class CatalogIT {
                 rotated.start();
                 assertLoginFails(rotated, expected.apiKeys().get(1), "AUTHENTICATION_FAILED");
                 waitUntil(rotated, () -> countRestingOrders(rotated) == 0);
+            }
+        }
+    }
+
+    @Test
+    void shouldRotateTheSecretWhileTradingAndKeepTheKeysOfBothReleases() throws Exception {
+        try (TestCluster cluster = extractReleasedCluster()) {
+            Expected expected = readExpected();
+            ExpectedPair pair = expected.pairs().get(0);
+            cluster.start();
+            addPair(cluster, "PAIR-1", 0);
+            String key = cluster.admin.createKey(5, false).key();
+            ApiKeys oldSecret = new ApiKeys(cluster.file.readSecret());
+            assertThat(TestCommands.runCommand(cluster.file, "secret", "commit").output())
+                    .contains("no secret is staged");
+
+            try (BackgroundTrader trader = new BackgroundTrader(cluster.getClientAddresses(Role.GATEWAY), key)) {
+                for (String step : List.of("stage", "commit")) {
+                    CommandResult result = TestCommands.runCommand(cluster.file, "secret", step);
+                    assertThat(result.exitCode()).as(result.output()).isZero();
+                    trader.awaitProgress();
+                }
+                waitUntil(cluster, () -> String.valueOf(cluster.admin.getNotReadyReason())
+                        .contains("bearer token"));
+            }
+            cluster.getMembers(Role.GATEWAY).forEach(cluster.processes::restartMember);
+            AdminClient admin = new AdminClient(cluster.file);
+            admin.waitUntilReady(Duration.ofMinutes(1));
+            connectClient(cluster, key, report -> {}).close();
+            assertThat(StoredDataFixture.readOpenOrders(cluster, expected.apiKeys(), pair.symbol()))
+                    .isEqualTo(pair.openOrders());
+            assertLoginFails(cluster, oldSecret.createKey(new ApiKeys.Identity(7, 7, false)), "AUTHENTICATION_FAILED");
+
+            try (BeaconClient legacy = connectClient(cluster, expected.apiKeys().get(0), report -> {})) {
+                assertThat(TestCommands.runCommand(cluster.file, "key", "revoke-unregistered")
+                                .exitCode())
+                        .isZero();
+                assertThatThrownBy(() -> legacy.getTermination().get(1, MINUTES))
+                        .hasMessageContaining("KEY_REVOKED");
             }
         }
     }

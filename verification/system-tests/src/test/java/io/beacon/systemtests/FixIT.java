@@ -104,7 +104,11 @@ class FixIT {
                 assertThat(buyer.takeReport().getChar(OrdStatus.FIELD)).isEqualTo(OrdStatus.FILLED);
 
                 int filledCount = 1 + checkReports(buyer, sendOrdersDuringFaults(cluster, buyer));
-                assertThat(buyer.logonCount.get()).isGreaterThan(1);
+                assertThat(buyer.logonCount.get())
+                        .as(
+                                "the logons, of which the first belongs in this log:%n%s",
+                                Files.readString(cluster.processes.getLogFile(gateways.get(0))))
+                        .isGreaterThan(1);
                 assertThat(filledCount).isGreaterThan(1);
 
                 Message duplicate = createOrder(firstId, Side.BUY, 1);

@@ -10,6 +10,7 @@ import io.beacon.cluster.YamlFiles;
 import io.beacon.runtime.FreePorts;
 import io.beacon.systemtests.TestCommands.CommandResult;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -44,6 +45,7 @@ class MembershipIT {
                 assertThat(runCommand(cluster, "member add gateway " + second.getInternalAddress()))
                         .contains("added gateway-1");
                 runCommand(cluster, "cluster start gateway-1");
+                new Socket(second.host(), second.getFixAddress().port()).close();
 
                 runCommand(cluster, "member remove gateway-0");
                 waitUntil(cluster, () -> !cluster.processes.isRunning(first));
@@ -67,7 +69,8 @@ class MembershipIT {
                 runCommand(cluster, "pair migrate PAIR-1 --to 2");
                 trader.awaitProgress();
             }
-            assertThat(runCommand(cluster, "key list 5")).containsPattern(key.split("\\.", -1)[1] + " +5 +no +valid");
+            assertThat(runCommand(cluster, "key list 5"))
+                    .containsPattern(key.split("\\.", -1)[1] + " +5 +trading +valid");
             assertThat(runCommand(cluster, "key list 6")).hasLineCount(1);
             assertLogIsRotated(cluster, second);
         }

@@ -6,6 +6,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.Role;
+import io.beacon.cluster.SecretRotation;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
@@ -20,7 +21,9 @@ import io.beacon.coordinator.admin.AdminMessages.MigrateRequest;
 import io.beacon.coordinator.admin.AdminMessages.PolicyRequest;
 import io.beacon.coordinator.admin.AdminMessages.RemoveMemberRequest;
 import io.beacon.coordinator.admin.AdminMessages.ReplaceMemberRequest;
+import io.beacon.coordinator.admin.AdminMessages.SecretStatus;
 import io.beacon.coordinator.admin.AdminMessages.TradingStatusRequest;
+import io.beacon.monitoring.ReadAccess;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ClientTls;
@@ -38,6 +41,7 @@ public final class AdminClient {
     private static final long POLL_INTERVAL_MILLIS = 50;
 
     private final AdminTransport transport;
+    private final List<Member> coordinators;
 
     public AdminClient(ClusterFile file) {
         this(file.getCatalog(), file.readSecret(), file.getTls().createClientTls(), DEFAULT_LEADER_TIMEOUT);
@@ -50,10 +54,9 @@ public final class AdminClient {
 
     /** Each call except getStatus waits up to leaderTimeout for a leader. */
     public AdminClient(Catalog catalog, byte[] clusterSecret, @Nullable ClientTls tls, Duration leaderTimeout) {
+        coordinators = catalog.getMembers(Role.COORDINATOR);
         transport = new AdminTransport(
-                catalog.getMembers(Role.COORDINATOR).stream()
-                        .map(Member::getHttpAddress)
-                        .toList(),
+                coordinators.stream().map(Member::getHttpAddress).toList(),
                 AdminTokens.createToken(clusterSecret),
                 tls,
                 leaderTimeout);
@@ -209,7 +212,25 @@ public final class AdminClient {
     }
 
     public CreatedKey createKey(int accountId, boolean privileged) {
-        return transport.callLeader("POST", "/v1/keys", new CreateKeyRequest(accountId, privileged), CreatedKey.class);
+        return createKey(new CreateKeyRequest(accountId, privileged, false));
+    }
+
+    public CreatedKey createKey(CreateKeyRequest request) {
+        return transport.callLeader("POST", "/v1/keys", request, CreatedKey.class);
+    }
+
+    public Acknowledgement revokeUnregisteredKeys() {
+        return transport.callLeader("POST", "/v1/keys/revoke-unregistered", null, Acknowledgement.class);
+    }
+
+    /** Polls until every member accepts secret, and has the catalog that keeps the keys valid without the older one. */
+    public void waitUntilSecretAccepted(byte[] secret, Duration timeout) {
+        var unused = pollUntil(
+                timeout,
+                () -> listMembersWithout(secret),
+                names -> names.isEmpty()
+                        ? null
+                        : "these members do not have the staged secret yet: " + String.join(", ", names));
     }
 
     /** Reads every page, and returns the keys that filter accepts. */
@@ -242,6 +263,23 @@ public final class AdminClient {
     public Acknowledgement setAccountDisabled(int accountId, boolean disabled) {
         String path = "/v1/accounts/" + accountId + (disabled ? "/disable" : "/enable");
         return transport.callLeader("POST", path, null, Acknowledgement.class);
+    }
+
+    private List<String> listMembersWithout(byte[] secret) {
+        String token = ReadAccess.createToken(secret);
+        Function<List<Member>, List<String>> listRefusing = members -> members.parallelStream()
+                .filter(member -> !transport.acceptsMonitoringToken(member.getHttpAddress(), token))
+                .map(Member::getName)
+                .toList();
+        List<String> names = listRefusing.apply(coordinators);
+        names = names.isEmpty() ? listRefusing.apply(getCatalog().members()) : names;
+        if (!names.isEmpty()) {
+            return names;
+        }
+        SecretStatus status = transport.callLeader("GET", "/v1/secret", null, SecretStatus.class);
+        return status.fingerprint().equals(SecretRotation.computeFingerprint(secret))
+                ? status.outdatedMembers()
+                : List.of("the leader");
     }
 
     private static <T> T pollUntil(Duration timeout, Supplier<T> read, Function<T, @Nullable String> getPendingReason) {

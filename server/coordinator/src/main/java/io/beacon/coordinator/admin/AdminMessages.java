@@ -39,7 +39,7 @@ public final class AdminMessages {
 
     public record MemberList(List<Member> members) {}
 
-    public record KeySummary(int sessionId, int accountId, boolean privileged, boolean revoked) {}
+    public record KeySummary(int sessionId, int accountId, boolean privileged, boolean readOnly, boolean revoked) {}
 
     /**
      * Consecutive keys, in the order of their creation.
@@ -49,16 +49,19 @@ public final class AdminMessages {
      */
     public record KeyPage(List<KeySummary> keys, boolean hasMore, List<KeyState.SessionIdRange> unregisteredRanges) {}
 
-    public record CreateKeyRequest(int accountId, boolean privileged) {}
+    public record CreateKeyRequest(int accountId, boolean privileged, boolean readOnly) {}
 
-    public record CreatedKey(String key, int sessionId, int accountId, boolean privileged) {
+    public record CreatedKey(String key, int sessionId, int accountId, boolean privileged, boolean readOnly) {
         /** Omits the key, which must not reach a log. */
         @Override
         public String toString() {
             return "CreatedKey[sessionId=" + sessionId + ", accountId=" + accountId + ", privileged=" + privileged
-                    + "]";
+                    + ", readOnly=" + readOnly + "]";
         }
     }
+
+    /** fingerprint identifies the secret that the catalog is prepared for; outdatedMembers lack that catalog. */
+    public record SecretStatus(String fingerprint, List<String> outdatedMembers) {}
 
     public record Acknowledgement(String message) {}
 

@@ -77,6 +77,20 @@ final class AdminTransport {
         return sendRequest(findCoordinator(true), "GET", path, null, responseType);
     }
 
+    boolean acceptsMonitoringToken(Address address, String monitoringToken) {
+        HttpRequest request = HttpRequest.newBuilder(
+                        createRequest(address, "GET", "/metrics", null, READ_TIMEOUT), (name, value) -> true)
+                .setHeader("Authorization", "Bearer " + monitoringToken)
+                .build();
+        try {
+            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+        } catch (IOException e) {
+            return false;
+        } catch (InterruptedException e) {
+            throw restoreInterrupt();
+        }
+    }
+
     static void sleepMillis(long durationMillis) {
         try {
             Thread.sleep(durationMillis);

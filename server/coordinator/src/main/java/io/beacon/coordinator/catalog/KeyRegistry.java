@@ -29,16 +29,18 @@ public final class KeyRegistry {
     private static final long SECONDS_PER_SESSION_ID = 2;
 
     /** What the log stores of a key. digest is in Base64. */
-    public record IssuedKey(int sessionId, int accountId, boolean privileged, String digest) {
+    public record IssuedKey(int sessionId, int accountId, boolean privileged, boolean readOnly, String digest) {
         public static IssuedKey describeKey(ApiKeys.Identity identity, String key) {
             String digest = Base64.getEncoder().encodeToString(KeyDigests.computeDigest(key));
-            return new IssuedKey(identity.sessionId(), identity.accountId(), identity.privileged(), digest);
+            return new IssuedKey(
+                    identity.sessionId(), identity.accountId(), identity.privileged(), identity.readOnly(), digest);
         }
     }
 
     private final IntArrayList sessionIds = new IntArrayList();
     private final IntArrayList accountIds = new IntArrayList();
     private final BitSet privilegedIndexes = new BitSet();
+    private final BitSet readOnlyIndexes = new BitSet();
     private final ExpandableArrayBuffer digests = new ExpandableArrayBuffer();
 
     /**
@@ -72,7 +74,10 @@ public final class KeyRegistry {
         int firstIndex = Math.abs(Collections.binarySearch(sessionIds, sessionId) + 1);
         return IntStream.range(firstIndex, sessionIds.size())
                 .mapToObj(index -> new ApiKeys.Identity(
-                        sessionIds.getInt(index), accountIds.getInt(index), privilegedIndexes.get(index)));
+                        sessionIds.getInt(index),
+                        accountIds.getInt(index),
+                        privilegedIndexes.get(index),
+                        readOnlyIndexes.get(index)));
     }
 
     public Stream<byte[]> streamDigests() {
@@ -90,6 +95,7 @@ public final class KeyRegistry {
         }
         digests.putBytes(sessionIds.size() * DIGEST_LENGTH, Base64.getDecoder().decode(key.digest()));
         privilegedIndexes.set(sessionIds.size(), key.privileged());
+        readOnlyIndexes.set(sessionIds.size(), key.readOnly());
         accountIds.addInt(key.accountId());
         sessionIds.addInt(key.sessionId());
     }

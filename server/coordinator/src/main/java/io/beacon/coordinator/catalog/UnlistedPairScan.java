@@ -3,11 +3,11 @@ package io.beacon.coordinator.catalog;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.journal.JournalClient;
+import io.beacon.protocol.ConfigurationFields;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.ConfigurationEntryDecoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.replay.LogReader;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -73,18 +73,19 @@ public final class UnlistedPairScan {
                 ConfigurationEntryDecoder entry =
                         new ConfigurationEntryDecoder().wrap(entries, offset + index * Records.ENTRY_LENGTH);
                 if (entry.entryType() == EntryType.PAIR_CONFIGURATION) {
+                    ConfigurationFields fields = ConfigurationFields.decodeEntry(entries, entry.offset());
                     pair = new PairDefinition(
                             pairId,
                             "RECOVERED-" + pairId,
                             group,
                             0,
-                            BigDecimal.valueOf(entry.tickUnscaledValue(), entry.tickScale()),
-                            BigDecimal.valueOf(entry.lotUnscaledValue(), entry.lotScale()),
-                            entry.maxPrice(),
-                            entry.minQuantity(),
-                            entry.maxQuantity(),
-                            entry.maxAccountOrderCount(),
-                            entry.maxRestingOrderCount());
+                            fields.tickSize(),
+                            fields.lotSize(),
+                            fields.maxPriceTicks(),
+                            fields.minQuantityLots(),
+                            fields.maxQuantityLots(),
+                            fields.maxAccountOrderCount(),
+                            fields.maxRestingOrderCount());
                     reader.setPaused(true);
                 }
             }

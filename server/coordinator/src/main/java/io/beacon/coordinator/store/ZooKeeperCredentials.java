@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ZooKeeperCredentials {
     private static final String USER_NAME = "beacon";
+    private static final String SASL_CLIENT_LABEL = "beacon-zookeeper-client-1";
     /** FIPS mode is on by default, and excludes DIGEST-MD5. */
     private static final String FIPS_MODE_PROPERTY = "zookeeper.fips-mode";
 
@@ -36,6 +37,7 @@ public final class ZooKeeperCredentials {
 
     private static final AtomicInteger CLIENT_COUNT = new AtomicInteger();
 
+    private final String clientSection = "BeaconClient" + CLIENT_COUNT.incrementAndGet();
     private final String clientPassword;
     private final String quorumPassword;
     private final boolean externalEnsemble;
@@ -44,9 +46,9 @@ public final class ZooKeeperCredentials {
 
     public ZooKeeperCredentials(byte[] clusterSecret, boolean externalEnsemble, @Nullable ZooKeeperTls tls) {
         this.tls = tls;
-        String clientLabel = externalEnsemble ? "beacon-zookeeper-external-1" : "beacon-zookeeper-client-1";
-        clientPassword = HexFormat.of().formatHex(Hmac.deriveKey(clusterSecret, clientLabel));
-        quorumPassword = HexFormat.of().formatHex(Hmac.deriveKey(clusterSecret, "beacon-zookeeper-quorum-1"));
+        String clientLabel = externalEnsemble ? "beacon-zookeeper-external-1" : SASL_CLIENT_LABEL;
+        clientPassword = derivePassword(clusterSecret, clientLabel);
+        quorumPassword = derivePassword(clusterSecret, "beacon-zookeeper-quorum-1");
         this.externalEnsemble = externalEnsemble;
     }
 
@@ -57,9 +59,8 @@ public final class ZooKeeperCredentials {
         if (externalEnsemble) {
             builder.authorization("digest", (USER_NAME + ":" + clientPassword).getBytes(UTF_8));
         } else {
-            String section = "BeaconClient" + CLIENT_COUNT.incrementAndGet();
-            addJaasSection(section, Map.of("username", USER_NAME, "password", clientPassword));
-            config.setProperty(ZKClientConfig.LOGIN_CONTEXT_NAME_KEY, section);
+            setSaslPassword(clientPassword);
+            config.setProperty(ZKClientConfig.LOGIN_CONTEXT_NAME_KEY, clientSection);
             config.setProperty(ZKClientConfig.ZK_SASL_CLIENT_CANONICALIZE_HOSTNAME, "false");
             config.setProperty(FIPS_MODE_PROPERTY, "false");
         }
@@ -69,6 +70,11 @@ public final class ZooKeeperCredentials {
         return builder.zkClientConfig(config).aclProvider(new RootAclProvider(rootPath));
     }
 
+    /** Applies to the client's later sessions with the cluster's own members. An external ensemble is unaffected. */
+    public void replaceSaslSecret(byte[] clusterSecret) {
+        setSaslPassword(derivePassword(clusterSecret, SASL_CLIENT_LABEL));
+    }
+
     /** Makes the servers of this process close each client session that does not authenticate. */
     void configureServer() {
         System.setProperty("zookeeper.authProvider.sasl", SASLAuthenticationProvider.class.getName());
@@ -76,6 +82,14 @@ public final class ZooKeeperCredentials {
         addJaasSection("Server", Map.of("user_" + USER_NAME, clientPassword));
         addJaasSection("QuorumServer", Map.of("user_" + USER_NAME, quorumPassword));
         addJaasSection("QuorumLearner", Map.of("username", USER_NAME, "password", quorumPassword));
+    }
+
+    private void setSaslPassword(String password) {
+        addJaasSection(clientSection, Map.of("username", USER_NAME, "password", password));
+    }
+
+    private static String derivePassword(byte[] clusterSecret, String label) {
+        return HexFormat.of().formatHex(Hmac.deriveKey(clusterSecret, label));
     }
 
     private static void addJaasSection(String name, Map<String, String> options) {

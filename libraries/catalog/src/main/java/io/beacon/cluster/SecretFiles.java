@@ -7,17 +7,59 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
 
-/** The file that holds the secret from which API keys and the admin token derive. */
-final class ClusterSecret {
+/** The file with the secret from which all credentials derive, and the file with its staged successor. */
+public final class SecretFiles {
     private static final int MIN_LENGTH = 32;
 
-    private ClusterSecret() {}
+    private SecretFiles() {}
+
+    public static Path getStagedFile(Path file) {
+        return file.resolveSibling(file.getFileName() + ".next");
+    }
+
+    /** Returns the staged secret, if there is one, and then the current one. */
+    public static List<byte[]> readSecrets(Path file) throws IOException {
+        byte[] staged;
+        try {
+            staged = readFile(getStagedFile(file));
+        } catch (NoSuchFileException e) {
+            return List.of(readFile(file));
+        }
+        return List.of(staged, readFile(file));
+    }
+
+    /** Creates the staged file, with the owner, group and mode of file, unless it exists. */
+    public static void stageSecret(Path file) throws IOException {
+        Path staged = getStagedFile(file);
+        if (!Files.exists(staged)) {
+            PosixFileAttributes attributes = Files.readAttributes(file, PosixFileAttributes.class);
+            createIfAbsent(Objects.requireNonNull(file.getParent()), staged);
+            PosixFileAttributeView view = Files.getFileAttributeView(staged, PosixFileAttributeView.class);
+            view.setOwner(attributes.owner());
+            view.setGroup(attributes.group());
+            view.setPermissions(attributes.permissions());
+        }
+    }
+
+    /** Durably replaces file by the staged file. */
+    public static void commitSecret(Path file) throws IOException {
+        Files.move(getStagedFile(file), file, StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel parent = FileChannel.open(file.getParent())) {
+            parent.force(true);
+        }
+    }
 
     /** Returns the file's text without surrounding white space. */
     static byte[] readFile(Path file) throws IOException {

@@ -1,0 +1,60 @@
+package io.beacon.websocket;
+
+import io.beacon.cluster.DecimalPair;
+import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.websocketprotocol.Field;
+import io.beacon.websocketprotocol.Labels;
+import io.beacon.websocketprotocol.WebSocketStream;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One connection's subscriptions to the channel "status". They follow the catalog, so they need no book. */
+final class StatusSubscriptions {
+    static final String CHANNEL = "status";
+
+    private final MarketDataServer server;
+    private final WebSocketStream stream;
+    private final Map<Integer, TradingStatus> sentStatusesByPairId = new TreeMap<>();
+
+    StatusSubscriptions(MarketDataServer server, WebSocketStream stream) {
+        this.server = server;
+        this.stream = stream;
+    }
+
+    boolean isEmpty() {
+        return sentStatusesByPairId.isEmpty();
+    }
+
+    /** Requires that pair has no subscription. */
+    void addSubscription(DecimalPair pair) {
+        server.subscriptionCount++;
+        sentStatusesByPairId.put(pair.getPairId(), sendStatusIfChanged(pair.getPairId(), TradingStatus.NULL_VAL));
+    }
+
+    void removeSubscription(DecimalPair pair) {
+        if (sentStatusesByPairId.remove(pair.getPairId()) != null) {
+            server.subscriptionCount--;
+        }
+    }
+
+    void removeSubscriptions() {
+        server.subscriptionCount -= sentStatusesByPairId.size();
+        sentStatusesByPairId.clear();
+    }
+
+    void sendChanges() {
+        sentStatusesByPairId.replaceAll(this::sendStatusIfChanged);
+    }
+
+    private TradingStatus sendStatusIfChanged(int pairId, TradingStatus sentStatus) {
+        DecimalPair pair = server.pairs.getPair(pairId);
+        if (pair.tradingStatus() != sentStatus) {
+            server.output
+                    .beginMessage("status")
+                    .writeString(Field.SYMBOL, pair.getSymbol())
+                    .writeString(Field.TRADING_STATUS, Labels.formatLabel(pair.tradingStatus()))
+                    .sendMessage(stream);
+        }
+        return pair.tradingStatus();
+    }
+}
