@@ -166,3 +166,24 @@ The tag `baseline` is commit ede98f0, the first on which the whole test suite an
 the changes above up to the batching. Four shortened `slice` runs at that stage had no violation, a cutover p99 of 9 to
 13 ms, a settled p99 of 9 to 16 ms and a worst second of 18 to 29 ms on the hot pair. `journal/measurements.md` has the
 full-length runs.
+
+## Client sockets again
+
+With 1,500 sockets and 30,000 commands/s per thread, on an 8-core machine. The C program is the roofline: it only echoes.
+
+| Variant | CPU per command on the server's thread, µs | Adopted |
+|---|---|---|
+| C, level-triggered epoll; 2.69 TCP segments per command | 10.2, 11.9, 12.2 | |
+| C, edge-triggered | 10.3, 11.3, 11.6 | no |
+| C, `SO_RESERVE_MEM` | The kernel refuses it here | no |
+| C, the client clears `TCP_QUICKACK` after each write; 2.43 segments | 9.4, 10.4, 11.2 | |
+| A gateway shard | 18.5, of which 70% in system calls | |
+| A shard without and with that client option, later and alternating | 22.2, 22.2, 22.3 and 21.7, 22.2, 21.7; the client paid the difference | no |
+
+The rest of a shard's profile is flat: no method has over 4.3%, and the largest are the first accesses to a connection's
+objects. Output above 1 KiB passed through Netty's pipeline for 1.7% of the time, and now moves to a larger buffer instead.
+The direct TLS path takes 15% of a shard's time in `slice-tls`, and the pipeline under 2%.
+
+The eight shards of `slice` were 64 to 78% busy, although one session sends 30% of the hot pair's commands. Its commands
+share their system calls, so it costs little. Moving live sessions between shards would need a new login, and was not built.
+The acceptor instead gives each new connection to the least loaded shard (`ThreadLoad`), which `slice` does not exercise.

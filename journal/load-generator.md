@@ -54,3 +54,9 @@ Once every command has its result, the sessions hold new reports back. Each stre
 every recorded report, and the start of every epoch that a recorded frame names. The sessions then record the held reports
 up to that sequence. One of them can name a later epoch, so the two steps repeat until nothing changes. No outcome marks the
 end of an entry, so a stream that is silent for 0.3 s counts as complete.
+
+## Balancing by cost
+
+Balancing by rate left the thread with `slice`'s busiest session 27% busy and most others at 72%. A write with the read of
+its response costs about 18 µs, and a further command in the same write about 2. With that model all eight threads were
+72 to 75% busy in a run with TLS. Each pair's rate and each session's share are unchanged.

@@ -123,3 +123,19 @@ with three periods each and 0.2 to 0.4 cores of steal time:
 | Or a core for each event loop, with all other threads on the remaining 7 | 1.33 | 5.2, 3.6, 4.1 | 14.8 |
 
 Two further runs, which also pinned without confining the other threads, lost 4 and 10 cores to the host and decided nothing.
+
+## No fixed sleep on the order path
+
+Gateways, partitions and load threads now have no minimum interval where the machine has enough cores. Alternating periods
+in two runs of `slice`'s peak:
+
+| Minimum interval of 200 µs in | p50 at 0.3 cores of steal time | Cores of the nodes | p50, median p99 at 1.4 cores of steal time | Cores |
+|---|---|---|---|---|
+| Gateways, load threads and partitions | 2.36 | 13.1 | 3.7, 10.2 | 12.0 |
+| Partitions only | 1.87 | 13.8 | 3.4, 11.2 | 12.5 |
+| **None** | 1.69 | 14.7 | 3.8, 11.3 | 13.3 |
+
+Part of the gain is the generator's own wait, which was not separated from the gateways'. No interval met both a median of
+1.7 ms and 12 cores: 400 µs everywhere still used 12.5, at a median of 3.8. The median won, because the extra cores are idle
+ones, which the pacer gives back under pressure. `batch_micros: 200` restores the other choice. A machine with many nodes of
+a role keeps its longer default, since `venue-local` was not measured with the pacer alone.

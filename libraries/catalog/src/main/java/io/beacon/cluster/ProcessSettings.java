@@ -17,6 +17,7 @@ public record ProcessSettings(
     /** With fewer cores for each other node of a role, the default batch interval grows in proportion. */
     private static final long CORES_PER_NODE = 6;
 
+    private static final int ORDER_PATH_BATCH_MICROS = 200;
     private static final int MAX_DEFAULT_BATCH_MICROS = 2000;
 
     public ProcessSettings {
@@ -36,13 +37,13 @@ public record ProcessSettings(
     public static ProcessSettings createDefault(Role role, long otherNodeCount, int coreCount) {
         int minBatchMicros =
                 switch (role) {
-                    case GATEWAY, PARTITION, JOURNAL -> 200;
+                    case GATEWAY, PARTITION, JOURNAL -> ORDER_PATH_BATCH_MICROS;
                     case FEED, COORDINATOR -> 500;
                     case ZOOKEEPER -> 0;
                 };
         long batchMicros = Math.max(minBatchMicros, minBatchMicros * CORES_PER_NODE * otherNodeCount / coreCount);
-        if (role == Role.JOURNAL && batchMicros == minBatchMicros) {
-            batchMicros = 0; // A sync already collects a batch, so the sleep saves no CPU. See journal/commit-path.md.
+        if (batchMicros <= ORDER_PATH_BATCH_MICROS) {
+            batchMicros = 0; // With enough cores, the order path batches only under load or CPU pressure.
         }
         return new ProcessSettings(0, 0, 0, (int) Math.min(batchMicros, MAX_DEFAULT_BATCH_MICROS), List.of());
     }

@@ -186,13 +186,13 @@ class ClusterFileTest {
                 processes: {journal: {batch_micros: 50}}
                 """);
         Member partition = file.getMember("partition-0");
-        assertThat(file.getProcessSettings(partition, 64).batchMicros()).isEqualTo(200);
+        assertThat(file.getProcessSettings(partition, 64).batchMicros()).isZero();
         assertThat(file.getProcessSettings(partition, 16).batchMicros()).isEqualTo(600);
         assertThat(file.getProcessSettings(partition, 1).batchMicros()).isEqualTo(2000);
         assertThat(file.getProcessSettings(file.getMember("partition-9"), 1).batchMicros())
-                .isEqualTo(200);
+                .isZero();
         assertThat(file.getProcessSettings(file.getMember("gateway-0"), 1).batchMicros())
-                .isEqualTo(200);
+                .isZero();
         assertThat(file.getProcessSettings(file.getMember("journal-0"), 1).batchMicros())
                 .isEqualTo(50);
     }

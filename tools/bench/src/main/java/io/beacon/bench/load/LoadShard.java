@@ -1,6 +1,7 @@
 package io.beacon.bench.load;
 
 import io.beacon.bench.report.Sample;
+import io.beacon.bench.scenario.GeneratorSettings;
 import io.beacon.bench.scenario.LoadPlan;
 import io.beacon.bench.scenario.SessionPlan;
 import io.beacon.history.HistoryWriter;
@@ -21,6 +22,9 @@ final class LoadShard {
     private static final int MAX_PENDING_LOGIN_COUNT = 512;
 
     private static final int MAX_PENDING_PRELOAD_COUNT = Records.MAX_CREDIT_LIMIT / 2;
+
+    /** Unless the scenario asks for spinning, a thread without input sleeps at least this long. */
+    private static final int MIN_DEFAULT_SLEEP_MICROS = 200;
 
     /** Retries wait for the next poll, so this is their resolution while the load is idle. */
     private static final long MAX_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -48,7 +52,9 @@ final class LoadShard {
             HistoryWriter history,
             Consumer<Sample> sampleSink) {
         this.shardCount = shardCount;
-        pacingNanos = TimeUnit.MICROSECONDS.toNanos(target.choosePacingMicros(plan.getScenario().generator));
+        GeneratorSettings settings = plan.getScenario().generator;
+        int minSleepMicros = settings.pacingMicros == null ? MIN_DEFAULT_SLEEP_MICROS : 0;
+        pacingNanos = TimeUnit.MICROSECONDS.toNanos(Math.max(minSleepMicros, target.choosePacingMicros(settings)));
         context = new ShardContext(environment, plan, history, sampleSink);
         tracker = new CommandTracker(context);
         sessions.forEach(session -> addSession(target, session));

@@ -14,7 +14,7 @@ public final class GeneratorSettings {
 
     /**
      * The shortest interval between two rounds of sending and reading. 0 spins, which uses one core per thread. Without a
-     * value it is the default batch interval of a gateway on this machine.
+     * value it is the default batch interval of a gateway on this machine, and no thread spins.
      */
     public @Nullable Integer pacingMicros;
 
