@@ -1,5 +1,7 @@
 package io.beacon.feed;
 
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
@@ -16,7 +18,10 @@ final class ColumnCodec {
     /** The lengths of the columns of an outcome: its eight 1-byte fields together, three ints and twelve longs. */
     private static final int[] COLUMN_LENGTHS = {8, 4, 4, 4, 8, 8, 8, 8, 8, 8, 8, 8, 8, 8, 8, 8};
 
-    private long[] differences = new long[0];
+    private static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
+private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
+
+private long[] differences = new long[0];
 
     static int getMaxEncodedLength(int outcomeCount) {
         return COLUMN_LENGTHS.length * (1 + Long.BYTES) + (outcomeCount - 1) * OUTCOME_LENGTH;
@@ -41,25 +46,19 @@ final class ColumnCodec {
     }
 
     void decodeColumns(DirectBuffer source, int outcomeCount, MutableDirectBuffer outcomes) {
-        int count = prepareDifferences(outcomeCount);
-        int position = 0;
-        int fieldOffset = 0;
-        for (int columnLength : COLUMN_LENGTHS) {
-            int width = source.getByte(position);
-            long value = source.getLong(position + 1, LITTLE_ENDIAN);
-            position += 1 + Long.BYTES;
-            Arrays.fill(differences, 0, count, 0);
-            for (int plane = 0; plane < width; plane++, position += count) {
-                readPlane(source.byteArray(), position, plane * Byte.SIZE, count);
-            }
-            writeField(outcomes, fieldOffset, columnLength, value);
-            for (int i = 0; i < count; i++) {
-                value += (differences[i] >>> 1) ^ -(differences[i] & 1);
-                writeField(outcomes, fieldOffset + (i + 1) * OUTCOME_LENGTH, columnLength, value);
-            }
-            fieldOffset += columnLength;
-        }
+    int count = prepareDifferences(outcomeCount);
+    int position = 0;
+    int fieldOffset = outcomes.wrapAdjustment();
+    for (int columnLength : COLUMN_LENGTHS) {
+        int width = source.getByte(position);
+        long firstValue = source.getLong(position + 1, LITTLE_ENDIAN);
+        position += 1 + Long.BYTES;
+        readPlanes(source.byteArray(), position, width, count);
+        writeColumn(outcomes.byteArray(), fieldOffset, columnLength, firstValue, outcomeCount);
+        position += width * count;
+        fieldOffset += columnLength;
     }
+}
 
     private int prepareDifferences(int outcomeCount) {
         if (differences.length < outcomeCount) {
@@ -88,23 +87,36 @@ final class ColumnCodec {
         }
     }
 
-    private void readPlane(byte[] source, int position, int shift, int count) {
-        for (int i = 0; i < count; i++) {
-            differences[i] |= (source[position + i] & 0xFFL) << shift;
-        }
+    /** Fills differences, with two planes per pass. */
+private void readPlanes(byte[] source, int position, int width, int count) {
+    long[] values = differences;
+    int plane = width & ~1;
+    if (plane == width) {
+        Arrays.fill(values, 0, count, 0);
+    } else {
+        int offset = position + plane * count;
+        for (int i = 0; i < count; i++) { values[i] = source[offset + i] & 0xFF; }
     }
+    for (; plane > 0; plane -= 2) {
+        int highOffset = position + (plane - 1) * count;
+        int lowOffset = highOffset - count;
+        for (int i = 0; i < count; i++) { values[i] = values[i] << Short.SIZE | (source[highOffset + i] & 0xFFL) << Byte.SIZE | (source[lowOffset + i] & 0xFFL); }
+    }
+}
 
-    private static long readField(DirectBuffer outcomes, int offset, int length) {
+/** The last element of differences that it reads has no effect. */
+private void writeColumn(byte[] outcomes, int fieldOffset, int columnLength, long firstValue, int outcomeCount) {
+    long[] values = differences;
+    long value = firstValue;
+    for (int i = 0; i < outcomeCount; i++) {
+        if (columnLength == Integer.BYTES) { INT_VIEW.set(outcomes, fieldOffset + i * OUTCOME_LENGTH, (int) value); } else { LONG_VIEW.set(outcomes, fieldOffset + i * OUTCOME_LENGTH, value); }
+        value += (values[i] >>> 1) ^ -(values[i] & 1);
+    }
+}
+
+private static long readField(DirectBuffer outcomes, int offset, int length) {
         return length == Integer.BYTES
                 ? outcomes.getInt(offset, LITTLE_ENDIAN)
                 : outcomes.getLong(offset, LITTLE_ENDIAN);
-    }
-
-    private static void writeField(MutableDirectBuffer outcomes, int offset, int length, long value) {
-        if (length == Integer.BYTES) {
-            outcomes.putInt(offset, (int) value, LITTLE_ENDIAN);
-        } else {
-            outcomes.putLong(offset, value, LITTLE_ENDIAN);
-        }
     }
 }
