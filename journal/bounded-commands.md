@@ -90,3 +90,7 @@ Prefetching one order ahead helps the walks. With 400,000 of 2M orders, in ms, t
 | Before | 116, 93 | 197, 167 | 159, 151 |
 | Segments and stores ([fifth round](matcher-speed.md#fifth-round)) | 106, 103 | 121, 138 | 128, 106 |
 | Also one order ahead | 83, 59 | 116, 97 | 133, 93 |
+
+A check that reached the limit took 1.9 ms on `SPARSE`, because each level was searched from the root. Searching the current leaf first made that 0.6 ms, on
+another machine. One term still grows with the book: after a change, a check adds up the level's segments, which is 2,000 for 2M orders at one price, and
+more if cancels have thinned them.

@@ -359,3 +359,10 @@ difference to a matcher alone is the host: `DEEP` took 235 to 413 ns with one bu
 
 The first 200,000 commands of an open snapshot cost 100 to 240 ns more each, median 170, against 160 to 330, median 230, before. A session's undo record is now found by its
 index instead of its page header, and a cancel no longer writes to the tree.
+
+### Replay
+
+On an 8-core machine the matcher's worker took 210 to 290 ns per entry once compiled, and waited for about 5% of the time. The first 3M entries took
+0.5 s longer, for the JIT and the index's growth, and up to 0.4 s more on a cluster that had just started. The feed's reader was close behind, at 187 to 208 ns per outcome.
+Decoding two planes per pass through array views made that 136. A queue of 131,072 published outcomes and more compiler threads were within the noise, and
+`-XX:-TieredCompilation` lost 10 to 25%.

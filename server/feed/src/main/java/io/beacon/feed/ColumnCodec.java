@@ -1,10 +1,10 @@
 package io.beacon.feed;
 
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -19,9 +19,9 @@ final class ColumnCodec {
     private static final int[] COLUMN_LENGTHS = {8, 4, 4, 4, 8, 8, 8, 8, 8, 8, 8, 8, 8, 8, 8, 8};
 
     private static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
-private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
+    private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
 
-private long[] differences = new long[0];
+    private long[] differences = new long[0];
 
     static int getMaxEncodedLength(int outcomeCount) {
         return COLUMN_LENGTHS.length * (1 + Long.BYTES) + (outcomeCount - 1) * OUTCOME_LENGTH;
@@ -46,19 +46,19 @@ private long[] differences = new long[0];
     }
 
     void decodeColumns(DirectBuffer source, int outcomeCount, MutableDirectBuffer outcomes) {
-    int count = prepareDifferences(outcomeCount);
-    int position = 0;
-    int fieldOffset = outcomes.wrapAdjustment();
-    for (int columnLength : COLUMN_LENGTHS) {
-        int width = source.getByte(position);
-        long firstValue = source.getLong(position + 1, LITTLE_ENDIAN);
-        position += 1 + Long.BYTES;
-        readPlanes(source.byteArray(), position, width, count);
-        writeColumn(outcomes.byteArray(), fieldOffset, columnLength, firstValue, outcomeCount);
-        position += width * count;
-        fieldOffset += columnLength;
+        int count = prepareDifferences(outcomeCount);
+        int position = 0;
+        int fieldOffset = outcomes.wrapAdjustment();
+        for (int columnLength : COLUMN_LENGTHS) {
+            int width = source.getByte(position);
+            long firstValue = source.getLong(position + 1, LITTLE_ENDIAN);
+            position += 1 + Long.BYTES;
+            readPlanes(source.byteArray(), position, width, count);
+            writeColumn(outcomes.byteArray(), fieldOffset, columnLength, firstValue, outcomeCount);
+            position += width * count;
+            fieldOffset += columnLength;
+        }
     }
-}
 
     private int prepareDifferences(int outcomeCount) {
         if (differences.length < outcomeCount) {
@@ -88,33 +88,43 @@ private long[] differences = new long[0];
     }
 
     /** Fills differences, with two planes per pass. */
-private void readPlanes(byte[] source, int position, int width, int count) {
-    long[] values = differences;
-    int plane = width & ~1;
-    if (plane == width) {
-        Arrays.fill(values, 0, count, 0);
-    } else {
-        int offset = position + plane * count;
-        for (int i = 0; i < count; i++) { values[i] = source[offset + i] & 0xFF; }
+    private void readPlanes(byte[] source, int position, int width, int count) {
+        long[] values = differences;
+        int plane = width & ~1;
+        if (plane == width) {
+            Arrays.fill(values, 0, count, 0);
+        } else {
+            int offset = position + plane * count;
+            for (int i = 0; i < count; i++) {
+                values[i] = source[offset + i] & 0xFF;
+            }
+        }
+        for (; plane > 0; plane -= 2) {
+            int highOffset = position + (plane - 1) * count;
+            int lowOffset = highOffset - count;
+            for (int i = 0; i < count; i++) {
+                values[i] = values[i] << Short.SIZE
+                        | (source[highOffset + i] & 0xFFL) << Byte.SIZE
+                        | (source[lowOffset + i] & 0xFFL);
+            }
+        }
     }
-    for (; plane > 0; plane -= 2) {
-        int highOffset = position + (plane - 1) * count;
-        int lowOffset = highOffset - count;
-        for (int i = 0; i < count; i++) { values[i] = values[i] << Short.SIZE | (source[highOffset + i] & 0xFFL) << Byte.SIZE | (source[lowOffset + i] & 0xFFL); }
-    }
-}
 
-/** The last element of differences that it reads has no effect. */
-private void writeColumn(byte[] outcomes, int fieldOffset, int columnLength, long firstValue, int outcomeCount) {
-    long[] values = differences;
-    long value = firstValue;
-    for (int i = 0; i < outcomeCount; i++) {
-        if (columnLength == Integer.BYTES) { INT_VIEW.set(outcomes, fieldOffset + i * OUTCOME_LENGTH, (int) value); } else { LONG_VIEW.set(outcomes, fieldOffset + i * OUTCOME_LENGTH, value); }
-        value += (values[i] >>> 1) ^ -(values[i] & 1);
+    /** The last element of differences that it reads has no effect. */
+    private void writeColumn(byte[] outcomes, int fieldOffset, int columnLength, long firstValue, int outcomeCount) {
+        long[] values = differences;
+        long value = firstValue;
+        for (int i = 0; i < outcomeCount; i++) {
+            if (columnLength == Integer.BYTES) {
+                INT_VIEW.set(outcomes, fieldOffset + i * OUTCOME_LENGTH, (int) value);
+            } else {
+                LONG_VIEW.set(outcomes, fieldOffset + i * OUTCOME_LENGTH, value);
+            }
+            value += (values[i] >>> 1) ^ -(values[i] & 1);
+        }
     }
-}
 
-private static long readField(DirectBuffer outcomes, int offset, int length) {
+    private static long readField(DirectBuffer outcomes, int offset, int length) {
         return length == Integer.BYTES
                 ? outcomes.getInt(offset, LITTLE_ENDIAN)
                 : outcomes.getLong(offset, LITTLE_ENDIAN);
