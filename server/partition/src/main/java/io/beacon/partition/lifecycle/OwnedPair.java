@@ -179,9 +179,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         }
         latencies.recordApplied(replica.getAppliedSequence());
         boolean hasWork = active && publisher.publishOutcomes(false);
-        if (!hasWork) {
-            latencies.recordPublished(replica.getAppliedSequence());
-        }
+        latencies.recordPublished(publisher.getPublishedEntrySequence(replica.getAppliedSequence()));
         hasWork |= !sealed && regeneration.advance();
         replica.getEntries()
                 .removeBefore(Math.min(replica.getAppliedSequence() + 1, migration.getFirstRequiredSequence()));

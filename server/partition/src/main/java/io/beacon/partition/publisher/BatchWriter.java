@@ -1,5 +1,6 @@
 package io.beacon.partition.publisher;
 
+import org.jspecify.annotations.Nullable;
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.protocol.EntryMark;
@@ -48,7 +49,7 @@ final class BatchWriter {
     void appendOutcomes(Subscription subscription, long firstSequence, long lastSequence) {
         for (long sequence = firstSequence; sequence <= lastSequence; sequence = subscription.scannedCursor + 1) {
             if (subscription.frame == null) {
-                subscription.frame = resources.acquireEncoder(subscription);
+                subscription.frame = resources.getEncoders().acquireEncoder(subscription.gatewayId);
             }
             int count =
                     (int) Math.min(lastSequence - sequence + 1, maxFrameOutcomeCount - subscription.frameOutcomeCount);
@@ -64,6 +65,25 @@ final class BatchWriter {
 
     /** Sends the subscription's frame, and empties it. */
     void sendBatch(Subscription subscription) {
+        sendPayload(subscription, subscription.frame, subscription.frameHasResult);
+        if (subscription.frame != null) {
+            resources.getEncoders().releaseEncoder(subscription.gatewayId, subscription.frame);
+        }
+        subscription.frame = null;
+        subscription.frameHasResult = false;
+        subscription.frameOutcomeCount = 0;
+    }
+
+    /** Sends a frame of the stage, after the subscription's own. A batch of that size nearly always has results. */
+    void sendStageFrame(Subscription subscription, PublisherStage.Frame frame) {
+        if (subscription.frameOutcomeCount > 0) {
+            sendBatch(subscription);
+        }
+        subscription.scannedCursor = frame.lastSequence;
+        sendPayload(subscription, frame.payload, true);
+    }
+
+    private void sendPayload(Subscription subscription, OutcomeCodec.@Nullable Encoder payload, boolean hasResult) {
         // The entry of any outcome from the cursor on identifies the cursor's history.
         long sequence = Math.max(subscription.scannedCursor, outcomes.getFirstSequence());
         EntryMark entry = sequence < outcomes.getNextSequence()
@@ -81,18 +101,13 @@ final class BatchWriter {
                 .creditLimit(admission.getOrderCreditLimit())
                 .cancelCreditLimit(admission.getCancelCreditLimit())
                 .expectedDelayMicros(admission.getExpectedDelayMicros());
-        subscription.connection.setUnsolicited(!subscription.frameHasResult);
-        OutcomeCodec.Encoder frame = subscription.frame;
-        if (frame == null) {
+        subscription.connection.setUnsolicited(!hasResult);
+        if (payload == null) {
             context.sendMessage(subscription.connection);
         } else {
-            context.sendMessage(subscription.connection, frame.getBuffer(), 0, frame.getLength());
-            resources.releaseEncoder(subscription, frame);
-            subscription.frame = null;
+            context.sendMessage(subscription.connection, payload.getBuffer(), 0, payload.getLength());
         }
         subscription.connection.setUnsolicited(false);
-        subscription.frameHasResult = false;
-        subscription.frameOutcomeCount = 0;
         subscription.sentCursor = subscription.scannedCursor;
         subscription.answered = true;
     }

@@ -1,5 +1,6 @@
 package io.beacon.partition.publisher;
 
+import io.beacon.protocol.EntryMark;
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.protocol.RecordQueue;
@@ -162,6 +163,19 @@ public final class Publisher {
         return cursor + 1;
     }
 
+    /** Returns the last entry, up to appliedSequence, whose outcomes every subscriber that is not blocked has been given. */
+    public long getPublishedEntrySequence(long appliedSequence) {
+        long entrySequence = appliedSequence;
+        for (int index = 0; publishedSequence < 0 && index < groups.size(); index++) {
+            long sequence = groups.get(index).getCursor() + 1;
+            if (sequence >= outcomes.getFirstSequence() && sequence < outcomes.getNextSequence()) {
+                EntryMark entry = EntryMark.readOutcomeMark(outcomes.getBuffer(sequence), outcomes.getOffset(sequence));
+                entrySequence = Math.min(entrySequence, entry.sequence() - 1);
+            }
+        }
+        return entrySequence;
+    }
+
     /**
      * Sends new outcomes. Returns true if more could be sent at once.
      *
@@ -172,13 +186,16 @@ public final class Publisher {
         if (publishedSequence == newestSequence && !flush) {
             return false;
         }
+        publishedSequence = newestSequence;
         resumeWaitingSubscriptions();
         boolean hasMore = false;
         for (int index = groups.size() - 1; index >= 0; index--) {
             hasMore |= publishToGroup(groups.get(index), newestSequence, flush);
         }
         mergeGroups();
-        publishedSequence = hasMore || !waitingSubscriptions.isEmpty() ? -1 : newestSequence;
+        if (hasMore || !waitingSubscriptions.isEmpty()) {
+            publishedSequence = -1;
+        }
         return hasMore;
     }
 
@@ -189,13 +206,32 @@ public final class Publisher {
             group.removeAllMembers(this::checkRetained);
             return false;
         }
-        group.publishOutcomes(Math.max(cursor, Math.min(newestSequence, cursor + MAX_SCAN_COUNT)), flush);
+        if (!flush && tryPublishOnStage(group, newestSequence)) {
+            publishedSequence = -1;
+            return false; // The stage causes another round when it ends.
+        }
+        // A flush also covers the batch that the stage may hold.
+        long lastSequence = Math.min(newestSequence, group.getCursor() + (flush ? 2 * MAX_SCAN_COUNT : MAX_SCAN_COUNT));
+        group.publishOutcomes(Math.max(group.getCursor(), lastSequence), flush);
         if (group.hasFeeds() && !flush && !feedFlushScheduled) {
             feedFlushScheduled = true;
             long roundsNanos = FEED_DELAY_ROUND_COUNT * context.getEnvironment().getBatchNanos();
             resources.scheduleFeedFlush(feedFlush, Math.max(FEED_DELAY_NANOS, roundsNanos));
         }
         return group.getCursor() < newestSequence;
+    }
+
+    /** Sends what the stage has encoded for group, and starts the next batch. Returns whether the group waits for the stage. */
+    private boolean tryPublishOnStage(SubscriberGroup group, long newestSequence) {
+        PublisherStage stage = resources.getStage();
+        if (stage.hasBatch(outcomes, group.getCursor())) {
+            if (stage.isRunning()) {
+                return true;
+            }
+            group.publishBatch(stage);
+        }
+        // Groups merge only at equal cursors, which they reach when none of them trails by a batch.
+        return groups.size() == 1 && stage.tryStartBatch(outcomes, group.getCursor(), Math.min(newestSequence, group.getCursor() + MAX_SCAN_COUNT));
     }
 
     private void resumeWaitingSubscriptions() {

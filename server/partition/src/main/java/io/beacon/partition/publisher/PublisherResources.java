@@ -11,20 +11,20 @@ import java.util.ArrayDeque;
 public final class PublisherResources {
     private static final int REPLAY_BATCH_COUNT = 2;
     private static final int REPLAY_ENTRY_COUNT = 8192;
-    private static final int MAX_POOLED_ENCODER_COUNT = 256;
 
     private final Environment environment;
     private final RouteAnnouncer routes;
     private final ReplayResources replays;
 
-    private final ArrayDeque<OutcomeCodec.Encoder> gatewayEncoders = new ArrayDeque<>();
-    private final ArrayDeque<OutcomeCodec.Encoder> feedEncoders = new ArrayDeque<>();
+    private final PublisherStage stage;
+    private final EncoderPool encoders = new EncoderPool();
     private final ArrayDeque<Runnable> feedFlushes = new ArrayDeque<>();
     private final Runnable flushTask = this::runFeedFlushes;
 
     public PublisherResources(PartitionContext context, RouteAnnouncer routes) {
         environment = context.getEnvironment();
         this.routes = routes;
+        stage = new PublisherStage(environment, 1 << context.getSettings().queueChunkShift());
         // The books come from the partition's allocator, whose budget ends a regeneration that does not fit.
         replays = new ReplayResources(
                 environment,
@@ -44,19 +44,12 @@ public final class PublisherResources {
     }
 
     /** A frame is sent within milliseconds of its first outcome, so all pairs share the encoders. */
-    OutcomeCodec.Encoder acquireEncoder(Subscription subscription) {
-        if (subscription.isFeed()) {
-            return feedEncoders.isEmpty() ? new OutcomeCodec.Encoder() : feedEncoders.pop();
-        }
-        return gatewayEncoders.isEmpty() ? OutcomeCodec.Encoder.createWithShortAcks() : gatewayEncoders.pop();
+    EncoderPool getEncoders() {
+        return encoders;
     }
 
-    void releaseEncoder(Subscription subscription, OutcomeCodec.Encoder encoder) {
-        ArrayDeque<OutcomeCodec.Encoder> pool = subscription.isFeed() ? feedEncoders : gatewayEncoders;
-        if (pool.size() < MAX_POOLED_ENCODER_COUNT) {
-            encoder.reset();
-            pool.push(encoder);
-        }
+    PublisherStage getStage() {
+        return stage;
     }
 
     /** Runs flush within delayNanos, together with those of the other pairs, so that a feed gets one write. */

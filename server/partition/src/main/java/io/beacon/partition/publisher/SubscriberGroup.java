@@ -1,5 +1,7 @@
 package io.beacon.partition.publisher;
 
+import org.jspecify.annotations.Nullable;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import java.nio.ByteOrder;
@@ -14,8 +16,6 @@ import org.agrona.concurrent.UnsafeBuffer;
  * does no work for a gateway that has no outcome.
  */
 final class SubscriberGroup {
-    private static final int GATEWAY_ID_OFFSET = OutcomeDecoder.gatewayIdEncodingOffset();
-
     private final RecordQueue outcomes;
     private final BatchWriter writer;
     private final Consumer<Subscription> onBlocked;
@@ -23,6 +23,7 @@ final class SubscriberGroup {
     private final List<Subscription> feeds = new ArrayList<>();
     private final Int2ObjectHashMap<Subscription> gatewaysById = new Int2ObjectHashMap<>();
     private final List<Subscription> selectedMembers = new ArrayList<>();
+    private final GatewayRuns.Handler runHandler = this::appendToGateway;
     private long cursor;
     private boolean hasUnansweredMembers;
 
@@ -87,7 +88,7 @@ final class SubscriberGroup {
         }
         while (cursor < lastSequence) {
             long chunkEnd = cursor + outcomes.getContiguousCount(cursor + 1, lastSequence);
-            appendToGateways(chunkEnd);
+            GatewayRuns.forEachRun(outcomes.getBuffer(cursor + 1), outcomes.getOffset(cursor + 1), cursor + 1, chunkEnd, runHandler);
             for (int index = feeds.size() - 1; index >= 0; index--) {
                 Subscription feed = feeds.get(index);
                 if (trySelect(feed)) {
@@ -100,11 +101,26 @@ final class SubscriberGroup {
             Subscription member = selectedMembers.get(index);
             member.selected = false;
             member.scannedCursor = cursor;
-            if (!member.answered || (member.sentCursor < cursor && (flush || !member.isFeed()))) {
+            if (!member.answered || (flush ? member.sentCursor < cursor : member.frameOutcomeCount > 0 && !member.isFeed())) {
                 writer.sendBatch(member);
             }
         }
         selectedMembers.clear();
+    }
+
+    /** Publishes the stage's finished batch, which must follow the cursor. */
+    void publishBatch(PublisherStage stage) {
+        for (PublisherStage.Frame frame : stage.getFrames()) {
+            if (frame.gatewayId == Records.NO_GATEWAY_ID) {
+                for (int index = feeds.size() - 1; index >= 0; index--) {
+                    sendStageFrame(feeds.get(index), frame);
+                }
+            } else {
+                sendStageFrame(gatewaysById.get(frame.gatewayId), frame);
+            }
+        }
+        cursor = stage.getLastSequence();
+        publishOutcomes(cursor, false);
     }
 
     boolean hasFeeds() {
@@ -121,24 +137,17 @@ final class SubscriberGroup {
         }
     }
 
-    /** Outcomes come in runs for one gateway, because commands arrive in batches. */
-    private void appendToGateways(long chunkEnd) {
-        UnsafeBuffer chunk = outcomes.getBuffer(chunkEnd);
-        for (long sequence = cursor + 1; sequence <= chunkEnd; sequence++) {
-            long runStart = sequence;
-            int gatewayId = getGatewayId(chunk, sequence);
-            while (sequence < chunkEnd && getGatewayId(chunk, sequence + 1) == gatewayId) {
-                sequence++;
-            }
-            Subscription gateway = gatewaysById.get(gatewayId);
-            if (gateway != null && trySelect(gateway)) {
-                writer.appendOutcomes(gateway, runStart, sequence);
-            }
+    private void appendToGateway(int gatewayId, long firstSequence, long lastSequence) {
+        Subscription gateway = gatewaysById.get(gatewayId);
+        if (gateway != null && trySelect(gateway)) {
+            writer.appendOutcomes(gateway, firstSequence, lastSequence);
         }
     }
 
-    private int getGatewayId(UnsafeBuffer chunk, long sequence) {
-        return chunk.getInt(outcomes.getOffset(sequence) + GATEWAY_ID_OFFSET, ByteOrder.LITTLE_ENDIAN);
+    private void sendStageFrame(@Nullable Subscription member, PublisherStage.Frame frame) {
+        if (member != null && trySelect(member)) {
+            writer.sendStageFrame(member, frame);
+        }
     }
 
     /** Checks the member's connection once in each pass. If it is full, the member leaves at the current cursor. */

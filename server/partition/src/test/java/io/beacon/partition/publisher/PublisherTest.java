@@ -1,5 +1,6 @@
 package io.beacon.partition.publisher;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Catalog;
@@ -135,6 +136,58 @@ class PublisherTest {
         publishOutcomes(1, 1, 1);
 
         assertThat(ahead.sequences).containsExactly(4L, 5L);
+    }
+
+    @Test
+    void shouldEncodeALargeBatchOnTheStageAndKeepTheOrder() {
+        Subscriber gateway = addSubscriber(1, 0);
+        Subscriber feed = addSubscriber(Records.NO_GATEWAY_ID, 0);
+        publishOutcomes(1);
+        publishLargeBatch();
+        publishOutcomes(1);
+        assertThat(gateway.sequences).containsExactly(1L);
+
+        finishStage();
+        publisher.sendFeedHeartbeats();
+
+        assertThat(gateway.sequences).isEqualTo(LongStream.rangeClosed(1, 2002).boxed().toList());
+        assertThat(gateway.shortAckCount).isEqualTo(2002);
+        assertThat(feed.sequences).isEqualTo(gateway.sequences);
+        assertThat(feed.shortAckCount).isZero();
+    }
+
+    @Test
+    void shouldFlushWithoutWaitingForTheStageAndSendNothingTwice() {
+        Subscriber gateway = addSubscriber(1, 0);
+        publishLargeBatch();
+
+        publisher.publishOutcomes(true);
+
+        assertThat(gateway.sequences).hasSize(2000);
+        finishStage();
+        publishOutcomes(1);
+        assertThat(gateway.sequences).hasSize(2001);
+    }
+
+    @Test
+    void shouldDiscardABatchWhoseOutcomesWereReleasedWhileTheStageRan() {
+        Subscriber gateway = addSubscriber(1, 0);
+        publishLargeBatch();
+        outcomes.removeBefore(100);
+
+        finishStage();
+
+        assertThat(gateway.sequences).isEmpty();
+        assertThat(gateway.rejection).isEqualTo(SubscriptionRejection.CURSOR_NOT_RETAINED);
+    }
+
+    private void publishLargeBatch() {
+        publishOutcomes(IntStream.generate(() -> 1).limit(2000).toArray());
+    }
+
+    private void finishStage() {
+        world.runFor(TimeUnit.MILLISECONDS.toNanos(100));
+        publisher.publishOutcomes(false);
     }
 
     private Subscriber addSubscriber(int gatewayId, long cursor) {
