@@ -26,5 +26,9 @@
       <groupId>io.beacon</groupId>
       <artifactId>beacon-websocket</artifactId>
     </dependency>
+    <dependency>
+      <groupId>net.java.dev.jna</groupId>
+      <artifactId>jna</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -44,6 +44,9 @@ public final class NodeContext {
 
     private static final long RESTART_DELAY_MILLIS = 1000;
 
+    /** Read before CpuAffinity confines any thread. */
+    private final int coreCount = Runtime.getRuntime().availableProcessors();
+
     private final NodeMonitor monitor = new NodeMonitor();
     private final ClusterFile file;
     private final Member member;
@@ -205,7 +208,7 @@ public final class NodeContext {
         NettyEnvironment environment = NettyEnvironment.start(threadName, disk);
         environment.setSecurity(security);
         ProcessSettings settings =
-                file.getProcessSettings(member, Runtime.getRuntime().availableProcessors());
+                file.getProcessSettings(member, coreCount);
         environment.setSpinNanos(TimeUnit.MICROSECONDS.toNanos(settings.spinMicros()));
         environment.setBatchNanos(TimeUnit.MICROSECONDS.toNanos(settings.batchMicros()));
 

@@ -1,5 +1,6 @@
 package io.beacon.launcher;
 
+import io.beacon.node.affinity.CpuAffinity;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -39,7 +40,7 @@ final class NodeProcess {
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
         builder.environment().putAll(variables);
-        process = builder.start();
+        process = CpuAffinity.startProcess(builder);
     }
 
     ProcessHandle getHandle() {
