@@ -26,9 +26,5 @@
       <groupId>io.beacon</groupId>
       <artifactId>beacon-websocket</artifactId>
     </dependency>
-    <dependency>
-      <groupId>net.java.dev.jna</groupId>
-      <artifactId>jna</artifactId>
-    </dependency>
   </dependencies>
 </project>

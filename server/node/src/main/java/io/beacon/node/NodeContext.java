@@ -44,9 +44,6 @@ public final class NodeContext {
 
     private static final long RESTART_DELAY_MILLIS = 1000;
 
-    /** Read before CpuAffinity confines any thread. */
-    private final int coreCount = Runtime.getRuntime().availableProcessors();
-
     private final NodeMonitor monitor = new NodeMonitor();
     private final ClusterFile file;
     private final Member member;
@@ -208,7 +205,7 @@ public final class NodeContext {
         NettyEnvironment environment = NettyEnvironment.start(threadName, disk);
         environment.setSecurity(security);
         ProcessSettings settings =
-                file.getProcessSettings(member, coreCount);
+                file.getProcessSettings(member, Runtime.getRuntime().availableProcessors());
         environment.setSpinNanos(TimeUnit.MICROSECONDS.toNanos(settings.spinMicros()));
         environment.setBatchNanos(TimeUnit.MICROSECONDS.toNanos(settings.batchMicros()));
 

@@ -1,6 +1,5 @@
 package io.beacon.cli;
 
-import io.beacon.node.affinity.CpuAffinity;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.launcher.JvmOptions;
@@ -50,7 +49,6 @@ final class NodeCommand implements Callable<Integer> {
         NodeContext context = NodeContext.open(file, member, hooks);
         role.start(context);
         context.startMonitoring();
-        CpuAffinity.startPinning();
         if (member.role().carriesOrders()) {
             ClassPreloader.loadClasses(System.getProperty("java.class.path"));
         }

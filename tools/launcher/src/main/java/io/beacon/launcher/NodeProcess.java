@@ -1,6 +1,5 @@
 package io.beacon.launcher;
 
-import io.beacon.node.affinity.CpuAffinity;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -40,7 +39,7 @@ final class NodeProcess {
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
         builder.environment().putAll(variables);
-        process = CpuAffinity.startProcess(builder);
+        process = builder.start();
     }
 
     ProcessHandle getHandle() {

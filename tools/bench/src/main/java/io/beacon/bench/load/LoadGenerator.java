@@ -1,6 +1,5 @@
 package io.beacon.bench.load;
 
-import io.beacon.node.affinity.CpuAffinity;
 import io.beacon.bench.report.EpochChange;
 import io.beacon.bench.report.SampleFile;
 import io.beacon.bench.scenario.LoadPlan;
@@ -109,7 +108,6 @@ public final class LoadGenerator implements LoadSource {
     @Override
     public void prepareLoad() {
         System.gc();
-        CpuAffinity.startPinning();
     }
 
     @Override
@@ -185,7 +183,6 @@ public final class LoadGenerator implements LoadSource {
     /** Stops the threads and completes the files. */
     @Override
     public void close() throws IOException {
-        CpuAffinity.stopPinning();
         environments.forEach(NettyEnvironment::close);
         try (backgroundSync;
                 history) {
