@@ -26,10 +26,37 @@ loop, and that scenario's highest step did not rise. Three alternating runs, in 
 
 | Version | Encode | Decode |
 |---|---|---|
-| One varint write per field, without branches (kept) | 57, 64, 69 | 73, 75, 79 |
+| One varint write per field, without branches | 57, 64, 69 | 73, 75, 79 |
 | All differences first, then a loop over those that are not 0 | 83, 53, 80 | 88, 51, 70 |
 
-Not tried: encoding the feed's copy on a worker, and fixed-width fields for gateways.
+## A faster codec, and short acks
+
+Encoding the feed's copy on a worker helped little: a saturated owner outran the worker, and then encoded that copy itself.
+
+| Change | Why |
+|---|---|
+| Length codes in one header, as for [entries](entry-encoding.md), and unchecked accesses | A varint's length was on the critical path of the next one |
+| 8 values in every record, and 8 more behind one branch | Most acks have no fill, no new timestamp and no other login |
+| A gateway's acks omit the fields that repeat its command | The client order identifier alone took up to 8 bytes |
+| One pass for all subscribers with the same cursor, in runs for one gateway | Each round visited every subscription: 100 in `venue`, for about one outcome |
+
+In the profiles of `capacity`, a gateway's copy took 100 ns per command before and 40 after. The changes were not timed separately.
+Not built: encoding once and copying the bytes to both frames. A record could then not be relative to the previous one, and a
+gateway would get whole acks.
+
+A gateway needs only acks of commands that it holds, and a session that resumes reads whole acks from a feed. The simulation
+completes each short ack from the journal's entry, and compares it with every other delivery of that outcome.
+
+The owner's bytes per command at 1.0M/s in `capacity`, from its sockets' counters over 1.4 s without a checkpoint:
+
+| To | 8d37aaa | 741e661 |
+|---|---|---|
+| Three journal replicas | 204 | 70 |
+| Feeds | 250 | 22 |
+| Gateways | 125 | 15 |
+| Total | 579 | 107 |
+
+An owner without a standby also uploads two copies of each checkpoint. At a low rate per pair, the frame headers dominate.
 
 ## A feed that hears no owner
 

@@ -160,6 +160,47 @@ linked a lambda at the new epoch's first append, for 2.2 to 2.7 ms each time. Pa
 The three parts were not measured separately. A partition's first checkpoint still links six lambdas, because the warm-up has
 no port for a checkpoint server.
 
+## Stage latencies
+
+A slow second could not be attributed without a special build. Every event loop now keeps a histogram per stage. Scraping them
+each second would load and compile the HTTP server during the measurement, so a node retains a summary of each second, and the
+benchmark reads them once after the load. A partition reads the clock once per batch and stage.
+
+Typical seconds of a shortened `slice` at its peak (37482f35, 0.2% steal), for the slowest thread of each stage, in ms:
+
+| Stage | p50 | p99 |
+|---|---|---|
+| Sequencing | under 0.07 | 0.3 |
+| Commit | 1.2 | 2.4 |
+| Of that, one sync | 0.36 | 1.0 |
+| Matching | 0.12 | 0.9 |
+| Publishing | under 0.07 | 0.1 |
+| Gateway to owner and back, with all of the above | 1.7 | 3 to 14 |
+| At the client | 2.3 | 5 to 23 |
+
+In that run the worst seconds had long rounds in gateways or load threads, and a normal commit path. In two other runs, every
+second with a p99 of 20 to 40 ms on all pairs had a sync of 15 to 35 ms. What delayed the disk was not found.
+
+`peer-latency`, 5 s each, directly before Aeron Cluster's benchmark on the same machine:
+
+| At 200,000/s, one run | p50 | p99 |
+|---|---|---|
+| Default | 1.55 | 3.3 |
+| Spinning, without sleeps | 0.78 | 2.6 |
+| Aeron Cluster, spinning | 1.13 | 4.0 |
+
+| Attempt | Result | Adopted |
+|---|---|---|
+| An owner flushes its appends before it matches | Saves a round's matching and publishing, about 40 µs by the profile; not timed alone | yes |
+| Checkpoints of a small, busy pair at least 2 s apart, instead of every 150 ms | Without checkpoints, the journals took 1.22 cores instead of 1.42 | yes |
+| The parallel collector or Shenandoah with huge pages, or huge pages for the code, on 8 cores, 2 or 3 runs each | The partition took 0.59 to 0.63 cores with each, as with ZGC | no |
+| `SCHED_IDLE` for background threads, switched every 2 s, on 8 cores | The median p99 of a second was 4% higher to 16% lower in four runs | no |
+| [Pinning busy threads](cpu-affinity.md) | No gain in whole runs | no |
+
+An ordinary partition of `slice` takes 0.6 to 0.7 cores for 30,000 commands/s: 37% in writes, a third of which wakes the receiver,
+10% in reads, 14% in matching, and a flat rest. A round serves 8 gateway shards and 3 replicas, so the cost follows the
+number of rounds, which is also what sets the median.
+
 ## Baseline
 
 The tag `baseline` is commit ede98f0, the first on which the whole test suite and the demo were run and passed. It has

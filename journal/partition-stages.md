@@ -7,7 +7,7 @@ snapshot took its time from the matcher. 23 of the module's 35 classes formed on
 
 | Question | Choice | Not built, and why |
 |---|---|---|
-| Threads | The event loop keeps ingress, sequencer and publisher; the matcher is a `Stage` | A publisher thread would split each gateway connection, and admission, between two threads. The figures below show that it is needed after all. |
+| Threads | The event loop keeps ingress, sequencer and the sockets; the matcher and the publisher's encoding are a `Stage` each | A publisher that also writes would split each gateway connection, and admission, between two threads |
 | Entries to the matcher | Ranges of the event loop's chunks, through an Agrona queue | A shared queue with volatile positions would be lock-free code of our own |
 | Outcomes back | One result per turn, which the event loop copies (4% of its time) | Shared chunks need a concurrent pool |
 | Light load | The event loop matches a backlog of up to one slice itself | Always waking the thread adds two wake-ups per command |
@@ -27,7 +27,7 @@ difference under about 10% means nothing. Goodput is the accepted rate per secon
 | The feed's copy encoded on a worker, in the 6 s scenario | 1 | | mean 2.10M | 85% (30%) | 83% |
 | The same in `capacity` | 1 | 2.2M (p99 22 ms), but one second of the 1.8M step had refusals | 2.1M to 2.3M | | |
 
-**The target of 2.0M/s is not established:** one run reached it, and failed a lower step for an unknown reason. The wrong guess was that fewer bytes would free the event loop. They moved its time from
+At that point 2.0M/s was not established: one run reached it, and failed a lower step for an unknown reason. The wrong guess was that fewer bytes would free the event loop. They moved its time from
 the kernel to the encoder:
 
 | Share of the saturated event loop | Fixed-length records | Compact records |
@@ -40,6 +40,34 @@ the kernel to the encoder:
 **Roofline, computed from these shares,** before the feed's worker. The event loop takes about 570 ns per command, of which 260 encode each outcome
 twice: once for its gateway and once for the feed. With the encoding on another thread it would allow 3.2M/s. The matcher
 takes 390 to 480 ns in the cluster, so it then limits the pair to 2.1M to 2.6M/s; its 240 ns alone would allow 4.1M/s.
+
+## Short acks, a faster codec and the publisher's stage
+
+Each row adds to the previous one. The limit is the highest step of `capacity` up to which every second has a p99 under 50 ms.
+
+| Version | Steal | Limit | Goodput | Event loop, matcher: ns per command |
+|---|---|---|---|---|
+| Before (cd5a91c) | 4.7% | 1.4M | 1.4M to 1.9M | 500, 490 |
+| [One pass, short acks, 8 values per outcome](feed-link.md#a-faster-codec-and-short-acks); no worker (741e661) | 0.3% | 2.2M | 2.1M to 2.3M | 370, 370 |
+| A faster matcher with a private outcome buffer; [pinning](cpu-affinity.md) was on | 0.5% | 2.2M | 1.9M to 2.6M | 390, 290 |
+| The same without pinning, three runs on another VM | 0.3 to 2.5% | 1.4M in each | 1.7M to 2.7M | |
+
+The first two rows had different steal, so they overstate the codec's gain. By the profiles, the publisher fell from 35% to 24%
+of the event loop. On one VM the goodput changes by a third from second to second, without steal time.
+
+### The matcher in the cluster
+
+Variants alternated every 30 ms within one run of `capacity`. Cells are ns per entry in two periods of 3 s at 1.4M to 2.6M/s.
+
+| Variant | No snapshot | Open snapshot |
+|---|---|---|
+| Outcomes written to memory that the event loop has read | 421, 372 | 449, 381 |
+| **Written to a private buffer and then copied,** with the copy | 379, 348 | 431, 374 |
+| The same, with slices of 256 units instead of 64 during a snapshot | 420, 355 | 414, 338 |
+
+The last two rows are the same code without a snapshot, which shows the noise. The short slices stay, for the limit of 1 ms
+on a pause. At 600,000/s an entry takes 560 ns, so small batches cost more than either. The reserve now grows in slabs of whole
+huge pages: the partition's anonymous memory on small pages fell from 326 to 182 MiB. That was not timed by itself.
 
 ## Snapshots
 

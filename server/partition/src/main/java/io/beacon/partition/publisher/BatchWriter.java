@@ -1,6 +1,5 @@
 package io.beacon.partition.publisher;
 
-import org.jspecify.annotations.Nullable;
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.protocol.EntryMark;
@@ -9,6 +8,7 @@ import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.OutcomeBatchEncoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
+import org.jspecify.annotations.Nullable;
 
 /** Builds and sends the OutcomeBatch frames of one pair in one epoch. */
 final class BatchWriter {

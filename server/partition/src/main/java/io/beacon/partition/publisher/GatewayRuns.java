@@ -1,9 +1,9 @@
 package io.beacon.partition.publisher;
 
-import org.agrona.DirectBuffer;
-import java.nio.ByteOrder;
-import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import java.nio.ByteOrder;
+import org.agrona.DirectBuffer;
 
 /** Splits outcomes into runs for one gateway. They are long under load, because commands arrive in batches. */
 final class GatewayRuns {

@@ -1,8 +1,8 @@
 package io.beacon.partition.publisher;
 
-import io.beacon.protocol.EntryMark;
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.context.PartitionContext;
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.SubscriptionRejection;
@@ -231,7 +231,9 @@ public final class Publisher {
             group.publishBatch(stage);
         }
         // Groups merge only at equal cursors, which they reach when none of them trails by a batch.
-        return groups.size() == 1 && stage.tryStartBatch(outcomes, group.getCursor(), Math.min(newestSequence, group.getCursor() + MAX_SCAN_COUNT));
+        return groups.size() == 1
+                && stage.tryStartBatch(
+                        outcomes, group.getCursor(), Math.min(newestSequence, group.getCursor() + MAX_SCAN_COUNT));
     }
 
     private void resumeWaitingSubscriptions() {

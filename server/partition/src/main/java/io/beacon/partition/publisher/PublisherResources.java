@@ -1,7 +1,6 @@
 package io.beacon.partition.publisher;
 
 import io.beacon.partition.context.PartitionContext;
-import io.beacon.protocol.OutcomeCodec;
 import io.beacon.replay.JournalReplayer;
 import io.beacon.replay.ReplayResources;
 import io.beacon.runtime.Environment;

@@ -1,16 +1,16 @@
 package io.beacon.partition.publisher;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import org.agrona.DirectBuffer;
-import java.util.ArrayDeque;
-import io.beacon.runtime.Environment;
-import io.beacon.runtime.Stage;
-import org.agrona.collections.Int2ObjectHashMap;
-import java.util.ArrayList;
-import io.beacon.protocol.Records;
 import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.Records;
+import io.beacon.runtime.Environment;
+import io.beacon.runtime.Stage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the frames of one large batch of outcomes at a time on a thread of its own, while the event loop reads, sequences
@@ -89,7 +89,11 @@ final class PublisherStage {
 
     private boolean encodeNextRange() {
         Range range = ranges.remove();
-        GatewayRuns.forEachRun(range.chunk(), range.offset(), range.firstSequence(), range.lastSequence(),
+        GatewayRuns.forEachRun(
+                range.chunk(),
+                range.offset(),
+                range.firstSequence(),
+                range.lastSequence(),
                 (gatewayId, runStart, runEnd) -> appendOutcomes(range, gatewayId, runStart, runEnd));
         appendOutcomes(range, Records.NO_GATEWAY_ID, range.firstSequence(), range.lastSequence());
         return !ranges.isEmpty();

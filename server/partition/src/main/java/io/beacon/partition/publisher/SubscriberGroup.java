@@ -1,15 +1,12 @@
 package io.beacon.partition.publisher;
 
-import org.jspecify.annotations.Nullable;
-import io.beacon.protocol.Records;
 import io.beacon.protocol.RecordQueue;
-import io.beacon.protocol.codec.OutcomeDecoder;
-import java.nio.ByteOrder;
+import io.beacon.protocol.Records;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The subscribers of a pair that have the same cursor, which normally are all. One pass over the outcomes serves them, and
@@ -88,7 +85,8 @@ final class SubscriberGroup {
         }
         while (cursor < lastSequence) {
             long chunkEnd = cursor + outcomes.getContiguousCount(cursor + 1, lastSequence);
-            GatewayRuns.forEachRun(outcomes.getBuffer(cursor + 1), outcomes.getOffset(cursor + 1), cursor + 1, chunkEnd, runHandler);
+            GatewayRuns.forEachRun(
+                    outcomes.getBuffer(cursor + 1), outcomes.getOffset(cursor + 1), cursor + 1, chunkEnd, runHandler);
             for (int index = feeds.size() - 1; index >= 0; index--) {
                 Subscription feed = feeds.get(index);
                 if (trySelect(feed)) {
@@ -101,7 +99,8 @@ final class SubscriberGroup {
             Subscription member = selectedMembers.get(index);
             member.selected = false;
             member.scannedCursor = cursor;
-            if (!member.answered || (flush ? member.sentCursor < cursor : member.frameOutcomeCount > 0 && !member.isFeed())) {
+            if (!member.answered
+                    || (flush ? member.sentCursor < cursor : member.frameOutcomeCount > 0 && !member.isFeed())) {
                 writer.sendBatch(member);
             }
         }

@@ -1,6 +1,5 @@
 package io.beacon.partition.publisher;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Catalog;
@@ -27,6 +26,7 @@ import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -150,7 +150,8 @@ class PublisherTest {
         finishStage();
         publisher.sendFeedHeartbeats();
 
-        assertThat(gateway.sequences).isEqualTo(LongStream.rangeClosed(1, 2002).boxed().toList());
+        assertThat(gateway.sequences)
+                .isEqualTo(LongStream.rangeClosed(1, 2002).boxed().toList());
         assertThat(gateway.shortAckCount).isEqualTo(2002);
         assertThat(feed.sequences).isEqualTo(gateway.sequences);
         assertThat(feed.shortAckCount).isZero();
