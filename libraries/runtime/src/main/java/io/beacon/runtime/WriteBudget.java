@@ -61,7 +61,7 @@ final class WriteBudget {
     private long minRoundTripNanos;
     private long scheduledRoundNanos;
 
-    // The accepted links that have delivered a block in the current period of MAX_DELAY_NANOS, and in the previous one.
+    // The accepted links that have delivered several blocks in the current period of MAX_DELAY_NANOS, and in the previous one.
     private long periodStartNanos;
     private int senderCount;
     private int previousSenderCount;
@@ -136,7 +136,8 @@ final class WriteBudget {
         private boolean granted;
         private int responseCreditCount;
         private int peerSenderCount;
-        private long countedPeriodStartNanos = periodStartNanos - 1;
+        private long countedPeriodStartNanos = periodStartNanos;
+private int periodBlockCount;
 
         private Account(boolean accepted, Runnable write) {
             this.accepted = accepted;
@@ -204,8 +205,10 @@ final class WriteBudget {
             }
             if (countedPeriodStartNanos != periodStartNanos) {
                 countedPeriodStartNanos = periodStartNanos;
-                senderCount++;
-            }
+periodBlockCount = 0;
+}
+// An occasional sender, such as a standby that reads the journal, would not use its share.
+senderCount += ++periodBlockCount == 2 ? 1 : 0;
         }
 
         private long getDelayNanos(long nowNanos) {
