@@ -51,7 +51,7 @@ Settings changed every 3 s within one run of the whole venue at 1.4M/s, with 6 s
 
 | Writes per round trip; a link's share of its receiver | `other` | `hot` | Gateway: UDP echo, packets/s sent, busy cores |
 |---|---|---|---|
-| 20; 1 (chosen) | 21.3 / 78 | 22.8 / 89 | 3.5, 9,500, 5.2 |
+| 20; 1 | 21.3 / 78 | 22.8 / 89 | 3.5, 9,500, 5.2 |
 | 32; 1 | 21.6 / 86 | 25.0 / 77 | 4.1, 11,800, 5.4 |
 | 32; 1, no frame marked unsolicited | 22.6 / 87 | 23.6 / 74 | 4.3, 11,700, 5.3 |
 | 32; a half | 22.8 / 87 | 25.8 / 80 | 4.2, 11,900, 5.3 |
@@ -62,7 +62,45 @@ The optimum is flat: what a larger budget saves in waiting, the network adds in 
 within the noise. With 3 gateways and 3 partitions, a share of 1, 1/2, 1/4, 1/8 and 1/16 gave medians of 8.6, 8.7, 8.3, 9.2
 and 10.2.
 
+I chose 20 from this table, which was a mistake. Once the gateways' rounds were short, the median gateway's link round trip
+was 18.9, against 14.7 in an earlier run with 32 on other machines, and the links waited for the limit of 10 ms. The standbys'
+periodic reads also counted as senders of a journal replica, and halved the appends' share. A link now counts only from its second
+block in 10 ms.
+
 A feed's frames still wait 2 ms for more outcomes. That saves the feed's CPU, also on one machine, and is not on an ack's path.
+
+## A saturated gateway machine
+
+At 195,000 commands/s on 3,000 sockets, a gateway's machine used 7 of its 8 cores: 2.2 for the shards, 2.4 for the load
+generator and 1.6 for the network tunnel. A shard's link code took 8% of its samples, and its system calls 54%. A round read all
+sockets and then wrote all, and took up to 30 to 60 ms. A command waited for part of a round six times, but only the two waits before a
+write can merge system calls. So a round now writes to clients for a time slice, and the backlog waits there.
+
+One gateway with its generator, 400 pairs, settings changed every 3 s:
+
+| Slice: at least; share of the round's other work | 66,000/s | 180,000/s | 180,000/s with TLS |
+|---|---|---|---|
+| No limit | 12.2 / 26 | 35.6 / 102 | 61 / 177 |
+| 1,000 µs; 1 | 12.7 / 27 | 34.3 / 82 | |
+| 200 µs; 1/2 | 12.2 / 28 | 28.3 / 86 | |
+| **500 µs; 1/4** (chosen) | 12.6 / 28 | 25.0 / 77 | 47 / 142 |
+| 500 µs; 1/8 | | | 42 / 153 |
+
+The smallest share was not chosen: with clients that never batch, reads alone can saturate a shard, and the wait for a write then
+grows with the divisor.
+
+Tried in the same way, and not kept:
+
+| Change | 66,000/s | 180,000/s |
+|---|---|---|
+| First run: none | 12.2 / 30 | 38 / 110 |
+| Each shard and load thread pinned to its own core | 11.6 / 27 | 37 / 125 |
+| A shard and a load thread on each of 4 cores | 11.2 / 24 | 84 / 427 |
+| `SCHED_BATCH` for both | 12.2 / 27 | 40 / 97 |
+| Second run, on a slower machine and with a quarter of each receiver's budget: none | 18.7 / 32 | 33 / 85 |
+| No sleep between the rounds of the relay and the partitions | 18.0 / 30 | 29 / 86 |
+| No sleep in these, the shards or the load threads | 22.8 / 54 | 44 / 121 |
+| Sleeps of 200 µs that do not grow under CPU pressure | 16.8 / 40 | 28 / 79 |
 
 ## Idle pairs
 

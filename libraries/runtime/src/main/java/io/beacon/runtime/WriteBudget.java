@@ -16,7 +16,7 @@ import org.agrona.collections.ArrayListUtil;
  * their queues lengthen the round trip, so the budget falls until the queues are gone. See journal/shared-links.md.
  */
 final class WriteBudget {
-    static final int WRITES_PER_ROUND_TRIP = 20;
+    static final int WRITES_PER_ROUND_TRIP = 32;
     static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(10);
 
     /** Bounds the timers of a thread that is over its budget. Each runs all the writes that have become due. */
