@@ -61,7 +61,8 @@ final class WriteBudget {
     private long minRoundTripNanos;
     private long scheduledRoundNanos;
 
-    // The accepted links that have delivered several blocks in the current period of MAX_DELAY_NANOS, and in the previous one.
+    // The accepted links that have delivered several blocks in the current period of MAX_DELAY_NANOS, and in the
+    // previous one.
     private long periodStartNanos;
     private int senderCount;
     private int previousSenderCount;
@@ -137,7 +138,7 @@ final class WriteBudget {
         private int responseCreditCount;
         private int peerSenderCount;
         private long countedPeriodStartNanos = periodStartNanos;
-private int periodBlockCount;
+        private int periodBlockCount;
 
         private Account(boolean accepted, Runnable write) {
             this.accepted = accepted;
@@ -205,10 +206,10 @@ private int periodBlockCount;
             }
             if (countedPeriodStartNanos != periodStartNanos) {
                 countedPeriodStartNanos = periodStartNanos;
-periodBlockCount = 0;
-}
-// An occasional sender, such as a standby that reads the journal, would not use its share.
-senderCount += ++periodBlockCount == 2 ? 1 : 0;
+                periodBlockCount = 0;
+            }
+            // An occasional sender, such as a standby that reads the journal, would not use its share.
+            senderCount += ++periodBlockCount == 2 ? 1 : 0;
         }
 
         private long getDelayNanos(long nowNanos) {

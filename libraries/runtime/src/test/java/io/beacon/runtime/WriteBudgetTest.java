@@ -85,7 +85,7 @@ class WriteBudgetTest {
             acceptedLinks.get(count % 30).account.recordBlock(count % 30 < 20, 0);
         }
         openLinks(10, true).forEach(occasionalLink -> occasionalLink.account.recordBlock(true, 0));
-TestLink sender = new TestLink(false);
+        TestLink sender = new TestLink(false);
         sender.account.recordBlock(true, acceptedLinks.get(0).account.getSenderCount());
         runForOneSecond(List.of(sender), () -> {});
         assertThat(sender.writeCount).isCloseTo(WRITES_PER_SECOND / 20, withinPercentage(2));

@@ -30,23 +30,19 @@ public final class FixGateway {
     /**
      * What the FIX threads of one process share.
      *
-     * @param catalogSource returns the newest catalog that the process has; any thread may call it
-     * @param accessSource likewise returns {@link GatewayShard#findConfirmedAccessLists} of a running shard
+     * @param accessSource returns {@link GatewayShard#findConfirmedAccessLists} of a running shard; any thread may call it
      */
     public record Context(
             Gateway gateway,
-            Supplier<Catalog> catalogSource,
+
             Supplier<@Nullable AccessLists> accessSource,
             ApiKeys apiKeys,
             FixSettings settings,
             Set<Integer> connectedSessionIds) {
         public Context(
-                Gateway gateway,
-                Supplier<Catalog> catalogSource,
-                Supplier<@Nullable AccessLists> accessSource,
-                ApiKeys apiKeys,
-                FixSettings settings) {
-            this(gateway, catalogSource, accessSource, apiKeys, settings, ConcurrentHashMap.newKeySet());
+                Gateway gateway, Supplier<@Nullable AccessLists> accessSource, ApiKeys apiKeys, FixSettings settings) {
+
+            this(gateway, accessSource, apiKeys, settings, ConcurrentHashMap.newKeySet());
         }
     }
 
@@ -89,7 +85,7 @@ public final class FixGateway {
 
     private Backend getOrStartBackend() {
         if (backend == null) {
-            Catalog catalog = context.catalogSource().get();
+            Catalog catalog = context.gateway().getCatalog();
             GatewayShard node = new GatewayShard(
                     environment,
                     catalog,
@@ -99,7 +95,8 @@ public final class FixGateway {
             node.startWithoutBinaryPort();
             backend = new Backend(
                     node,
-                    new JournalClient(environment, context.catalogSource(), JOURNAL_GROUP, createJournalSettings()),
+                    new JournalClient(
+                            environment, context.gateway()::getCatalog, JOURNAL_GROUP, createJournalSettings()),
                     new PairIndex(node::getCatalog));
             acceptor.movePollerLast();
         }

@@ -181,12 +181,7 @@ final class SimulatedVenue implements AutoCloseable {
                 shard.start();
                 new FixGateway(
                                 environment,
-                                new FixGateway.Context(
-                                        gateway,
-                                        gateway::getCatalog,
-                                        shard::findConfirmedAccessLists,
-                                        apiKeys,
-                                        settings),
+                                new FixGateway.Context(gateway, shard::findConfirmedAccessLists, apiKeys, settings),
                                 0)
                         .start();
             }

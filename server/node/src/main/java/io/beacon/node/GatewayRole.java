@@ -68,8 +68,8 @@ final class GatewayRole implements NodeRole {
     }
 
     private void startFixThreads(NodeContext context, Gateway gateway) {
-        FixGateway.Context fixContext = new FixGateway.Context(
-                gateway, context::getCatalog, this::findAccessLists, context.createApiKeys(), fixSettings);
+        FixGateway.Context fixContext =
+                new FixGateway.Context(gateway, this::findAccessLists, context.createApiKeys(), fixSettings);
         for (int index = 0; index < fixSettings.threadCount(); index++) {
             int threadIndex = index;
             context.startEnvironment(
