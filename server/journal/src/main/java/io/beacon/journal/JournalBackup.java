@@ -1,5 +1,6 @@
 package io.beacon.journal;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.beacon.cluster.Json;
@@ -112,7 +113,8 @@ public final class JournalBackup {
 
     private static void copyNewFiles(BackupSource source, JournalFiles files, Manifest manifest) throws IOException {
         long newestId = Marker.COPIED_ID.readValue(files);
-        if (newestId > 0 && !isSameFile(source, files, newestId)) {
+        requireAllFiles(files, newestId);
+if (newestId > 0 && !isSameFile(source, files, newestId)) {
             throw new IOException("the backup does not match the files of " + manifest.member()
                     + ", which may have been replaced or restored; use a new directory: fileId=" + newestId);
         }
@@ -125,7 +127,15 @@ public final class JournalBackup {
         files.syncDirectory("");
     }
 
-    private static boolean isSameFile(BackupSource source, JournalFiles files, long fileId) throws IOException {
+    private static void requireAllFiles(JournalFiles files, long lastFileId) throws IOException {
+Set<Long> ids = Set.of();
+for (long fileId = 1; fileId <= lastFileId; fileId++) {
+ids = ids.contains(fileId) ? ids : Set.copyOf(files.listArchiveIds(fileId));
+if (!ids.contains(fileId)) { throw new JournalFiles.DamageException(fileId, "missing from the backup; use a new directory"); }
+}
+}
+
+private static boolean isSameFile(BackupSource source, JournalFiles files, long fileId) throws IOException {
         ByteBuffer copy =
                 files.readArchive(fileId, file -> JournalFiles.readBytes(file, 0, Math.toIntExact(file.getSize())));
         try {

@@ -59,8 +59,10 @@ class JournalOperationsIT {
         try (BackgroundTrader trader = new BackgroundTrader(cluster.getClientAddresses(Role.GATEWAY), key)) {
             offloadArchives();
             runCommand("journal backup " + backup);
-            trader.awaitProgress();
-            backedUpCount = trader.getAcceptedCount();
+            Path movedFile = Files.move(findFirstFile(backup), directory.resolve("moved"));
+assertRefused("journal backup " + backup, "missing from the backup");
+Files.move(movedFile, findFirstFile(backup));
+trader.awaitProgress(); backedUpCount = trader.getAcceptedCount();
             runCommand("journal backup " + backup);
             runCommand("replay PAIR-1");
         }
@@ -129,12 +131,10 @@ class JournalOperationsIT {
         }
     }
 
-    private void assertDamageIsFound(Path backup) throws IOException {
-        Path file = backup.toFile()
-                .listFiles()[0]
-                .toPath()
-                .resolve("journal/archive")
-                .resolve(FIRST_FILE);
+    private static Path findFirstFile(Path backup) { return backup.toFile().listFiles()[0].toPath().resolve("journal/archive/" + FIRST_FILE); }
+
+private void assertDamageIsFound(Path backup) throws IOException {
+        Path file = findFirstFile(backup);
         byte[] content = Files.readAllBytes(file);
         content[0] ^= 1;
         Files.write(file, content);
