@@ -51,3 +51,22 @@ simulator still see a `Worker`. The standby threads cost 0.06 cores in all.
 | Inline only while recent syncs were fast | The first stalled sync blocks everything |
 
 Netty lets an event loop's thread be set only once, so `InlineWorker` writes that private field. `InlineWorkerTest` fails if a new version renames it.
+
+## Power loss
+
+A batch is still one write and one `fdatasync`. One machine with all three replicas lost power twice under 32,000 commands/s (in the first case with its disk
+limited to 1,000 operations per second). In the same run a backup was taken, and a replica moved to another machine. The 6.6M commands had no
+violation, and all four pairs replayed identically.
+
+## Not explained
+
+Some `slice` runs had syncs of 15 to 35 ms on two replicas at once. Block tracing was not available. The disk's counters were sampled in one run, with 15% steal time:
+the device never went 12 ms without completing a flush, and no gap of over 7 ms contained a discard.
+
+| Fault of one replica | Longest gap in results, ms: that run | 8 cores, 4 pairs |
+|---|---|---|
+| 10% of a CPU | 12 | 20 |
+| Paused for 2 s | 17 | 14 |
+| Killed | 22 | 17 |
+
+Before any fault, single commits in those runs took up to 24 and 12 ms.

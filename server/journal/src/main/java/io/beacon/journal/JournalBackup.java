@@ -1,6 +1,5 @@
 package io.beacon.journal;
 
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.beacon.cluster.Json;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
 import org.agrona.IoUtil;
 
@@ -114,7 +114,7 @@ public final class JournalBackup {
     private static void copyNewFiles(BackupSource source, JournalFiles files, Manifest manifest) throws IOException {
         long newestId = Marker.COPIED_ID.readValue(files);
         requireAllFiles(files, newestId);
-if (newestId > 0 && !isSameFile(source, files, newestId)) {
+        if (newestId > 0 && !isSameFile(source, files, newestId)) {
             throw new IOException("the backup does not match the files of " + manifest.member()
                     + ", which may have been replaced or restored; use a new directory: fileId=" + newestId);
         }
@@ -128,14 +128,16 @@ if (newestId > 0 && !isSameFile(source, files, newestId)) {
     }
 
     private static void requireAllFiles(JournalFiles files, long lastFileId) throws IOException {
-Set<Long> ids = Set.of();
-for (long fileId = 1; fileId <= lastFileId; fileId++) {
-ids = ids.contains(fileId) ? ids : Set.copyOf(files.listArchiveIds(fileId));
-if (!ids.contains(fileId)) { throw new JournalFiles.DamageException(fileId, "missing from the backup; use a new directory"); }
-}
-}
+        Set<Long> ids = Set.of();
+        for (long fileId = 1; fileId <= lastFileId; fileId++) {
+            ids = ids.contains(fileId) ? ids : Set.copyOf(files.listArchiveIds(fileId));
+            if (!ids.contains(fileId)) {
+                throw new JournalFiles.DamageException(fileId, "missing from the backup; use a new directory");
+            }
+        }
+    }
 
-private static boolean isSameFile(BackupSource source, JournalFiles files, long fileId) throws IOException {
+    private static boolean isSameFile(BackupSource source, JournalFiles files, long fileId) throws IOException {
         ByteBuffer copy =
                 files.readArchive(fileId, file -> JournalFiles.readBytes(file, 0, Math.toIntExact(file.getSize())));
         try {

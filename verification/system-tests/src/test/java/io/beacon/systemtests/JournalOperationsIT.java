@@ -60,9 +60,10 @@ class JournalOperationsIT {
             offloadArchives();
             runCommand("journal backup " + backup);
             Path movedFile = Files.move(findFirstFile(backup), directory.resolve("moved"));
-assertRefused("journal backup " + backup, "missing from the backup");
-Files.move(movedFile, findFirstFile(backup));
-trader.awaitProgress(); backedUpCount = trader.getAcceptedCount();
+            assertRefused("journal backup " + backup, "missing from the backup");
+            Files.move(movedFile, findFirstFile(backup));
+            trader.awaitProgress();
+            backedUpCount = trader.getAcceptedCount();
             runCommand("journal backup " + backup);
             runCommand("replay PAIR-1");
         }
@@ -131,9 +132,11 @@ trader.awaitProgress(); backedUpCount = trader.getAcceptedCount();
         }
     }
 
-    private static Path findFirstFile(Path backup) { return backup.toFile().listFiles()[0].toPath().resolve("journal/archive/" + FIRST_FILE); }
+    private static Path findFirstFile(Path backup) {
+        return backup.toFile().listFiles()[0].toPath().resolve("journal/archive/" + FIRST_FILE);
+    }
 
-private void assertDamageIsFound(Path backup) throws IOException {
+    private void assertDamageIsFound(Path backup) throws IOException {
         Path file = findFirstFile(backup);
         byte[] content = Files.readAllBytes(file);
         content[0] ^= 1;
