@@ -61,3 +61,7 @@ With 1,500 sessions on two gateways, all 750 had returned within 25 s of a kill 
 a slow gateway required consecutive heartbeats above 50 ms. At a tenth of its CPU a gateway answers some at once, so only
 394 sessions left and the p99 stayed at 110 to 230 ms. With the mean round trip and 20 ms, 579 left within 3 s, and the p99 was
 45 to 120 ms (one run each). The rest stay because the gateway then serves them within the limit.
+
+That rule moved a session when one probe of another gateway was four times faster. In `venue-market-wide`, where every
+gateway is saturated, it caused 10,250 moves in 16 s, which only added traffic. A move now needs a ratio of ten in three
+successive probes of the same gateway.

@@ -64,7 +64,8 @@ final class GatewayProbe implements ConnectionHandler {
         source.close();
     }
 
-    private long getResponseTimeNanos() {
+    /** Returns the age of the probe while the gateway is not ready. */
+    long getResponseTimeNanos() {
         return (isReady() ? readyNanos : context.clock.getNanos()) - startNanos;
     }
 }

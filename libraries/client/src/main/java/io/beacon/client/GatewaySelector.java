@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a logged-in session whose connection still works: away from a slow gateway, and back to its preferred gateway after
@@ -21,10 +22,15 @@ final class GatewaySelector {
     /** How long heartbeats must stay slow before the session compares gateways. */
     private static final int SLOW_CONFIRMATION_MILLIS = 700;
 
-    /** How long a comparison lasts before it may move the session, and at most. */
-    private static final int MIN_COMPARISON_MILLIS = 200;
+    /** Saturated gateways differ by less, and moving sessions among them only adds load. */
+    private static final int MIN_SPEED_RATIO = 10;
 
-    private static final int MAX_COMPARISON_MILLIS = 800;
+    /** The successive probes of one candidate that must show that ratio. */
+    private static final int REQUIRED_PROBE_COUNT = 3;
+
+    private static final int MAX_CANDIDATE_COUNT = 2;
+    private static final int SUSPICION_TIMEOUT_MILLIS = 6000;
+    private static final int RETURN_TIMEOUT_MILLIS = 800;
     private static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
     private static final long COMPARISON_INTERVAL_NANOS = SECONDS.toNanos(2);
     private static final long MIN_RETURN_DELAY_NANOS = SECONDS.toNanos(10);
@@ -43,6 +49,9 @@ final class GatewaySelector {
     /** The request sequence after the last command that was sent before the previous tick. */
     private long previousEndSequence;
 
+    private @Nullable GatewayProbe lastConfirmingProbe;
+    private int confirmingProbeCount;
+    private int rejectedCandidateCount;
     private long nextHeartbeatNanos;
     private long slowStartNanos = RunClock.NEVER;
     private long returnNanos;
@@ -83,6 +92,8 @@ final class GatewaySelector {
         } else if (resultsDelayed && clock.getNanos() >= nextHeartbeatNanos) {
             // A gateway responds to a heartbeat itself, so a slow partition does not delay the response.
             slowStartNanos = clock.getNanos();
+            confirmingProbeCount = 0;
+            rejectedCandidateCount = 0;
             link.measureRoundTrip();
         } else if (returnEnabled && link.getAddressIndex() != preferredIndex && clock.getNanos() >= returnNanos) {
             checkPreferredGateway();
@@ -111,16 +122,19 @@ final class GatewaySelector {
         int candidateIndex = (link.getAddressIndex() + candidateOffset) % link.getAddressCount();
         GatewayProbe current = context.getProbe(link.getAddress());
         GatewayProbe candidate = context.getProbe(link.getAddress(candidateIndex));
-        if (!clock.hasElapsed(slowStartNanos, SLOW_CONFIRMATION_MILLIS + MIN_COMPARISON_MILLIS)) {
-            return;
-        }
-        if (candidate.isReady() && current.isSlowerThan(candidate, MIN_SLOW_RESPONSE_NANOS)) {
-            link.moveTo(candidateIndex, link.getAddress() + " is slower than " + link.getAddress(candidateIndex));
-        } else if (current.isReady()
-                && clock.hasElapsed(slowStartNanos, SLOW_CONFIRMATION_MILLIS + MAX_COMPARISON_MILLIS)) {
-            endSuspicion(COMPARISON_INTERVAL_NANOS);
-        } else if (!candidate.isReady() || current.isReady()) {
+        if (link.getRoundTrips().getResponseTimeNanos() < MIN_SPEED_RATIO * candidate.getResponseTimeNanos()) {
             candidateOffset = candidateOffset % (link.getAddressCount() - 1) + 1;
+            confirmingProbeCount = 0;
+            rejectedCandidateCount++;
+        } else if (candidate.isReady() && candidate != lastConfirmingProbe && current.isSlowerThan(candidate, 0)) {
+            lastConfirmingProbe = candidate;
+            confirmingProbeCount++;
+        }
+        if (confirmingProbeCount == REQUIRED_PROBE_COUNT) {
+            link.moveTo(candidateIndex, link.getAddress() + " is slower than " + link.getAddress(candidateIndex));
+        } else if (rejectedCandidateCount == MAX_CANDIDATE_COUNT
+                || clock.hasElapsed(slowStartNanos, SUSPICION_TIMEOUT_MILLIS)) {
+            endSuspicion(COMPARISON_INTERVAL_NANOS);
         }
     }
 
@@ -135,7 +149,7 @@ final class GatewaySelector {
             lastReturnNanos = clock.getNanos();
             returnDelayNanos = Math.min(2 * returnDelayNanos, MAX_RETURN_DELAY_NANOS);
             link.moveTo(preferredIndex, "returning to " + link.getAddress(preferredIndex));
-        } else if (clock.hasElapsed(returnNanos, MAX_COMPARISON_MILLIS)) {
+        } else if (clock.hasElapsed(returnNanos, RETURN_TIMEOUT_MILLIS)) {
             scheduleReturn();
         }
     }

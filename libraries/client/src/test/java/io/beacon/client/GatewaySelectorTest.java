@@ -28,6 +28,7 @@ import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
@@ -49,7 +50,7 @@ class GatewaySelectorTest {
         first.responseMillis = 150;
         second.ready = false;
 
-        runForMillis(1800);
+        runForMillis(3600);
 
         assertThat(loginGateways).containsExactly(first, third);
     }
@@ -58,7 +59,7 @@ class GatewaySelectorTest {
     void shouldLeaveASlowGatewayThatSometimesRespondsAtOnce() {
         startSession(false);
         first.resultMillis = 200;
-        for (int stepCount = 0; stepCount < 7; stepCount++) {
+        for (int stepCount = 0; stepCount < 16; stepCount++) {
             first.heartbeatMillis = 80;
             runForMillis(200);
             first.heartbeatMillis = 0;
@@ -85,6 +86,19 @@ class GatewaySelectorTest {
         List.of(first, second, third).forEach(gateway -> gateway.responseMillis = 150);
 
         runForMillis(60_000);
+
+        assertThat(loginGateways).containsExactly(first);
+    }
+
+    @Test
+    void shouldStayWhenEveryGatewayIsSaturatedAndResponseTimesVary() {
+        startSession(false);
+        first.resultMillis = 400;
+        Random random = new Random(1);
+        for (int stepCount = 0; stepCount < 1000; stepCount++) {
+            List.of(first, second, third).forEach(gateway -> gateway.heartbeatMillis = random.nextInt(5, 120));
+            runForMillis(60);
+        }
 
         assertThat(loginGateways).containsExactly(first);
     }
