@@ -31,7 +31,7 @@ public final class OverloadDetector {
         NONE,
         /** The thread was busy for more than the contention utilization. */
         BUSY,
-        /** Commands or the report had the delay of an overload. */
+        /** Commands or a report had the delay of an overload within two heartbeats. */
         DELAYED
     }
 
@@ -69,7 +69,8 @@ public final class OverloadDetector {
     private boolean saturated;
     private boolean delayed;
     private Pressure pressure = Pressure.NONE;
-    private long saturatedNanos;
+    private long undelayedNanos = Long.MAX_VALUE / 2;
+private long saturatedNanos;
     private long contendedNanos;
     private long standingQueueNanos;
 
@@ -98,7 +99,9 @@ public final class OverloadDetector {
         long delayNanos = Math.max(sample.queueDelayNanos(), intervalNanos - PARTITION_HEARTBEAT_INTERVAL_NANOS);
         recentDelayNanos.addPeakSample((double) delayNanos, intervalNanos);
         delayed = delayNanos >= getOverloadDelayNanos(sample);
-        pressure = classifyPressure(busy, delayNanos);
+        boolean commandsWaited = delayNanos >= MICROSECONDS.toNanos(settings.overloadQueueDelayMicros());
+undelayedNanos = commandsWaited ? 0 : undelayedNanos + intervalNanos;
+pressure = classifyPressure(busy);
         delayedFraction.addSample(delayed ? 1 : 0, Math.min(intervalNanos, SurgeDetector.MAX_SAMPLE_NANOS));
         busyFraction.addSample(busy, intervalNanos);
         matchingFraction.addSample((double) sample.matchingNanos() / intervalNanos, intervalNanos);
@@ -182,8 +185,8 @@ public final class OverloadDetector {
         return (long) recentDelayNanos.getValue();
     }
 
-    private Pressure classifyPressure(double busy, long delayNanos) {
-        if (delayNanos >= MICROSECONDS.toNanos(settings.overloadQueueDelayMicros())) {
+    private Pressure classifyPressure(double busy) {
+if (undelayedNanos < 2 * PARTITION_HEARTBEAT_INTERVAL_NANOS) {
             return Pressure.DELAYED;
         }
         return busy >= settings.contentionUtilization() ? Pressure.BUSY : Pressure.NONE;
