@@ -63,3 +63,43 @@ refusal took 24 ms at the median and 58 at p99, so the deadline now also shorten
 Commands use the journal's `EntryCodec` instead of a second codec. Single TLS records now bypass Netty's
 pipeline (`DirectTlsHandler`), which an [earlier profile](latency.md#tls) put at 14% of a shard's time. Neither change was timed
 by itself.
+
+## One controller for the partition, in work
+
+The controller above ran once per pair and counted entries. Reading it against `slow-catch-up` and the deep saturations of
+[relief](relief.md) showed four faults:
+
+| Fault | Change |
+|---|---|
+| A new owner began with all credits, although it was still the slow target | The partition measures the drain rate, replays included |
+| On a saturated event loop, each small pair took its own throughput for a capacity | The pairs share the partition's work max-min |
+| The minimum of 256 commands could be any amount of work | The minimum is in work: matcher steps plus outcomes |
+| Cancels that waited behind orders counted as demand, and took 95% of the orders' credits | Only cancels that can leave count |
+
+The target delay rose from 8 to 12 ms, because a loaded gateway's own round trip is 3 to 8 ms. That was not timed by itself.
+
+| Option | Result |
+|---|---|
+| Refusal on arrival from the first saturated period | Rejected. In `choke` (seed 959798144) a pause of the source refused 30% of the orders at 200,000/s, although their 99th percentile wait was 35 ms. |
+| The same from the first expired order, with a fixed deadline | `ResponseBoundTest` reached 51 ms: cancels waited for orders to expire, and then for each other. |
+| **The same, and the deadline falls by 1 ms in 4** | 40 to 44 ms in all 30 cases. Chosen. |
+| The short deadline also while the owner is silent | In `weak-source` it refused 3% of the small pairs' orders (seed 862660265). With the next row too, none (298925092). |
+| A busy period with one long round as a saturation | A source that was stopped for 20 ms at a time fell to the minimum credits, and first responses took 0.5 to 1.2 s. A round now counts as at most 2 ms of the 4 ms. |
+
+With these, `choke` with `cpu_fraction` 0.8 and `--no-migration` (seed 203232126) served 1.65M of 1.68M commands/s. It refused 6% of
+`hot` once, and nothing of `colocated`, whose worst window was 40 ms.
+
+The credits do not see a journal whose throughput is the limit. In the simulator that once gave 120 ms after a cutover. Counting
+commit delay as a queue was rejected by argument: a 30 ms stall of fdatasync, which `slice` has every few seconds, would refuse orders.
+
+### The throttled cutover
+
+`slow-catch-up`, shortened to its throttled migration, one run each on 32 cores:
+
+| Variant | Seed | First response | Cutover p99 |
+|---|---|---|---|
+| The controller of the partition | 756998143 | 40 | 67 |
+| Also a paced queue of 3 ms instead of 12, and a limit that rises to 85% as the lag ends | 290235464 | 21 | 35 |
+
+In the first run, pending retries raised the new owner's load to 1.2M/s for 70 ms. In the second, the retries saturated a thread of
+the generator for a second (send lag over 120 ms), which gave `colocated` a worst window of 207.

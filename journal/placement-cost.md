@@ -62,3 +62,31 @@ capacity of 10,000/s, and its pairs occupied the spares before the surge. Three 
   on idle partitions too.
 - A partition that serves less than before must do so for 85 ms. One that serves more is believed at once.
 - A measured capacity expires in proportion to the duration of its saturation.
+
+A saturation without a hot pair still evicted seven of ten pairs, four of them to the spares, just before the surge of `choke` (seed
+927468004, 9% steal time). It must now last another 85 ms.
+
+## A market-wide move
+
+`MarketWideTest` has the pattern of `venue-market-wide` on 43 modelled partitions. Contention is relative to the best placement in
+hindsight, in which the three large surges have the spares.
+
+| The large surges start | Migrations | Contention |
+|---|---|---|
+| 1 s before the small ones, or with them | 3 | 1.000 |
+| 1 s after them | 7 | 1.082 |
+| The same, if no pair joins an occupied spare that a pair with twice the demand is waiting for | 9 | 1.021 |
+
+In the second row a displaced pair joined another small one, and the two kept the third large surge from that spare.
+
+## Migrations home after a start
+
+`venue-local` made 19 to 128 migrations of idle pairs. A copy with 18 partitions on 8 cores reproduced them: 23 and 55 in two runs.
+Nearly all undid the first placement, for two reasons:
+
+- The placement timeout counted from the first contact, and the partitions' warm-up took longer. It now restarts with each partition
+  that becomes ready.
+- A partition that had not reached the journal yet counted as cut off, and lost its pairs within a second. Until that timeout, only
+  the home partition may now become a pair's first owner.
+
+The other four or five in each run undid takeovers after commits had stalled for over 500 ms on the starved machine.
