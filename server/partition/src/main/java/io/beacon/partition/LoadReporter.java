@@ -1,5 +1,6 @@
 package io.beacon.partition;
 
+import java.util.function.ToLongFunction;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.lifecycle.HostedPair;
 import io.beacon.partition.lifecycle.OwnedPair;
@@ -20,6 +21,7 @@ final class LoadReporter {
     private final MatcherStage matcher;
     private final PartitionLoadEncoder encoder = new PartitionLoadEncoder();
     private final BacklogMonitor backlog;
+private final DemandMonitor demand;
     private long loopBusyNanos;
     private long matcherBusyNanos;
     private long reportedBusyNanos;
@@ -30,11 +32,14 @@ final class LoadReporter {
         this.pages = pages;
         this.matcher = matcher;
         backlog = new BacklogMonitor(context.getNanos(), this::countBacklog);
+demand = new DemandMonitor(context.getNanos(), () -> sumOverOwnedPairs(OwnedPair::getOfferedCommandCount));
     }
 
     /** Call in each round. */
-    void broadcastIfBacklogGrows() {
-        if (backlog.checkGrowth(context.getNanos())) {
+    void broadcastIfLoadGrows() {
+long nowNanos = context.getNanos();
+boolean demandRising = demand.checkRise(nowNanos);
+if (backlog.checkGrowth(nowNanos) || demandRising) {
             broadcastLoad();
         }
     }
@@ -79,14 +84,17 @@ final class LoadReporter {
     }
 
     private long countBacklog() {
-        long commandCount = 0;
-        for (PairLifecycle lifecycle : pairs.getPairs()) {
-            if (lifecycle.getState() instanceof OwnedPair owned) {
-                commandCount +=
-                        owned.getOfferedCommandCount() - owned.getReplica().getAppliedSequence();
-            }
-        }
-        return commandCount;
+return sumOverOwnedPairs(owned -> owned.getOfferedCommandCount() - owned.getReplica().getAppliedSequence());
+}
+
+private long sumOverOwnedPairs(ToLongFunction<OwnedPair> getCount) {
+long totalCount = 0;
+for (PairLifecycle lifecycle : pairs.getPairs()) {
+if (lifecycle.getState() instanceof OwnedPair owned) {
+totalCount += getCount.applyAsLong(owned);
+}
+}
+return totalCount;
     }
 
     /** Adds the work of the busier thread since the last report, because that thread limits the partition. */

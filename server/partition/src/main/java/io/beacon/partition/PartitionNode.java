@@ -110,7 +110,7 @@ public final class PartitionNode {
         if (pairs.takeChanged()) {
             reportToCoordinators();
         } else {
-            loadReporter.broadcastIfBacklogGrows();
+            loadReporter.broadcastIfLoadGrows();
         }
         return hasWork;
     }
