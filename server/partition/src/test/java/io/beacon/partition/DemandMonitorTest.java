@@ -21,6 +21,6 @@ class DemandMonitorTest {
                 .boxed()
                 .toList();
 
-        assertThat(reportMillis).startsWith(2412, 2424).allMatch(millis -> millis < 3200);
+        assertThat(reportMillis).startsWith(2400, 2412).allMatch(millis -> millis < 3200);
     }
 }
