@@ -1,6 +1,5 @@
 package io.beacon.partition;
 
-import java.util.function.ToLongFunction;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.lifecycle.HostedPair;
 import io.beacon.partition.lifecycle.OwnedPair;
@@ -12,6 +11,7 @@ import io.beacon.partition.matcher.PairReplica;
 import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.codec.PartitionLoadEncoder;
+import java.util.function.ToLongFunction;
 
 /** Sends the coordinators this partition's pairs, roles and load. */
 final class LoadReporter {
@@ -21,7 +21,7 @@ final class LoadReporter {
     private final MatcherStage matcher;
     private final PartitionLoadEncoder encoder = new PartitionLoadEncoder();
     private final BacklogMonitor backlog;
-private final DemandMonitor demand;
+    private final DemandMonitor demand;
     private long loopBusyNanos;
     private long matcherBusyNanos;
     private long reportedBusyNanos;
@@ -32,14 +32,14 @@ private final DemandMonitor demand;
         this.pages = pages;
         this.matcher = matcher;
         backlog = new BacklogMonitor(context.getNanos(), this::countBacklog);
-demand = new DemandMonitor(context.getNanos(), () -> sumOverOwnedPairs(OwnedPair::getOfferedCommandCount));
+        demand = new DemandMonitor(context.getNanos(), () -> sumOverOwnedPairs(OwnedPair::getOfferedCommandCount));
     }
 
     /** Call in each round. */
     void broadcastIfLoadGrows() {
-long nowNanos = context.getNanos();
-boolean demandRising = demand.checkRise(nowNanos);
-if (backlog.checkGrowth(nowNanos) || demandRising) {
+        long nowNanos = context.getNanos();
+        boolean demandRising = demand.checkRise(nowNanos);
+        if (backlog.checkGrowth(nowNanos) || demandRising) {
             broadcastLoad();
         }
     }
@@ -84,17 +84,18 @@ if (backlog.checkGrowth(nowNanos) || demandRising) {
     }
 
     private long countBacklog() {
-return sumOverOwnedPairs(owned -> owned.getOfferedCommandCount() - owned.getReplica().getAppliedSequence());
-}
+        return sumOverOwnedPairs(
+                owned -> owned.getOfferedCommandCount() - owned.getReplica().getAppliedSequence());
+    }
 
-private long sumOverOwnedPairs(ToLongFunction<OwnedPair> getCount) {
-long totalCount = 0;
-for (PairLifecycle lifecycle : pairs.getPairs()) {
-if (lifecycle.getState() instanceof OwnedPair owned) {
-totalCount += getCount.applyAsLong(owned);
-}
-}
-return totalCount;
+    private long sumOverOwnedPairs(ToLongFunction<OwnedPair> getCount) {
+        long totalCount = 0;
+        for (PairLifecycle lifecycle : pairs.getPairs()) {
+            if (lifecycle.getState() instanceof OwnedPair owned) {
+                totalCount += getCount.applyAsLong(owned);
+            }
+        }
+        return totalCount;
     }
 
     /** Adds the work of the busier thread since the last report, because that thread limits the partition. */

@@ -70,7 +70,7 @@ public final class OverloadDetector {
     private boolean delayed;
     private Pressure pressure = Pressure.NONE;
     private long undelayedNanos = Long.MAX_VALUE / 2;
-private long saturatedNanos;
+    private long saturatedNanos;
     private long contendedNanos;
     private long standingQueueNanos;
 
@@ -100,8 +100,8 @@ private long saturatedNanos;
         recentDelayNanos.addPeakSample((double) delayNanos, intervalNanos);
         delayed = delayNanos >= getOverloadDelayNanos(sample);
         boolean commandsWaited = delayNanos >= MICROSECONDS.toNanos(settings.overloadQueueDelayMicros());
-undelayedNanos = commandsWaited ? 0 : undelayedNanos + intervalNanos;
-pressure = classifyPressure(busy);
+        undelayedNanos = commandsWaited ? 0 : undelayedNanos + intervalNanos;
+        pressure = classifyPressure(busy);
         delayedFraction.addSample(delayed ? 1 : 0, Math.min(intervalNanos, SurgeDetector.MAX_SAMPLE_NANOS));
         busyFraction.addSample(busy, intervalNanos);
         matchingFraction.addSample((double) sample.matchingNanos() / intervalNanos, intervalNanos);
@@ -186,7 +186,7 @@ pressure = classifyPressure(busy);
     }
 
     private Pressure classifyPressure(double busy) {
-if (undelayedNanos < 2 * PARTITION_HEARTBEAT_INTERVAL_NANOS) {
+        if (undelayedNanos < 2 * PARTITION_HEARTBEAT_INTERVAL_NANOS) {
             return Pressure.DELAYED;
         }
         return busy >= settings.contentionUtilization() ? Pressure.BUSY : Pressure.NONE;
