@@ -18,31 +18,41 @@ import org.slf4j.LoggerFactory;
 /**
  * Orders takeovers while the store elects no leader, which lasts several seconds if ZooKeeper's own leader fails too. A
  * coordinator acts once a majority of the coordinators has heard no leader for the session timeout, when a working store
- * would have replaced it. So does one that is elected but cannot read the catalog. It reads and writes no record.
- * See journal/failure-detection.md.
+ * would have replaced it, or sooner while the gateways get no response from a partition. So does one that is elected but
+ * cannot read the catalog. It reads and writes no record. See journal/failure-detection.md.
  */
 final class ActingLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ActingLeader.class);
     private static final long RELAY_TIMEOUT_NANOS = 3 * CoordinatorClient.OTHER_HEARTBEAT_INTERVAL_NANOS;
 
+    private static final long OUTAGE_TIMEOUT_NANOS = 7 * CoordinatorClient.OTHER_HEARTBEAT_INTERVAL_NANOS / 4;
+
     private final CoordinatorContext context;
+    private final PartitionVerdicts verdicts;
     private final CoordinatorStore store;
 
     private final MessageBuffer message = new MessageBuffer();
     private @Nullable OwnershipReconciler ownership;
 
-    ActingLeader(CoordinatorContext context, CoordinatorStore store) {
+    private LeaderContact reportedContact = LeaderContact.HEARD;
+
+    ActingLeader(CoordinatorContext context, PartitionVerdicts verdicts, CoordinatorStore store) {
+        this.verdicts = verdicts;
         this.context = context;
         this.store = store;
     }
 
     void broadcastStatus(CoordinatorClient coordinators, boolean leading) {
-        message.beginMessage(new LeaderStatusEncoder()).contact(leading ? LeaderContact.LEADING : getOwnContact());
+        reportedContact = leading ? LeaderContact.LEADING : getOwnContact();
+        message.beginMessage(new LeaderStatusEncoder()).contact(reportedContact);
         coordinators.broadcast(message.getBuffer(), message.getLength());
     }
 
     /** Call in each round. */
-    void reconcileOwners(boolean leading) {
+    void reconcileOwners(CoordinatorClient coordinators, boolean leading) {
+        if (!leading && verdicts.hasUnresponsivePartition() && getOwnContact() != reportedContact) {
+            broadcastStatus(coordinators, false);
+        }
         if (leading || !isLeaderMissing() || !(context.openingCatalogLog || isChosen())) {
             ownership = null;
 
@@ -62,6 +72,12 @@ final class ActingLeader {
     }
 
     private boolean isLeaderMissing() {
+        if (verdicts.hasUnresponsivePartition()) {
+            return Math.min(
+                            context.leaderHeartbeats.getSilenceNanos(),
+                            context.relayedLeaderHeartbeats.getSilenceNanos())
+                    >= OUTAGE_TIMEOUT_NANOS;
+        }
         return context.leaderHeartbeats.getSilenceNanos()
                         >= MILLISECONDS.toNanos(context.settings.zookeeperSessionTimeoutMillis())
                 && context.relayedLeaderHeartbeats.getSilenceNanos() >= RELAY_TIMEOUT_NANOS;

@@ -14,6 +14,9 @@ final class CommitStalls {
     /** The timeout's multiple while other partitions stall too, which points to the group's disks. */
     private static final int SHARED_STALL_FACTOR = 20;
 
+    /** By this time after a group has stopped, every partition has reported it as unreachable. */
+    private static final long PROBE_SKEW_NANOS = MILLISECONDS.toNanos(350);
+
     private final CoordinatorContext context;
     private final Map<Integer, Long> quorumMissingNanos = new HashMap<>();
 
@@ -52,7 +55,7 @@ final class CommitStalls {
 
     boolean isCutOff(PairCopy owner) {
         long timeoutNanos = MILLISECONDS.toNanos(context.settings.commitStallTimeoutMillis());
-        if (owner.commitStallNanos < timeoutNanos) {
+        if (owner.commitStallNanos < Math.min(timeoutNanos, PROBE_SKEW_NANOS)) {
             return false;
         }
         if (isCutOffAlone(owner.partition, owner.pair)
@@ -60,6 +63,9 @@ final class CommitStalls {
                         groupUnreachableNanos.getOrDefault(owner.pair.definition.journalGroup(), RunClock.NEVER),
                         context.settings.commitStallTimeoutMillis())) {
             return true;
+        }
+        if (owner.commitStallNanos < timeoutNanos) {
+            return false;
         }
         long nowNanos = context.clock.getNanos();
         long stallNanos = Math.min(owner.commitStallNanos, nowNanos - getQuorumMissingNanos(owner.pair));

@@ -58,7 +58,7 @@ public final class CoordinatorNode {
         admin = new AdminService(context, election::getLeader);
         verdicts = new PartitionVerdicts(context);
         isolation = new LeaderIsolation(context);
-        actingLeader = new ActingLeader(context, store);
+        actingLeader = new ActingLeader(context, verdicts, store);
     }
 
     /** Adds the store's failed members to the status. */
@@ -136,7 +136,7 @@ public final class CoordinatorNode {
         if (leader != null) {
             leader.reconcileCluster();
         }
-        actingLeader.reconcileOwners(isLeading());
+        actingLeader.reconcileOwners(Objects.requireNonNull(coordinators), isLeading());
     }
 
     private boolean isLeading() {

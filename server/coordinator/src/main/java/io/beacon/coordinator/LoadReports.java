@@ -132,6 +132,7 @@ final class LoadReports {
         long matchingNanos = 0;
         long offeredWorkCount = 0;
         long servedWorkCount = 0;
+        long replayedWorkCount = 0;
         double excessWorkCount = 0;
         partition.queueDelayNanos = 0;
         for (PairCopy copy : partition.copies) {
@@ -141,9 +142,11 @@ final class LoadReports {
                 matchingNanos += Math.max(0, copy.busyNanos - copy.sampledBusyNanos);
                 offeredWorkCount += copy.getOfferedWorkCount();
                 servedWorkCount += copy.getServedWorkCount();
+                replayedWorkCount += copy.isStandby() ? copy.getServedWorkCount() : 0;
                 excessWorkCount += computeExcessWorkCount(copy, intervalNanos);
             }
         }
+        partition.ownedWorkFraction = 1 - (double) replayedWorkCount / Math.max(1, servedWorkCount);
         boolean changed = partition.overload.addSample(new OverloadDetector.Sample(
                 intervalNanos,
                 busyNanos,

@@ -25,9 +25,7 @@ final class OwnerFaults {
     /** Returns why a running owner should be replaced, or null. */
     @Nullable
     String findFault(PairCopy owner) {
-        // The gateways may still be connecting to a partition that has just started.
-        if (owner.partition.verdict == Verdict.CUT_OFF_FROM_GATEWAYS
-                && context.clock.hasElapsed(owner.partition.connectedNanos, context.settings.reconnectGraceMillis())) {
+        if (owner.partition.verdict == Verdict.CUT_OFF_FROM_GATEWAYS) {
             return "most gateways cannot reach it";
         }
         if (isReplaceable(owner.partition, owner.pair)) {

@@ -29,6 +29,7 @@ final class PartitionVerdicts {
     private @Nullable PartitionView slowPartition;
 
     private long slowNanos = RunClock.NEVER;
+    private ReachabilityMatrix matrix = new ReachabilityMatrix(List.of());
 
     PartitionVerdicts(CoordinatorContext context) {
         this.context = context;
@@ -41,13 +42,22 @@ final class PartitionVerdicts {
                 .filter(node ->
                         node.member.role() == Role.GATEWAY && node.hasReportedPeers && context.failures.isRunning(node))
                 .toList();
+        List<NodeView> connectedGateways =
+                gateways.stream().filter(this::hadTimeToConnect).toList();
         List<PartitionView> partitions = context.view.partitions;
-        ReachabilityMatrix matrix = new ReachabilityMatrix(partitions.stream()
-                .map(partition -> createColumn(partition, gateways))
+        matrix = new ReachabilityMatrix(partitions.stream()
+                .map(partition -> createColumn(
+                        partition,
+                        hadTimeToConnect(partition) ? connectedGateways : List.of(),
+                        !gateways.isEmpty() || !hadTimeToConnect(partition) || partition.hearsGateway()))
                 .toList());
         for (int index = 0; index < partitions.size(); index++) {
             confirmVerdict(partitions.get(index), matrix.decideVerdict(index));
         }
+    }
+
+    boolean hasUnresponsivePartition() {
+        return matrix.columns().stream().anyMatch(Column::isUnresponsive);
     }
 
     private void confirmVerdict(PartitionView partition, Verdict candidate) {
@@ -74,14 +84,19 @@ final class PartitionVerdicts {
         return alone;
     }
 
-    private Column createColumn(PartitionView partition, List<NodeView> gateways) {
+    /** The links of a node that has just started open at different times. */
+    private boolean hadTimeToConnect(NodeView node) {
+        return clock.hasElapsed(node.connectedNanos, context.settings.reconnectGraceMillis());
+    }
+
+    private Column createColumn(PartitionView partition, List<NodeView> gateways, boolean hearsGateway) {
         return new Column(
                 classifyHeartbeats(partition),
                 partition.heartbeats.getSilenceNanos(),
                 gateways.stream()
                         .map(gateway -> gateway.peers.getStatus(Role.PARTITION, partition.getId()))
                         .toList(),
-                partition.hearsGateway(),
+                hearsGateway,
                 partition.notReadyReason == null,
                 classifyLoad(partition));
     }
@@ -96,7 +111,7 @@ final class PartitionVerdicts {
     }
 
     private Load classifyLoad(PartitionView partition) {
-        if (partition.overload.getServedWorkPerSecond() * LOW_LOAD_DIVISOR
+        if (partition.overload.getServedWorkPerSecond() * partition.ownedWorkFraction * LOW_LOAD_DIVISOR
                 > context.settings.replayEntriesPerSecond()) {
             return Load.HIGH;
         }

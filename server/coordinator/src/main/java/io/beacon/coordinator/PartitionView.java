@@ -26,6 +26,8 @@ final class PartitionView extends NodeView {
     long readyNanos;
     long queueDelayNanos;
     long availableBytes;
+    /** The part of the last sample's work that was not a replay. */
+    double ownedWorkFraction;
     /** When it last ran but could not serve or load a pair, and for how long it then receives none. */
     private long suspectedNanos = RunClock.NEVER;
 

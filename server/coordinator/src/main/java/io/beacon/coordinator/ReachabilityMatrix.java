@@ -31,7 +31,7 @@ record ReachabilityMatrix(List<Column> columns) {
      * The observations of one partition.
      *
      * @param gatewayStatuses one for each running gateway that has reported
-     * @param hearsGateway whether the partition itself hears some gateway
+     * @param hearsGateway false if neither this coordinator nor the partition hears a gateway
      */
     record Column(
             Heartbeats heartbeats,
@@ -57,9 +57,13 @@ record ReachabilityMatrix(List<Column> columns) {
             return 2 * countGateways(minStatus) > gatewayStatuses.size();
         }
 
-        /** Only the partition notices a one-way cut, or one that also hides the gateways from the coordinator. */
         private boolean isUnreachable() {
             return !hearsGateway || hasGatewayMajority(PeerStatus.UNREACHABLE);
+        }
+
+        /** Returns whether most gateways get no response, whatever this coordinator observes. */
+        boolean isUnresponsive() {
+            return hasGatewayMajority(PeerStatus.UNRESPONSIVE);
         }
 
         private boolean isSlow() {
@@ -88,7 +92,7 @@ record ReachabilityMatrix(List<Column> columns) {
         if (column.isUnreachable() && column.heartbeats() == Heartbeats.REGULAR) {
             return Verdict.CUT_OFF_FROM_GATEWAYS;
         }
-        if (column.hasGatewayMajority(PeerStatus.UNRESPONSIVE)
+        if (column.isUnresponsive()
                 || (column.heartbeats() == Heartbeats.OVERDUE && column.countGateways(PeerStatus.UNRESPONSIVE) > 0)) {
             return Verdict.UNRESPONSIVE;
         }

@@ -36,6 +36,11 @@ final class PartitionMonitor {
 
     private static final long UNREACHABLE_NANOS = MILLISECONDS.toNanos(400);
 
+    /** A partition that has just started stalls this long while it compiles code and touches memory. */
+    private static final long STARTUP_STALL_NANOS = MILLISECONDS.toNanos(40);
+    /** A partition that sends, but neither responds nor returns results for this long, receives nothing. */
+    private static final long ONE_WAY_CUT_NANOS = MILLISECONDS.toNanos(600);
+
     private final class Peer {
         final int partitionId;
         final PeerLiveness pings = new PeerLiveness(clock);
@@ -81,7 +86,9 @@ final class PartitionMonitor {
         this.catalogSource = catalogSource;
         this.pipe = pipe;
         clock = new RunClock(environment, 2 * TICK_NANOS);
-        timeout = new AdaptiveTimeout(clock, MIN_TIMEOUT_NANOS, UNREACHABLE_NANOS);
+        // The timeout also decays between ticks.
+        timeout = new AdaptiveTimeout(new RunClock(environment, Long.MAX_VALUE), MIN_TIMEOUT_NANOS, UNREACHABLE_NANOS);
+        timeout.recordDelay(STARTUP_STALL_NANOS);
     }
 
     void start() {
@@ -190,11 +197,11 @@ final class PartitionMonitor {
 
     private PeerStatus classifyPeer(Peer peer, boolean late) {
         long stallNanos = peer.getStallNanos();
-        if (stallNanos >= UNREACHABLE_NANOS) {
+        if (stallNanos >= UNREACHABLE_NANOS
+                || Math.min(peer.pings.getWaitNanos(), peer.resultDelayNanos) >= ONE_WAY_CUT_NANOS) {
             return PeerStatus.UNREACHABLE;
         }
-        if (stallNanos >= MIN_TIMEOUT_NANOS
-                && stallNanos >= Math.max(timeout.getNanos(), SLOW_FACTOR * getReferenceNanos())) {
+        if (stallNanos >= MIN_TIMEOUT_NANOS && isUnresponsive(peer, stallNanos)) {
             return PeerStatus.UNRESPONSIVE;
         }
         if (!late) {
@@ -202,6 +209,13 @@ final class PartitionMonitor {
         }
         long slowNanos = Math.max(MIN_SLOW_RESPONSE_NANOS, SLOW_FACTOR * getReferenceNanos());
         return peer.pings.getMeanResponseTimeNanos() >= slowNanos ? PeerStatus.SLOW : PeerStatus.LATE;
+    }
+
+    /** A stall counts once it delays a command, and then until it ends. */
+    private boolean isUnresponsive(Peer peer, long stallNanos) {
+        return statuses.getStatus(Role.PARTITION, peer.partitionId) == PeerStatus.UNRESPONSIVE
+                || (peer.resultDelayNanos > 0
+                        && stallNanos >= Math.max(timeout.getNanos(), SLOW_FACTOR * getReferenceNanos()));
     }
 
     /** The reference is the partition that has responded fastest. It changes only between two pings, or if it stalls too. */

@@ -29,6 +29,7 @@ class CutoverRecoveryTest {
 
     @BeforeEach
     void findStandby() {
+        run.world.runFor(30 * SECOND);
         run.simulation.workload.startSending(1_000);
         run.world.runFor(3 * SECOND);
         standby = run.cluster.getMember(

@@ -37,6 +37,41 @@ class OwnerFailureTest {
         run.verifyRecovery();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"KILL", "PAUSE", "CUT"})
+    void shouldContinueWithinHalfASecondWhenTheLeaderFailsWithTheOwner(NodeFault leaderFault) {
+        startRun(WITH_STANDBY);
+
+        run.injectFault(run.cluster.findLeader(), leaderFault, 100 * SECOND);
+        run.cluster.ensemble.setAvailable(false);
+        run.injectFault(run.source, NodeFault.POWER_LOSS, 100 * SECOND);
+
+        assertThat(measureAckNanos()).isLessThan(500 * MILLISECOND);
+        run.cluster.ensemble.setAvailable(true);
+        run.verifyRecovery();
+    }
+
+    @Test
+    void shouldContinueWithinHalfASecondWhenOnlyTheJournalIsCutOff() {
+        startRun(WITH_STANDBY);
+
+        run.injectFault(run.source, NodeFault.CUT, 100 * SECOND, run.journals);
+
+        assertThat(measureAckNanos()).isLessThan(500 * MILLISECOND);
+        run.verifyRecovery();
+    }
+
+    @Test
+    void shouldKeepAStalledOwnerForWhichNoCommandWaits() {
+        startRun(WITH_STANDBY);
+        long epoch = getPair().epoch();
+
+        run.injectFault(run.source, NodeFault.PAUSE, 300 * MILLISECOND);
+        run.world.runFor(SECOND);
+
+        assertThat(getPair().epoch()).isEqualTo(epoch);
+    }
+
     @Test
     void shouldWaitForAStalledOwnerThatHasNoStandby() {
         startRun(WITHOUT_STANDBY);
@@ -118,7 +153,6 @@ class OwnerFailureTest {
     @Test
     void shouldReturnToASlowHomeAtGrowingIntervals() {
         startRun(WITH_STANDBY);
-        run.world.runFor(30 * SECOND);
         int term = Epochs.getTerm(getPair().epoch());
 
         slowDown(List.of(run.source));
@@ -143,13 +177,13 @@ class OwnerFailureTest {
         assertThat(run.cluster.findOwner(PAIR_ID)).isEqualTo(run.source);
     }
 
-    /** Starts enough traders that both gateways have some. */
+    /** Starts enough traders that both gateways have some, and waits until their timeouts have reached the minimum. */
     private void startRun(String settings) {
         run = new ScriptedRun(1, TestPlans.createPlan(settings));
         for (int sessionId = 10; sessionId < 16; sessionId++) {
             run.simulation.workload.startTrader(new ApiKeys.Identity(sessionId, sessionId, false));
         }
-        run.world.runFor(3 * SECOND);
+        run.world.runFor(30 * SECOND);
     }
 
     private void slowDown(List<Member> members) {
