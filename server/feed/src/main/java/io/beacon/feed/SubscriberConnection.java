@@ -247,7 +247,8 @@ final class SubscriberConnection implements ConnectionHandler {
                     "apiKey is not a privileged or read-only key of this cluster");
             return;
         }
-        if (!getConnection().tryAdmit(OUTPUT_BUDGET_BYTES)) {
+        if ((claimed.readOnly() && !server.hasDropCopyCapacity())
+                || !getConnection().tryAdmit(OUTPUT_BUDGET_BYTES)) {
             disconnect(DisconnectReason.UNAVAILABLE, true, "the feed has its maximum number of connections");
             return;
         }

@@ -91,6 +91,18 @@ class SubscriberTest {
     }
 
     @Test
+    void shouldKeepHalfOfTheConnectionsForPrivilegedKeys() {
+        String readOnlyKey = FeedFixture.API_KEYS.createKey(new ApiKeys.Identity(1, 1, false, true));
+        for (int index = 0; index < fixture.settings.maxSubscriberCount() / 2; index++) {
+            connectClient().sendMessage(new FeedLoginEncoder(), login -> login.apiKey(readOnlyKey));
+        }
+        fixture.runMillis(100);
+
+        assertDisconnected(subscribeWithKey(readOnlyKey, PAIR.pairId(), 1), DisconnectReason.UNAVAILABLE, true);
+        fixture.assertServesFrom(1);
+    }
+
+    @Test
     void shouldDisconnectRevokedKey() {
         TestConnection client = subscribeWithKey(PRIVILEGED_KEY, PAIR.pairId(), 1);
         fixture.waitUntil(() -> !client.frames.isEmpty());

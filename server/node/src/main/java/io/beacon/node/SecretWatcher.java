@@ -33,7 +33,7 @@ final class SecretWatcher {
                 .scheduleWithFixedDelay(this::reloadSecrets, 1, 1, TimeUnit.SECONDS);
     }
 
-    private void reloadSecrets() {
+    void reloadSecrets() {
         try {
             applySecrets(SecretFiles.readSecrets(file));
             lastFailure = "";

@@ -5,19 +5,24 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.client.BeaconClient;
+import io.beacon.client.CommandRefusedException;
 import io.beacon.client.Order;
+import io.beacon.client.Pair;
 import io.beacon.client.Report;
 import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.RefusalReason;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.Address;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /** Places resting orders on PAIR-1, one at a time, until it is closed. Closing fails if any order was not accepted. */
 final class BackgroundTrader implements AutoCloseable {
     private final AtomicLong acceptedCount = new AtomicLong();
+    private final AtomicBoolean disconnectExpected = new AtomicBoolean();
     private final BeaconClient client;
     private final CompletableFuture<Void> completion;
     private volatile boolean closed;
@@ -29,6 +34,11 @@ final class BackgroundTrader implements AutoCloseable {
 
     long getAcceptedCount() {
         return acceptedCount.get();
+    }
+
+    /** Permits one NOT_SEQUENCED, the result of an order that a stopping gateway had not forwarded. It is sent again. */
+    void expectDisconnect() {
+        disconnectExpected.set(true);
     }
 
     /** Returns once an order that was submitted after this call has been accepted. */
@@ -51,12 +61,22 @@ final class BackgroundTrader implements AutoCloseable {
     private void placeOrders() {
         while (!closed) {
             Order order = Order.createLimitOrder(acceptedCount.get() + 1, Side.BUY, 100, 1);
-            Report ack = client.placeOrder(client.getPair("PAIR-1"), order)
+            Pair pair = client.getPair("PAIR-1");
+            Report ack = client.placeOrder(pair, order)
+                    .exceptionallyCompose(failure -> isExpectedRefusal(failure)
+                            ? client.placeOrder(pair, order)
+                            : CompletableFuture.failedFuture(failure))
                     .orTimeout(30, SECONDS)
                     .join();
             assertThat(ack.outcomeType()).isEqualTo(OutcomeType.ACCEPTED);
             acceptedCount.incrementAndGet();
             LockSupport.parkNanos(MILLISECONDS.toNanos(1));
         }
+    }
+
+    private boolean isExpectedRefusal(Throwable failure) {
+        return failure instanceof CommandRefusedException refusal
+                && refusal.getReason() == RefusalReason.NOT_SEQUENCED
+                && disconnectExpected.getAndSet(false);
     }
 }

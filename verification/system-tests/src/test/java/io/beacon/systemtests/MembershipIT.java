@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MembershipIT {
     private static final String CLUSTER = """
             {zookeepers: 1, coordinators: 1, feeds: 1, partitions: 1, spares: 1, pairs: 1,
+             processes: {gateway: {jvm_options: [-Dio.netty.transport.noNative=true]}},
              settings: {partition: {warm_up_millis: 0}, gateway: {shard_count: 1}}}
             """;
 
@@ -47,10 +48,13 @@ class MembershipIT {
                 runCommand(cluster, "cluster start gateway-1");
                 new Socket(second.host(), second.getFixAddress().port()).close();
 
+                trader.expectDisconnect();
                 runCommand(cluster, "member remove gateway-0");
                 waitUntil(cluster, () -> !cluster.processes.isRunning(first));
                 trader.awaitProgress();
-                assertThat(cluster.processes.getLogFile(first)).content().contains("was removed from the cluster");
+                assertThat(cluster.processes.getLogFile(first))
+                        .content()
+                        .contains("was removed from the cluster", "the NIO transport");
 
                 Member spare = cluster.file.getMember("partition-1");
                 long spareProcessId = cluster.processes.getProcessId(spare);
