@@ -94,3 +94,6 @@ Prefetching one order ahead helps the walks. With 400,000 of 2M orders, in ms, t
 A check that reached the limit took 1.9 ms on `SPARSE`, because each level was searched from the root. Searching the current leaf first made that 0.6 ms, on
 another machine. One term still grows with the book: after a change, a check adds up the level's segments, which is 2,000 for 2M orders at one price, and
 more if cancels have thinned them.
+
+The sums were first read after 128 visited orders. An ordinary order that takes 400 would then pay for recomputing all stale levels, 1 to 11 ms the
+first time. The check now first visits one more order per stale level, up to 1,024 in all.

@@ -18,7 +18,7 @@ final class FillOrKillCheck {
     /** The rules' limit on either the visited orders or the account's orders. */
     static final int MAX_ORDER_COUNT = 4_096;
 
-    /** Reading the sums of a large tree takes as long as visiting this many orders. */
+    /** Reading the sums of a large tree without stale levels takes as long as visiting this many orders. */
     private static final int MIN_VISITED_COUNT = 128;
 
     private final PairControls controls;
@@ -30,6 +30,10 @@ final class FillOrKillCheck {
     private long limitKey;
     private long missingQuantity;
     private int visitedCount;
+
+    /** The visitedCount at which the sums are read: when the visit has cost about as much as that will. */
+    private int summingCount;
+
     private int nextMakerIndex;
 
     /** While this is not NO_RECORD, the steps pass the account's orders to the liquidity check. */
@@ -49,6 +53,9 @@ final class FillOrKillCheck {
         limitKey = minKey;
         missingQuantity = OrderRecord.getQuantity(taker);
         visitedCount = 0;
+        summingCount = Math.min(
+                AccountScans.MAX_STEPS_PER_ENTRY,
+                MIN_VISITED_COUNT + book.getBookSide(side).getTree().getStaleLevelCount());
         nextMakerIndex = book.hasOrderWithin(side, minKey) ? book.getBestOrder(side) : NO_RECORD;
         liquidity.startCheck(taker, side, minKey);
     }
@@ -76,7 +83,7 @@ final class FillOrKillCheck {
             return Result.FILLABLE;
         }
         nextMakerIndex = book.findNextOrder(maker);
-        return ++visitedCount >= MIN_VISITED_COUNT && tryEndVisit() ? Result.UNFILLABLE : Result.PENDING;
+        return ++visitedCount >= summingCount && tryEndVisit() ? Result.UNFILLABLE : Result.PENDING;
     }
 
     /** The account's orders are read once the visit has cost as much, so they at most double the time of a check. */
@@ -87,10 +94,10 @@ final class FillOrKillCheck {
                 && (ownOrderCount > MAX_ORDER_COUNT || !book.scanQueue.isEmpty())) {
             return true;
         }
-        if (visitedCount == MIN_VISITED_COUNT && liquidity.isUnfillable()) {
+        if (visitedCount == summingCount && liquidity.isUnfillable()) {
             return true;
         }
-        if (visitedCount == Math.max(MIN_VISITED_COUNT, ownOrderCount)) {
+        if (visitedCount == Math.max(summingCount, ownOrderCount)) {
             nextOwnIndex = getInt(account + SessionTable.ACCOUNT_FIRST_ORDER);
         }
         return false;

@@ -48,10 +48,17 @@ final class PriceTree {
     private int height;
     private int levelCount;
 
+    /** Estimates the levels that the next query recomputes. It is in no snapshot, and affects no result. */
+    private int staleLevelCount;
+
     PriceTree(TreeNodes nodes, LevelSegments segments) {
         this.segments = segments;
         this.nodes = nodes;
         sums = new TreeSums(nodes, segments, path);
+    }
+
+    int getStaleLevelCount() {
+        return staleLevelCount;
     }
 
     int getLevelCount() {
@@ -192,6 +199,7 @@ final class PriceTree {
         } else {
             putInt(segment + LevelSegments.INCLUDED_FLAG, 0);
             sums.markPathStale(height);
+            staleLevelCount = Math.min(levelCount, staleLevelCount + 1);
         }
     }
 
@@ -199,6 +207,7 @@ final class PriceTree {
     void sumLevelsFrom(long minKey, QuantitySum sum) {
         if (root != NO_RECORD && minKey <= MAX_KEY) {
             sums.recomputeStaleSlots(nodes.getAddress(root), height);
+            staleLevelCount = 0;
             sums.sumLevelsFrom(findSlot(minKey), minKey, height, sum);
         }
     }
@@ -216,6 +225,7 @@ final class PriceTree {
         root = fields.getInt();
         height = fields.getInt();
         levelCount = fields.getInt();
+        staleLevelCount = levelCount;
     }
 
     /** Returns the last slot of key's leaf whose key is not above key, or its slot 0. Sets path. */

@@ -127,6 +127,8 @@ class CommandCostTest {
         for (int price = 1; price <= ORDER_COUNT; price++) {
             applyEntry(createSell(price > skippedOwnOrderCount && price <= 900 ? 1 : 2, price, 1));
         }
+        PriceTree tree = state.getBook().getBookSide(EntryRecord.SELL).getTree();
+        long recomputedLeafCount = tree.getRecomputedLeafCount();
         long sizeBytes = state.getSizeBytes();
 
         RecordQueue outcomes = Journals.createOutcomeQueue(state);
@@ -136,6 +138,7 @@ class CommandCostTest {
         outcomes.reset(1);
 
         assertThat(state.getRestingOrderCount()).isEqualTo(ORDER_COUNT - 900);
+        assertThat(tree.getRecomputedLeafCount()).isEqualTo(recomputedLeafCount);
         assertThat(state.getSizeBytes()).isEqualTo(sizeBytes);
     }
 
