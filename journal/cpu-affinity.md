@@ -8,7 +8,7 @@ idle. A script that gave each event loop a core, and confined all other threads 
 
 ## Design
 
-The commit "Pin busy threads to CPUs" has the product version, in `server/node`'s package `affinity`. Four times a second, each process pins its threads
+Commit 058a5955 has the product version, in `server/node`'s package `affinity`. Four times a second, each process pins its threads
 that are over 20% busy, while the shared cores stay less busy than that thread or under 50%. Processes reserve cores with file
 locks, and keep their other threads off every reserved core. A fifth of the cores stay shared.
 

@@ -51,9 +51,27 @@ Each row adds to the previous one. The limit is the highest step of `capacity` u
 | [One pass, short acks, 8 values per outcome](feed-link.md#a-faster-codec-and-short-acks); no worker (741e661) | 0.3% | 2.2M | 2.1M to 2.3M | 370, 370 |
 | A faster matcher with a private outcome buffer; [pinning](cpu-affinity.md) was on | 0.5% | 2.2M | 1.9M to 2.6M | 390, 290 |
 | The same without pinning, three runs on another VM | 0.3 to 2.5% | 1.4M in each | 1.7M to 2.7M | |
+| The publisher's stage (098a2673) | 3.6% | 2.2M | 2.5M to 2.9M | 270, 320 |
 
 The first two rows had different steal, so they overstate the codec's gain. By the profiles, the publisher fell from 35% to 24%
 of the event loop. On one VM the goodput changes by a third from second to second, without steal time.
+
+The stage encodes one batch at a time, and the event loop sends the frames. That run started it from 512 outcomes. In `slice` with 6%
+steal, its wake-ups then raised the p99 of publishing to 1 to 2.5 ms, so it now starts from 2,048.
+
+### Roofline
+
+Computed from the last row's CPU times at 2.8M/s.
+
+| Resource | ns per command | Limit |
+|---|---|---|
+| Matcher | 320 | 3.1M/s |
+| Event loop: 30% socket writes, 24% reads and ingress, 16% appends, 9% copying outcomes, 9% frames | 270 | 3.7M/s |
+| Publisher's stage | 155 | 6.4M/s |
+| All 32 cores, with the load generator, in the third row | about 8,000 | 4M/s |
+
+The goal of 4M/s thus needs a faster matcher and a cheaper generator. The event loop could still decode commands directly into the
+entry queue, and share that queue with the journal writer, for about 7%.
 
 ### The matcher in the cluster
 
@@ -79,6 +97,10 @@ was not measured by itself.
 The freeze takes 0.05 to 0.13 ms. The longest slice during `slice`'s snapshot took 1.0, 1.5 and 1.7 ms with 256 work units.
 With 64 units it was still 1.7 ms in one run, so that maximum is a single stall, whose cause was not found, and the limit of
 1 ms is missed. The shorter slices stay, because a standby's checkpoint had many full slices of 0.9 to 2.0 ms.
+
+A later run at 6% steal logged each slice over 0.35 ms during 8 snapshots. Of 13, nine spent much of their time off the CPU, mostly without
+a context switch, which is steal. Three were a snapshot's first slice, at up to 0.54 ms, and one took 1.1 ms of CPU time for an unknown reason.
+None waited for the allocator's lock. The five migrations reported 0.28, 0.41, 0.54, 0.93 and 1.1 ms.
 
 ## Other scenarios
 

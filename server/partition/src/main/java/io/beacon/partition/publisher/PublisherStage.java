@@ -33,6 +33,9 @@ final class PublisherStage {
     /** Outcomes that are adjacent in chunk, from offset on. */
     private record Range(DirectBuffer chunk, int offset, long firstSequence, long lastSequence) {}
 
+    /** Two wake-ups can take longer than encoding less. The rounds of a saturated event loop grow beyond it. */
+    private static final long MIN_BATCH_FRAME_COUNT = 4;
+
     private final Stage stage;
     private final int maxFrameOutcomeCount;
     private final EncoderPool encoders = new EncoderPool();
@@ -52,7 +55,7 @@ final class PublisherStage {
 
     /** Returns false if the stage is running, or if the batch is too small to pay for a wake-up. Discards the previous batch. */
     boolean tryStartBatch(RecordQueue outcomes, long cursor, long endSequence) {
-        if (stage.isRunning() || endSequence - cursor < maxFrameOutcomeCount) {
+        if (stage.isRunning() || endSequence - cursor < MIN_BATCH_FRAME_COUNT * maxFrameOutcomeCount) {
             return false;
         }
         frames.forEach(frame -> encoders.releaseEncoder(frame.gatewayId, frame.payload));

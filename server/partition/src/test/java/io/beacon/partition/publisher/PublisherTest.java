@@ -151,8 +151,8 @@ class PublisherTest {
         publisher.sendFeedHeartbeats();
 
         assertThat(gateway.sequences)
-                .isEqualTo(LongStream.rangeClosed(1, 2002).boxed().toList());
-        assertThat(gateway.shortAckCount).isEqualTo(2002);
+                .isEqualTo(LongStream.rangeClosed(1, 4002).boxed().toList());
+        assertThat(gateway.shortAckCount).isEqualTo(4002);
         assertThat(feed.sequences).isEqualTo(gateway.sequences);
         assertThat(feed.shortAckCount).isZero();
     }
@@ -164,10 +164,10 @@ class PublisherTest {
 
         publisher.publishOutcomes(true);
 
-        assertThat(gateway.sequences).hasSize(2000);
+        assertThat(gateway.sequences).hasSize(4000);
         finishStage();
         publishOutcomes(1);
-        assertThat(gateway.sequences).hasSize(2001);
+        assertThat(gateway.sequences).hasSize(4001);
     }
 
     @Test
@@ -183,7 +183,7 @@ class PublisherTest {
     }
 
     private void publishLargeBatch() {
-        publishOutcomes(IntStream.generate(() -> 1).limit(2000).toArray());
+        publishOutcomes(IntStream.generate(() -> 1).limit(4000).toArray());
     }
 
     private void finishStage() {
