@@ -5,6 +5,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.cluster.link.LinkRelay;
+import io.beacon.matching.SnapshotWarmUp;
 import io.beacon.partition.PartitionSettings;
 import io.beacon.runtime.Connector;
 import io.beacon.runtime.NettyEnvironment;
@@ -44,6 +45,7 @@ public final class PartitionWarmUp {
             cluster.startThread("driver", driver -> startTraffic(driver, catalog, cluster.remotePeers));
             boolean extensible =
                     member.spare() && Runtime.getRuntime().availableProcessors() >= MIN_EXTENSION_CORE_COUNT;
+            SnapshotWarmUp.runWarmUp();
             long periodCount = 0;
             long migrationCount;
             do {
