@@ -366,3 +366,9 @@ On an 8-core machine the matcher's worker took 210 to 290 ns per entry once comp
 0.5 s longer, for the JIT and the index's growth, and up to 0.4 s more on a cluster that had just started. The feed's reader was close behind, at 187 to 208 ns per outcome.
 Decoding two planes per pass through array views made that 136. A queue of 131,072 published outcomes and more compiler threads were within the noise, and
 `-XX:-TieredCompilation` lost 10 to 25%.
+
+### The pause of a snapshot
+
+`slice` reported a pause of 2.0 ms. A temporary patch logged the thread's CPU time for each slice of over 0.4 ms, in one run per version beside other work.
+A freeze took 0.1 ms. The first few slices after it took 0.3 to 0.8 ms, probably because the warm-up's migrations are too short to compile copy-on-write. With
+`SnapshotWarmUp` no logged slice took over 0.29 ms of CPU time. Wall times of up to 6 ms in both runs were time off the processor.
