@@ -28,7 +28,7 @@ It would also shorten a pause, but every stall of that length would then move th
 By the plots, huge pages gained about 450 ms. What remains is about 100 ms until the sockets close, up to 200 ms for the
 last resume on shards that are already saturated, and the busiest sessions' backlog. The goal of 200 ms is missed.
 
-A paused and a cut-off gateway took 1,262 and 1,237 ms (8 cores, 1,500 sessions, one run). Their timeouts of 1 s are
+A paused and a cut-off gateway took 1,262 and 1,237 ms (`gateway-faults` on 8 cores, one run). Their timeouts of 1 s are
 unchanged, since they must not be below `gateway_loss_millis`.
 
 ## A cold gateway
@@ -64,4 +64,5 @@ a slow gateway required consecutive heartbeats above 50 ms. At a tenth of its CP
 
 That rule moved a session when one probe of another gateway was four times faster. In `venue-market-wide`, where every
 gateway is saturated, it caused 10,250 moves in 16 s, which only added traffic. A move now needs a ratio of ten in three
-successive probes of the same gateway.
+successive probes of the same gateway. With that, 548 of 750 sessions left the restricted gateway within 7 s, and the p99
+was then 45 to 100 ms.

@@ -228,3 +228,23 @@ The direct TLS path takes 15% of a shard's time in `slice-tls`, and the pipeline
 The eight shards of `slice` were 64 to 78% busy, although one session sends 30% of the hot pair's commands. Its commands
 share their system calls, so it costs little. Moving live sessions between shards would need a new login, and was not built.
 The acceptor instead gives each new connection to the least loaded shard (`ThreadLoad`), which `slice` does not exercise.
+
+### What still owns the tail
+
+`growing-book` without standbys on 32 cores, one run per row, with a watchdog thread that logged rounds above 8 ms. The p99 is that
+of all commands in each whole second of the surge.
+
+| Shards per gateway, load threads | Steal time | Typical p50 | Typical and worst p99 | Shards busy |
+|---|---|---|---|---|
+| **4, 8** | 0.6% | 2.4 | 8, 34 | 85 to 93% |
+| **4, 8** | 0.7% | 2.3 | 7, 16 | 82 to 92% |
+| 4, 8, client writes without time slices | 0.2% | 2.3 | 8, 18 | 88 to 94% |
+| 5, 10 | 0.5% | 2.8 | 12, 32 | 75 to 82% |
+| 6, 8 | 1.1% | 3.1 | 8, 11 | 64 to 79% |
+| 6, 11 | 5.1% | 5.1 | 12, 22 | 57 to 67% |
+
+In most bad seconds the commit path was normal, and one shard or load thread had rounds of 9 to 14 ms. The watchdog found it running,
+mostly in `send`, with no page fault, no collection and no wait for a core. That fits a vCPU that the host slows, on a thread
+with little slack; the guest cannot confirm it. The 34 ms second showed in no stage's histogram, and none covers the wait for a
+client write. Six shards may trade 0.7 ms of the median for a better worst second, but one run does not show it, and the default
+stays at four. The floor of 8 ms is missed. With TLS, `slice`'s peak had a typical p99 of 9 ms and a worst second of 27.

@@ -12,7 +12,7 @@ accepted for the whole process, up to 1,024 sockets per round.
 |---|---|
 | A fixed number of connections per round | Failed earlier: a saturated shard has long rounds, so clients timed out in the backlog and came again |
 | Limit the logins that wait for their fences | Not built: logins that wait for a pair without an owner would block all others |
-| **One acceptor thread, and a time budget per round (`SetupQueue`)** | Chosen |
+| **One acceptor thread, and a time budget per round (`TimeSlicedQueue`)** | Chosen |
 
 The budget is half of the time that the round spent on other work, and at least 100 µs. It covers registering a socket,
 input before authentication, a close by the peer, and a client's own connects and closes. Epoll is level-triggered, so

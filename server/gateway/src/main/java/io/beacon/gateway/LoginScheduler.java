@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import io.beacon.runtime.Environment;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
@@ -21,15 +22,15 @@ final class LoginScheduler {
 
     private static final int MAX_PERIOD_COUNT = 32;
 
+    private final Environment environment;
     private final int maxPendingFenceCount;
     private final ArrayDeque<SessionLogin> loginsToFence = new ArrayDeque<>();
     private final ArrayDeque<SessionLogin> loginsToReplay = new ArrayDeque<>();
     private int pendingFenceCount;
+    private long lastBusyNanos;
 
-    /** Long.MAX_VALUE if the previous round had no login. */
-    private long lastBusyNanos = Long.MAX_VALUE;
-
-    LoginScheduler(GatewaySettings settings) {
+    LoginScheduler(Environment environment, GatewaySettings settings) {
+        this.environment = environment;
         maxPendingFenceCount = settings.maxPendingFenceCount();
     }
 
@@ -54,14 +55,8 @@ final class LoginScheduler {
 
     /** Returns true if work remains that needs no further event. */
     boolean pollLogins() {
-        SessionLogin anyLogin = (loginsToFence.isEmpty() ? loginsToReplay : loginsToFence).peekFirst();
-        if (anyLogin == null) {
-            lastBusyNanos = Long.MAX_VALUE;
-            return false;
-        }
-        long busyNanos = anyLogin.getResources().environment().getBusyNanos();
-        int periodCount =
-                (int) Math.min(MAX_PERIOD_COUNT, 1 + Math.max(0, busyNanos - lastBusyNanos) / BUDGET_PERIOD_NANOS);
+        long busyNanos = environment.getBusyNanos();
+        int periodCount = (int) Math.min(MAX_PERIOD_COUNT, 1 + (busyNanos - lastBusyNanos) / BUDGET_PERIOD_NANOS);
         lastBusyNanos = busyNanos;
         int roundFenceLimit = pendingFenceCount + periodCount * MAX_ROUND_FENCE_COUNT;
         while (canSendFences() && pendingFenceCount < roundFenceLimit) {

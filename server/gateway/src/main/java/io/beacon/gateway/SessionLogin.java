@@ -45,10 +45,6 @@ final class SessionLogin {
         }
     }
 
-    ShardResources getResources() {
-        return resources;
-    }
-
     int getSlotCount() {
         return deferredReports.getSlotCount() + (replay == null ? 0 : replay.getSlotCount());
     }
