@@ -85,3 +85,59 @@ between, the history shows the trigger `unknown`.
   revocations. The catalog is now tracked per connection.
 - The admin server first read one request at a time with Netty's `FlowControlHandler` behind the HTTP aggregator and
   automatic reads off. Requests hung. It now reads freely and closes a connection that pipelines.
+
+## One detector, and timeouts of tens of milliseconds
+
+Ten detectors each counted ticks or kept timestamps, and none noticed a slow owner. A kill waited 135 to 180 ms for the kernel
+to close the sockets, and a pause 400 ms. The acting leader's delay above became unnecessary with the relayed heartbeat
+(partial-cuts.md), and is removed.
+
+| Option | Result |
+|---|---|
+| Heartbeats every 5 or 10 ms | Not built. At 43 partitions that is 13,000 or more messages per second, and it shows nothing about results. |
+| Gateways ping every partition every few milliseconds | Not built. A gateway machine has only about 200 writes per second for each partition. |
+| A partition measures its own CPU time | Not built. It would miss a slow network, and a stopped process reports nothing. |
+| **A gateway pings only while a command is overdue, and reports a status** | Chosen. `ReachabilityMatrix` turns the statuses into a verdict. |
+
+The figures are from single runs on one 32-core machine, in ms. "Before" is from the acceptance notes and standby-placement.md.
+
+| Fault, under the load of `slice` | Before | After |
+|---|---|---|
+| The hot pair's owner is killed: recovery | 120 | 35 |
+| It is paused | 411 | 36 |
+| A shared partition is killed | 231 to 340 | 41 |
+| The hot pair's owner gets a tenth of the time: worst window | infinite | 67 |
+| `slow-owner` itself, with 22% steal time | infinite | 166 |
+| A journal replica gets a tenth of the time; is paused: recovery | | 9; 17 |
+
+With the leader killed and an owner paused together, recovery in `crash` took 1,332 and 1,521 ms, because the acting leader
+waited for ZooKeeper's session timeout. It now waits 350 ms if the gateways get no response from some partition.
+
+### What failed
+
+| First version | Fault | Change |
+|---|---|---|
+| A ping's wait was compared with a timeout alone | Slow gateways blamed the owner | A second partition is pinged at the same time, and the gateway's own timer delay counts too |
+| Slow meant a ping time of a quarter of the result delay | An order takes about four rounds, so a slow owner was at the threshold | 5 ms, and 4 times the reference |
+| The age of the oldest command was sampled | It drops at each batch, which restarted the confirmation | Its recent peak |
+| A pair returned to a home that was slow or had just stalled | The simulation found endless takeovers | A verdict restarts the partition's ready time, and slowness excludes it for a doubling time |
+| A partition that heard no ping counted as cut off | 51 needless takeovers in one contended run, and 52 at a start | Only if the coordinator hears no gateway either |
+| Any unanswered ping counted | Dozens of takeovers in the first 2 s of the venue | A command must be waiting, new connections get the grace period, and the timeout starts at 100 ms |
+| A leader took over from owners that only it could not hear | In `partial-cuts` it ordered all 40 pairs to one partition | It waits while the gateways get results, and resigns if it misses most partitions |
+
+### The cost of false suspicions
+
+`steady` ran for 60 s on one 8-core machine, with 12 busy loops for 2 s of every 10. Runs alternated between the defaults and
+no standbys with the policy off, which disables both short rules. They precede the fifth and sixth change above.
+
+| Settings | Worst window of each run, ms | Median | Pairs taken over |
+|---|---|---|---|
+| Defaults | 1,360, 1,499, 700, 913, 1,384 | 1,360 | 48, 25, 13, 50, 10 |
+| Disabled | 766, 1,516, 729, 1,098, 1,696 | 1,098 | 51, 0, 0, 0, 0 |
+
+The defaults were better in four of the five pairs of runs and have the worse median, so any cost is below this noise.
+
+The whole 30 minutes ran once with the defaults, on a machine that turned out to have 19% steal time, and before the gateway's
+timer delay counted. It had two false suspicions after the warm-up, of 10 pairs each. The seconds around them had a p99 of at
+most 211 and 93 ms; the worst window, 1,245 ms, had no takeover. A run without standbys had a worst window of 118 ms, but on a
+machine with 2% steal time, so the two cannot be compared.

@@ -38,9 +38,18 @@ The next sweeps failed 7 more:
 Two more seeds cut off every partition to which earlier kills had restricted a pair. A quarantine whose last failure is a
 silence now restricts nothing, unless two partitions fell silent in turn.
 
-## Not solved
+## Cuts between replicas, one-way cuts and slow nodes
 
-After the changes, 7 of 207 draws still failed. In each, the cut ran between replicas of one group, while a partition reached
-two of them. A replica that lags catches up only from its peers, which is the likely cause; the writer would have to relay the
-entries. The check does not draw such cuts (`separatesJournalNodes`), and then passed 405 of 405. It also keeps all gateways on
-one side, and has no slow nodes or one-way cuts.
+After the changes, 7 of 207 draws still failed, each with a cut between replicas of one group. The writer now relays entries
+between them, and the check draws such cuts, one-way cuts and slow nodes. The three quarantine rules above were replaced
+(quarantine.md). The first 30,000 seeds failed 7:
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 1 | Pairs returned to their slow home at once | A suspected partition is no migration target |
+| 1 | The elected coordinator reached no journal quorum, so it could not read the catalog and ordered nothing | It acts as the acting leader meanwhile |
+| 2 | The only quorum included a slow replica, and the load probably exceeded what the plan's limits then allowed | The check counts a slow node as failed |
+| 1 | A slow partition matched one unit of work per round, which is 20 commands/s | The check bounds the delay by the plan |
+| 2 | The owner retained outcomes for less time than a slow feed or replica needed, so gateways never caught up | The same. With the default retention this needs a delay above 250 ms, which is not solved. |
+
+The check still keeps all gateways on one side, and ends a cut between replicas while one of them is a learner.

@@ -31,3 +31,10 @@ In `QuarantineTest`, with five partitions, the pair stops three. The other nine 
 
 Seed 21183358 at a3529c1 killed a healthy pair's partitions three more times within 1.3 s of its quarantine. Each counted as a
 failed retry, so the pair waited 30 s although every partition was running again. Only a failure after the delay now lengthens it.
+
+## Cuts and crashes
+
+Each failing seed with a network cut had added a rule about which silence to attribute. The failure detector now decides:
+a partition that a gateway still hears, or that fell silent with another, is cut off, and that is no failure of its pairs. A
+single partition that nobody hears may hang or be cut off. A defect in replay fails in the same way each time, so hangs and
+crashes are counted separately. If a cut hides all restarted partitions, the pair may go to any other.

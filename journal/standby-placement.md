@@ -32,3 +32,21 @@ the warm-up already fills 89% of the heap. Neither was tried.
 Each figure is from one run, on a contended host. In `failover` (seed 663160788), where the killed owner has only the hot
 pair, recovery took 128 ms. A shared partition still misses the goal: freeing its memory and loading the small pairs take
 about half of the time each. More frequent checkpoints would shorten the second half, and were not tried.
+
+## A standby for every pair
+
+The short timeout of failure-detection.md needs a current copy. With one for every pair, a killed shared partition recovers in
+41 ms (one run). In `steady` on 8 cores, the partitions used 1.21 and 1.23 cores with standbys, and 1.08 and 1.07 without; the
+journal used 0.9 either way.
+
+| Decision | Reason |
+|---|---|
+| A small pair's standby is on a shared partition | On a spare, its takeover would occupy the spare |
+| It reads every 50 ms, and polls only while a read is outstanding | Following each commit would cost a packet per commit and pair. Not measured by itself. |
+| A standby on a spare reads continuously | A step surge would leave it up to 50 ms behind |
+| An overloaded or draining source keeps a large pair until another standby has loaded | Without a copy, a target's failure after the cutover took 3.7 to 5.4 s |
+| A source reads the journal to its end before it takes a pair back | After a pause, it had fenced a working target |
+| Checkpoints and the recovery estimate count work units | 45 s of expensive commands had needed 41 s of replay |
+
+A copy knows only the work that it has applied itself. After a migration by snapshot, the earlier entries since the checkpoint
+count as one unit each.
