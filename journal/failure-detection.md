@@ -103,15 +103,16 @@ The figures are from single runs on one 32-core machine, in ms. "Before" is from
 
 | Fault, under the load of `slice` | Before | After |
 |---|---|---|
-| The hot pair's owner is killed: recovery | 120 | 35 |
-| It is paused | 411 | 36 |
+| The hot pair's owner is killed: recovery | 120 | 35; 60 after the changes below |
+| It is paused | 411 | 36; 55 after them |
 | A shared partition is killed | 231 to 340 | 41 |
 | The hot pair's owner gets a tenth of the time: worst window | infinite | 67 |
 | `slow-owner` itself, with 22% steal time | infinite | 166 |
 | A journal replica gets a tenth of the time; is paused: recovery | | 9; 17 |
 
 With the leader killed and an owner paused together, recovery in `crash` took 1,332 and 1,521 ms, because the acting leader
-waited for ZooKeeper's session timeout. It now waits 350 ms if the gateways get no response from some partition.
+waited for ZooKeeper's session timeout. It now waits 350 ms if the gateways get no response from some partition, which gave
+442 ms. The longest recovery of that run, at a tenth of the scale on 8 cores, was 656 ms apart from gateway faults.
 
 ### What failed
 
@@ -124,6 +125,10 @@ waited for ZooKeeper's session timeout. It now waits 350 ms if the gateways get 
 | A partition that heard no ping counted as cut off | 51 needless takeovers in one contended run, and 52 at a start | Only if the coordinator hears no gateway either |
 | Any unanswered ping counted | Dozens of takeovers in the first 2 s of the venue | A command must be waiting, new connections get the grace period, and the timeout starts at 100 ms |
 | A leader took over from owners that only it could not hear | In `partial-cuts` it ordered all 40 pairs to one partition | It waits while the gateways get results, and resigns if it misses most partitions |
+
+On a machine that other work overloaded, `venue-local` still had false suspicions of one partition after another, each stall
+being longer than the learned timeout. Stalls of two partitions that end by themselves now suspend the short timeout for 15 s.
+That was tested only in simulated time.
 
 ### The cost of false suspicions
 

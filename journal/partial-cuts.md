@@ -53,3 +53,6 @@ between them, and the check draws such cuts, one-way cuts and slow nodes. The th
 | 2 | The owner retained outcomes for less time than a slow feed or replica needed, so gateways never caught up | The same. With the default retention this needs a delay above 250 ms, which is not solved. |
 
 The check still keeps all gateways on one side, and ends a cut between replicas while one of them is a learner.
+
+`scenarios/partial-cuts.yaml` applies six cuts to real processes. In 3 runs at a tenth of the scale on 8 cores, the longest
+recovery was 805, 891 and 652 ms, always where the gateways reach neither the owner nor the leader.

@@ -23,12 +23,20 @@ final class PartitionVerdicts {
     /** A partition that is slow this soon after another one shares its cause, which no takeover would remove. */
     private static final long SHARED_SLOWNESS_MILLIS = 3_000;
 
+    /** A longer silence was a fault, and not the scheduler's delay. */
+    private static final long MAX_STALL_MILLIS = 1_000;
+    /** Stalls of two partitions within this time show contention, in which a successor would stall too. */
+    private static final long CONTENTION_MILLIS = 15_000;
+
     private final CoordinatorContext context;
     private final RunClock clock;
     /** The only partition that has been slow since {@link #SHARED_SLOWNESS_MILLIS} without any, or null. */
     private @Nullable PartitionView slowPartition;
 
     private long slowNanos = RunClock.NEVER;
+    private @Nullable PartitionView lastStalledPartition;
+    private long lastStallNanos = RunClock.NEVER;
+    private long contentionNanos = RunClock.NEVER;
     private ReachabilityMatrix matrix = new ReachabilityMatrix(List.of());
 
     PartitionVerdicts(CoordinatorContext context) {
@@ -62,10 +70,17 @@ final class PartitionVerdicts {
 
     private void confirmVerdict(PartitionView partition, Verdict candidate) {
         if (candidate != partition.candidateVerdict) {
+            if (partition.candidateVerdict == Verdict.UNRESPONSIVE
+                    && candidate.isResponsive()
+                    && !clock.hasElapsed(partition.candidateNanos, MAX_STALL_MILLIS)) {
+                recordEndedStall(partition);
+            }
             partition.candidateVerdict = candidate;
             partition.candidateNanos = clock.getNanos();
         }
-        if (!clock.hasElapsed(partition.candidateNanos, candidate.confirmationMillis)) {
+        boolean contended = candidate == Verdict.UNRESPONSIVE && !clock.hasElapsed(contentionNanos, CONTENTION_MILLIS);
+        long confirmationMillis = contended ? context.settings.heartbeatTimeoutMillis() : candidate.confirmationMillis;
+        if (!clock.hasElapsed(partition.candidateNanos, confirmationMillis)) {
             return;
         }
         Verdict verdict = candidate == Verdict.SLOW && !recordSlowness(partition) ? Verdict.HEALTHY : candidate;
@@ -74,6 +89,14 @@ final class PartitionVerdicts {
             partition.verdict = verdict;
             partition.verdictNanos = clock.getNanos();
         }
+    }
+
+    private void recordEndedStall(PartitionView partition) {
+        if (partition != lastStalledPartition && !clock.hasElapsed(lastStallNanos, CONTENTION_MILLIS)) {
+            contentionNanos = clock.getNanos();
+        }
+        lastStalledPartition = partition;
+        lastStallNanos = clock.getNanos();
     }
 
     /** Returns false if other partitions share it. */

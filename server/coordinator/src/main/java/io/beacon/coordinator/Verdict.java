@@ -25,6 +25,10 @@ enum Verdict {
         this.confirmationMillis = confirmationMillis;
     }
 
+    boolean isResponsive() {
+        return this == HEALTHY || this == SLOW;
+    }
+
     boolean isProcessFailure() {
         return this == SILENT || this == CRASHED;
     }

@@ -73,6 +73,19 @@ class OwnerFailureTest {
     }
 
     @Test
+    void shouldWaitLongerAfterTwoPartitionsHaveStalled() {
+        startRun(WITH_STANDBY);
+        int term = Epochs.getTerm(getPair().epoch());
+
+        for (int stallMillis : new int[] {40, 120, 380}) {
+            run.injectFault(run.cluster.findOwner(PAIR_ID), NodeFault.PAUSE, stallMillis * MILLISECOND);
+            sendCommandsFor(500 * MILLISECOND);
+        }
+
+        assertThat(Epochs.getTerm(getPair().epoch())).isEqualTo(term + 2);
+    }
+
+    @Test
     void shouldWaitForAStalledOwnerThatHasNoStandby() {
         startRun(WITHOUT_STANDBY);
         long epoch = getPair().epoch();
