@@ -3,7 +3,8 @@
 ## Problem
 
 A snapshot needs the source's CPU, which a saturated source lacks. In `weak-source` on 8d37aaa it took 5.4 s, and the other
-pairs stalled for 4.6 s. The goal is relief within 30 ms of the saturation. It is not met.
+pairs stalled for 4.6 s. The goal is relief within 30 ms of the saturation. The first three sections describe the version before
+[the handoff in one round trip](#one-round-trip).
 
 ## Options
 
@@ -42,11 +43,6 @@ although its handoff alone ended the saturation. They now stay; that change is u
 One defect was found only here. The demand that a pair lacked while its preload subsided counted as work deferred by a stall,
 and hid the next surge: the move began 485 ms after it.
 
-## What remains
-
-The source still opens and authenticates a connection, offers the pair and probes the target, one of its rounds each. A
-connection to the standby that is opened and verified in advance would leave only the seal.
-
 ## Deeper saturation
 
 Shortened runs on 8d5ea8d plus the outcome codec. In `choke` the source's CPU is restricted from the surge on.
@@ -59,3 +55,43 @@ Shortened runs on 8d5ea8d plus the outcome codec. In `choke` the source's CPU is
 
 The last run accepted 550,000 of 1,680,000 commands/s, far from the intended 1.2-fold overload, so neither variant was kept as a
 scenario.
+
+## One round trip
+
+The source opened and authenticated a connection, offered the pair, probed the target, and drained its own backlog to reach the probe.
+It now keeps an idle connection to each spare, and the offer carries a probe at an entry that both copies have hashed already. The two
+changes were timed only together. Sealing with no round trip was rejected by argument: it would stop an owner whose successor may be cut off.
+
+Shortened runs, one each, on 32 cores, in ms:
+
+| Scenario and version | Seed | Steal time | Surge to `prepare` | `prepare` to seal | First response | Worst window: `hot`, `colocated` |
+|---|---|---|---|---|---|---|
+| `weak-source`, cd5a91c | 200971882 | 7% | 207 | 90 | 91 | 160, 174 |
+| One round trip, and confirmation on any delay of a busy partition | 852744823 | 5% | 102 | 4 | 45 | 84, 88 |
+| Also [a pause is no saturation](admission.md), and the source keeps a standby | 298925092 | 3% | 112 | 18 | 48 | 61, 66 |
+| `choke`, with a report when the demand rises | 410497837 | 12% | 65 | 3 | 17 | 38, 28 |
+
+The fast confirmation used to require four times the other partitions' delay, so a noisy machine disabled it. It now requires that
+the pair explains the partition's added work. An idle connection can be half-open; 2 of 200 seeds aborted a migration on one, so the
+source now repeats the offer on a new connection.
+
+## The three options
+
+`weak-source`, shortened, on one machine with at most 3% steal time, before a pause stopped counting as a saturation:
+
+| Option | Seed | Surge to `prepare` | `prepare` to seal | Worst window: `hot`, `colocated` | `hot` refused |
+|---|---|---|---|---|---|
+| **Handoff to a standby** | 451337526 | 113 | 3 | 104, 115 | 0.4% |
+| Snapshot alone (`max_concurrent_migration_count: 1`) | 9058605 | 111 | 1,205 | 1,532, 549 | 34% |
+| Snapshot, and the small pairs leave | 268206042 | 94 | 1,193 | 1,344, 436 | 31% |
+| The same, started on suspicion (`confirmation_millis: 1`) | 665731398 | 55 | 1,333 | 1,368, 635 | 35% |
+
+Suspicion gains 40 ms of a copy that takes 1.1 s, so no separate mechanism was built for it. In the first two rows, takeovers later moved
+the small pairs too.
+
+## What `restrict_cpu` does
+
+A trace of the source's rounds at `cpu_fraction` 0.2 showed runs of about 2.7 ms, and stops of 14 to 31 ms, at most 61. The injector
+counts the time to confirm SIGSTOP as run time, and multiplies it by four. A command that needs two runs waits 45 ms, and a session's
+results on the hot pair wait for those on the source's other pairs. That is why the first response of `weak-source` stays near its floor
+after the handoff. The injector was left as it is.
