@@ -65,7 +65,16 @@ and 10.2.
 I chose 20 from this table, which was a mistake. Once the gateways' rounds were short, the median gateway's link round trip
 was 18.9, against 14.7 in an earlier run with 32 on other machines, and the links waited for the limit of 10 ms. The standbys'
 periodic reads also counted as senders of a journal replica, and halved the appends' share. A link now counts only from its second
-block in 10 ms.
+block in 10 ms. A second run confirmed 32. Its report was lost, so these are the means of the shards' link round trips:
+
+| Writes per round trip | p50 / p99 | Gateway's UDP echo |
+|---|---|---|
+| 20 | 15.7 / 32 | 3.3 |
+| **32** (chosen) | 14.6 / 30 | 3.6 |
+| 32, with sleeps that do not grow under CPU pressure | 14.5 / 31 | 3.9 |
+| 32, with no sleep in the relay or the partitions | 14.4 / 30 | 3.9 |
+| 48 | 14.8 / 30 | 4.1 |
+| 72, with no sleep in the relay or the partitions | 15.5 / 32 | 5.6 |
 
 A feed's frames still wait 2 ms for more outcomes. That saves the feed's CPU, also on one machine, and is not on an ack's path.
 
@@ -109,3 +118,54 @@ messages/s in the venue. It now does so only if the subscriber's cursor is that 
 on a pair, which leaves about a quarter of them (computed). One frame with many pairs' cursors was not built: frames
 already share a compressed block. A feed still gets two heartbeats per second and pair, as evidence that the owner reaches its
 journal.
+
+## The venue
+
+Every run at the full size, on 20 gateways with 8 cores and 71 other nodes with 4, used as they came. A letter names a set of
+machines. Every run with a report passed verification with no unresolved command. Figures are over all populations, and the
+worst window is that of the worst one.
+
+| Code | Machines | Scenario, seed | Light load | Settled | Worst window | Hot pairs' cutover p99 |
+|---|---|---|---|---|---|---|
+| Shared links and the budget | A | `venue` without the second move, with changing budgets, 645074935 | | 22.8 / 89 | 130 | 89 |
+| The same | A | `venue-market-wide`, 345470208 | 7.5 / 18 | 77 / 1,671; 19 at 1.2M/s | 2,834 | 102 to 125 |
+| `6c7a3a17`: time slices, budget 20 | B | `venue`, 472281208 | | 22.4 / 55 | 83 | 53 |
+| The same | B | `venue-market-wide`, 200539582 | 8.1 / 21 | 73 / 348; 22 at 1.2M/s | 778 | 61 to 69 |
+| Budget 32 | C | `venue` with changing budgets, 987868831 | | No report: my script stopped the cluster too early | | |
+| The same | C and 124 more | `venue-large` with 7 spares, 159739868 | | 30.1 / 74 | 1,237 | 75, 537 |
+
+No floor holds: 15 for `venue`'s median, 50 for its cutovers, 40 and 500 for `venue-market-wide`. The final code has not run at
+the full size, and neither has TLS or a silent failure. With one gateway at 66,000/s, successive runs had a median of 12.2 in
+plaintext and 14.9 with TLS.
+
+The model predicted 9.6. At 1.2M/s on set A, the client's 18.6 consisted of:
+
+| Part | p50 |
+|---|---|
+| Commit: a round trip, the journal link's budget and a sync | 5.8 |
+| The round trip between gateway and partition, by UDP echo | 3.6 |
+| The rest of the link round trip: the wait for the budget, matching and the hops between threads | 5.3 |
+| Between the client and the shard's link: the generator, the sockets and submission order | 3.9 |
+
+The model has no client and no shortage of CPU. The link round trip was 11.5 to 12.6 on gateways without steal time, and 21 on
+the slowest. At 60,000 commands/s a gateway's machine uses 5.3 of its 8 cores, and its threads wait 0.7 s for a core per second of
+running.
+
+Two faults distort the runs on set B, and were changed afterwards. False takeovers in the first 2 s after the start displaced over
+100 pairs, which returned during `venue`; the hot pair reached its spare before the surge. In `venue-market-wide`, clients
+changed their gateway 10,250 times, and then crossed the network.
+
+### 2.5 times the venue
+
+The median was 1.3 times the venue's, on other machines. CPU per gateway and partition did not grow.
+
+| What grows faster than the load | State |
+|---|---|
+| The coordinator sorted all partitions' delays for each load report | Fixed before the run. It was a quarter of the thread's work in a simulation with 258 partitions. |
+| Each shard sent each coordinator a traffic row per pair | One row per gateway and pair now; that still grows with their product. |
+| The coordinator's reachability matrix, rebuilt in each round | A sixth of that simulation's work; unchanged. |
+| Links per gateway | With 107, most wait for the 10 ms limit. The link round trip rose from 14.6 to 26, of which this explains about 3 and the network 2. |
+
+The second migration refused 1.7% of the hot pair's commands, and 524 were never accepted. The source's matching stage stalled for
+60 ms at the start of the snapshot; the cause is unknown. There were 14 takeovers without an injected fault; some partitions lost up
+to 1.9 cores to steal time. The coordinators' figures of this run were not collected.
