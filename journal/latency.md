@@ -194,7 +194,7 @@ second with a p99 of 20 to 40 ms on all pairs had a sync of 15 to 35 ms. What de
 | An owner flushes its appends before it matches | Saves a round's matching and publishing, about 40 µs by the profile; not timed alone | yes |
 | Checkpoints of a small, busy pair at least 2 s apart, instead of every 150 ms | Without checkpoints, the journals took 1.22 cores instead of 1.42 | yes |
 | The parallel collector or Shenandoah with huge pages, or huge pages for the code, on 8 cores, 2 or 3 runs each | The partition took 0.59 to 0.63 cores with each, as with ZGC | no |
-| `SCHED_IDLE` for background threads, switched every 2 s, on 8 cores | The median p99 of a second was 4% higher to 16% lower in four runs | no |
+| `SCHED_IDLE` for background threads, switched every 2 s, on 8 cores | The median p99 of a second was 8% higher to 16% lower in four runs | no |
 | [Pinning busy threads](cpu-affinity.md) | No gain in whole runs | no |
 
 An ordinary partition of `slice` takes 0.6 to 0.7 cores for 30,000 commands/s: 37% in writes, a third of which wakes the receiver,

@@ -52,16 +52,22 @@ Each row adds to the previous one. The limit is the highest step of `capacity` u
 | A faster matcher with a private outcome buffer; [pinning](cpu-affinity.md) was on | 0.5% | 2.2M | 1.9M to 2.6M | 390, 290 |
 | The same without pinning, three runs on another VM | 0.3 to 2.5% | 1.4M in each | 1.7M to 2.7M | |
 | The publisher's stage (098a2673) | 3.6% | 2.2M | 2.5M to 2.9M | 270, 320 |
+| The stage only from 2,048 outcomes (60298cc5) | 1.9% | 2.6M | 2.9M to 3.0M | 270, 250 |
 
 The first two rows had different steal, so they overstate the codec's gain. By the profiles, the publisher fell from 35% to 24%
 of the event loop. On one VM the goodput changes by a third from second to second, without steal time.
 
-The stage encodes one batch at a time, and the event loop sends the frames. That run started it from 512 outcomes. In `slice` with 6%
+The stage encodes one batch at a time, and the event loop sends the frames. Its first version started from 512 outcomes. In `slice` with 6%
 steal, its wake-ups then raised the p99 of publishing to 1 to 2.5 ms, so it now starts from 2,048.
+
+**Aeron Cluster held 3.0M/s directly after the last row's run,** with a p99 of 10 ms and a goodput of 3.2M/s, so that run misses the
+target of matching it. Beacon held the first second of its 3.0M step with a p99 of 26 ms. In the next one it refused 5%, while
+the partition's threads were at most 78% busy over both. The generator's send lag was 23 ms, and compilers, a checkpoint and the
+journals' memory reserves all ran.
 
 ### Roofline
 
-Computed from the last row's CPU times at 2.8M/s.
+Computed from the CPU times of 098a2673 at 2.8M/s.
 
 | Resource | ns per command | Limit |
 |---|---|---|
@@ -85,7 +91,7 @@ Variants alternated every 30 ms within one run of `capacity`. Cells are ns per e
 
 The last two rows are the same code without a snapshot, which shows the noise. The short slices stay, for the limit of 1 ms
 on a pause. At 600,000/s an entry takes 560 ns, so small batches cost more than either. The reserve now grows in slabs of whole
-huge pages: the partition's anonymous memory on small pages fell from 326 to 182 MiB. That was not timed by itself.
+huge pages: the partition's anonymous memory on small pages fell from 326 to 182 MiB, in a run that also had the new matcher.
 
 ## Snapshots
 
@@ -98,7 +104,7 @@ The freeze takes 0.05 to 0.13 ms. The longest slice during `slice`'s snapshot to
 With 64 units it was still 1.7 ms in one run, so that maximum is a single stall, whose cause was not found, and the limit of
 1 ms is missed. The shorter slices stay, because a standby's checkpoint had many full slices of 0.9 to 2.0 ms.
 
-A later run at 6% steal logged each slice over 0.35 ms during 8 snapshots. Of 13, nine spent much of their time off the CPU, mostly without
+A later run at 6% steal logged each slice over 0.35 ms during 8 snapshots. Of 14, ten spent much of their time off the CPU, mostly without
 a context switch, which is steal. Three were a snapshot's first slice, at up to 0.54 ms, and one took 1.1 ms of CPU time for an unknown reason.
 None waited for the allocator's lock. The five migrations reported 0.28, 0.41, 0.54, 0.93 and 1.1 ms.
 

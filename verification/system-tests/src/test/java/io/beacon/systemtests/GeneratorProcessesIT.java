@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.LatencyStage;
 import io.beacon.systemtests.TestCommands.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -90,6 +92,10 @@ class GeneratorProcessesIT {
         JsonNode report = readPassingReport(directory.resolve("output"));
         assertThat(report.required("connection_count").longValue()).isEqualTo(30);
         assertThat(report.required("accepted_command_count").longValue()).isBetween(1_300L, 1_900L);
+        assertThat(report.required("stage_latencies").findValuesAsText("stage"))
+                .containsAll(Stream.of(LatencyStage.values())
+                        .map(LatencyStage::getLabel)
+                        .toList());
 
         assertThat(report.required("resources")
                         .get(0)
