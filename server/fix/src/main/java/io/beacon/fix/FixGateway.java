@@ -24,7 +24,8 @@ import quickfix.field.TestMessageIndicator;
 
 /**
  * One FIX thread of a gateway process. At its first valid Logon it starts a gateway shard of its own, so FIX sessions
- * call the session core directly and share no thread with the binary protocol. Until then it only listens.
+ * call the session core directly and share no thread with the binary protocol. Its journal links are open from the start,
+ * because connecting them would count toward the first Logon's journal timeout.
  */
 public final class FixGateway {
     /**
@@ -46,7 +47,7 @@ public final class FixGateway {
         }
     }
 
-    private record Backend(GatewayShard node, JournalClient journal, PairIndex pairs) {}
+    private record Backend(GatewayShard node, PairIndex pairs) {}
 
     /** Session logs never move, so their group must not depend on the number of groups. */
     private static final int JOURNAL_GROUP = 0;
@@ -61,6 +62,7 @@ public final class FixGateway {
     private final Context context;
     private final int threadIndex;
     private final FixAcceptor acceptor;
+    private final JournalClient journal;
     private @Nullable Backend backend;
 
     public FixGateway(Environment environment, Context context, int threadIndex) {
@@ -74,6 +76,7 @@ public final class FixGateway {
                 context.gateway().getMember().index(),
                 context.gateway().getIncarnation(),
                 context.connectedSessionIds());
+        journal = new JournalClient(environment, context.gateway()::getCatalog, JOURNAL_GROUP, createJournalSettings());
     }
 
     public void start() {
@@ -93,11 +96,7 @@ public final class FixGateway {
                     context.apiKeys(),
                     GatewaySettings.MAX_SHARD_COUNT + threadIndex);
             node.startWithoutBinaryPort();
-            backend = new Backend(
-                    node,
-                    new JournalClient(
-                            environment, context.gateway()::getCatalog, JOURNAL_GROUP, createJournalSettings()),
-                    new PairIndex(node::getCatalog));
+            backend = new Backend(node, new PairIndex(node::getCatalog));
             acceptor.movePollerLast();
         }
         return backend;
@@ -143,7 +142,7 @@ public final class FixGateway {
 
         @Override
         public JournalClient getJournal() {
-            return getOrStartBackend().journal();
+            return journal;
         }
 
         @Override

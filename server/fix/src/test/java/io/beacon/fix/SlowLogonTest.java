@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -84,6 +85,13 @@ class SlowLogonTest extends VenueTest {
             client.expectMessage("35=A|34=1603");
             client.expectMessage("34=1601|43=Y|150=4|11=" + formatUuid(799));
         }
+    }
+
+    @Test
+    void shouldAcceptTheFirstLogonIfOneJournalRoundTripFitsInTheTimeout() {
+        venue.world.getNetwork().setLatencyNanos(MILLISECONDS.toNanos(350), MILLISECONDS.toNanos(351));
+
+        sendLogon(0, venue.createKey(1, 1), 1, "").expectMessage("35=A|34=1");
     }
 
     private void runWithResets(int elapsedMillis, SplittableRandom random) {
