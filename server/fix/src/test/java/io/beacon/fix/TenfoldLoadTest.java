@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test offers ten times a memory budget of a FIX thread. */
 class TenfoldLoadTest extends VenueTest {
@@ -17,19 +19,20 @@ class TenfoldLoadTest extends VenueTest {
         super(new FixSettings(1, "BEACON", 4096, 10_000, 8, 100_000, 2000, 16_384, BUDGET_BYTES));
     }
 
-    @Test
-    void shouldAcceptOnlyTheOpenOrdersThatFitAndServeASmallSession() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5})
+    void shouldAcceptOnlyTheOpenOrdersThatFitAndServeASmallSession(int sessionCount) {
         List<RawClient> clients =
-                IntStream.rangeClosed(1, 5).mapToObj(this::logOn).toList();
+                IntStream.rangeClosed(1, sessionCount).mapToObj(this::logOn).toList();
 
         int acceptedCount = 0;
         for (RawClient client : clients) {
-            acceptedCount += offerOrders(client, 2 * BUDGET_ORDER_COUNT);
+            acceptedCount += offerOrders(client, 10 * BUDGET_ORDER_COUNT / sessionCount);
             clients.forEach(idleClient -> idleClient.sendMessage("0", ""));
         }
 
         assertThat(acceptedCount).isBetween(BUDGET_ORDER_COUNT / 2, BUDGET_ORDER_COUNT);
-        placeOrder(logOn(6), "small", BUY + "|44=1|38=1");
+        placeOrder(logOn(sessionCount + 1), "small", BUY + "|44=1|38=1");
         for (RawClient client : clients) {
             client.sendMessage("F", "11=cancel|41=0|" + BUY);
             assertThat(readReport(client)).contains("|150=4|");

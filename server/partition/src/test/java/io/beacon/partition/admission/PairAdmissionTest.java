@@ -64,7 +64,7 @@ class PairAdmissionTest {
         runRounds(305, 0, false, 0.5); // The onset and 60 whole periods.
         assertThat(admission.getOrderCreditLimit()).isLessThan(100);
 
-        runRounds(10, 200, true, 0.5); // The first period still starts with a backlog.
+        runRounds(5, 200, true, 0.5);
         assertThat(admission.getOrderCreditLimit()).isGreaterThan(1000);
         runRounds(60, 200, true, 0.5);
         assertThat(admission.getOrderCreditLimit()).isEqualTo(MAX_CREDIT_LIMIT);
