@@ -121,6 +121,7 @@ final class MigrationRound {
         return filter.and(target -> (trigger != Trigger.RETURN || hasRecovered(target.reported))
                 && (source.getThroughput().saturated() || !history.isReversal(target.getId(), nowNanos))
                 && !isAwaitedByLargerPair(target, pair)
+                && !(trigger == Trigger.OVERLOAD && isReservedForStandby(target))
                 && plan.computeCost(pair, role, target) * PlacementCost.HYSTERESIS_FACTOR < sourceCost);
     }
 
@@ -128,6 +129,15 @@ final class MigrationRound {
     private boolean hasRecovered(PartitionLoad partition) {
         return partition.readyNanos() >= MILLISECONDS.toNanos(settings.coolDownMillis())
                 && partition.throughput().delayedFraction() <= MAX_RETURN_DELAYED_FRACTION;
+    }
+
+    /** Cool pairs there would send the standby's pair elsewhere in its surge, by snapshot. They use another spare. */
+    private boolean isReservedForStandby(PlannedPartition target) {
+        return target.reported.spare()
+                && target.standbyCount > 0
+                && plan.partitions.values().stream()
+                        .anyMatch(other ->
+                                other.reported.spare() && !other.reported.draining() && other.standbyCount == 0);
     }
 
     /** A second pair on an occupied spare would keep a much busier pair from displacing the first. */

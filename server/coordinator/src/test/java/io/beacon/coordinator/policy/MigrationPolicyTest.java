@@ -241,6 +241,16 @@ class MigrationPolicyTest {
     }
 
     @Test
+    void shouldKeepCoolPairsOffTheSpareWithAStandbyIfThereIsAnother() {
+        partitionCount = 4;
+        spareIds = Set.of(2, 3);
+        IntStream.rangeClosed(1, 9).forEach(pairId -> addPair(pairId, 0, State.COOL, 0.2));
+        addPair(10, 1, State.COOL, 0.6).copies = Map.of(2, CopyState.STANDBY);
+
+        assertThat(decideMigrations()).contains("OVERLOAD 1 to 3").noneMatch(decision -> decision.endsWith("to 2"));
+    }
+
+    @Test
     void shouldMoveNothingWhenEveryPartitionIsOverloaded() {
         spareIds = Set.of();
         for (int partitionId = 0; partitionId < partitionCount; partitionId++) {
