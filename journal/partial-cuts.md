@@ -56,3 +56,12 @@ The check still keeps all gateways on one side, and ends a cut between replicas 
 
 `scenarios/partial-cuts.yaml` applies six cuts to real processes. In 3 runs at a tenth of the scale on 8 cores, the longest
 recovery was 805, 891 and 652 ms, always where the gateways reach neither the owner nor the leader.
+
+## Not solved
+
+Two later sweeps, of 100,000 and 50,000 seeds, failed the liveness check once each. Neither gave a wrong result.
+
+| Seed | Observation |
+|---|---|
+| 42004305 | A cut left the owner a quorum only with a slow replica. Its queue of 48 entries stayed full, and one gateway's batches were rejected with `COMMAND_GAP` until the timeout. The detector does not replace an owner whose quorum is slow. |
+| 43025219 | A slow home partition did not confirm handoffs within the plan's 50 ms. Each return ended in a take-back, and the policy retried with a doubling delay. |

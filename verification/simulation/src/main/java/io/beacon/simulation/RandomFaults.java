@@ -190,8 +190,9 @@ final class RandomFaults {
             long unitNanos = choices.drawNanos(MILLISECOND / 2, 3 * MILLISECOND);
             process.setRoundDelayNanos(
                     Math.min(unitNanos * cluster.plan.partition().roundWorkUnits(), 30 * MILLISECOND));
-            injector.scheduleRepair(2 * SECOND, () -> process.setRoundDelayNanos(0));
-            workload.startSurge(pairId, 1000, 600 * MILLISECOND);
+            injector.scheduleRepair(3 * SECOND, () -> process.setRoundDelayNanos(0));
+            // The throttle starts only after more than a second of lag.
+            workload.startSurge(pairId, 1000, 2 * SECOND);
         }
     }
 
