@@ -5,11 +5,17 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.launcher.LocalCluster;
+import io.beacon.node.LiveCatalog;
 import io.beacon.node.MemberLookup;
 import io.beacon.node.NodeRole;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -52,6 +58,47 @@ final class ClusterCommand {
         ClusterFile file = readFile(option, memberNames);
         NodeRole.validateSettings(file);
         long startNanos = System.nanoTime();
+        // After a restore, only the journal records the members that commands have added, moved or removed.
+        boolean catalogUnknown = memberNames == null && !hasStoredCatalog(file);
+        Set<Member> assumedMembers = Set.copyOf(file.getCatalog().members());
+        BooleanSupplier haveMembersChanged = () -> catalogUnknown
+                && !assumedMembers.equals(
+                        Set.copyOf(readFile(option, null).getCatalog().members()));
+        AtomicBoolean comparisonPending = new AtomicBoolean(catalogUnknown);
+        try {
+            startMembers(
+                    file,
+                    memberNames,
+                    timeoutSeconds,
+                    startedFile -> comparisonPending.get()
+                            && hasStoredCatalog(startedFile)
+                            && comparisonPending.getAndSet(false)
+                            && haveMembersChanged.getAsBoolean());
+        } catch (IllegalStateException e) {
+            if (!haveMembersChanged.getAsBoolean()) {
+                throw e;
+            }
+            getOutput()
+                    .println("The journal's catalog has other members than the cluster file. Restarting with those.");
+            new LocalCluster(file).stop();
+            file = readFile(option, null);
+            startMembers(file, null, timeoutSeconds, startedFile -> false);
+        }
+        getOutput().printf("Ready after %.1f s.%n", (System.nanoTime() - startNanos) / 1e9);
+        if (memberNames != null) {
+            return;
+        }
+        getOutput().println("Gateways: " + formatClientAddresses(file, Role.GATEWAY));
+        getOutput().println("Feeds:    " + formatClientAddresses(file, Role.FEED));
+        getOutput().println("Console:  " + file.formatConsoleUrl());
+    }
+
+    /** Waits until the members are ready. Throws IllegalStateException as soon as isObsolete is true. */
+    private void startMembers(
+            ClusterFile file,
+            @Nullable List<String> memberNames,
+            int timeoutSeconds,
+            Predicate<ClusterFile> isObsolete) {
         try (LocalCluster cluster = new LocalCluster(file)) {
             List<Member> members = memberNames == null ? file.getCatalog().members() : findMembers(file, memberNames);
             List<Member> started = cluster.startMembers(members);
@@ -62,7 +109,14 @@ final class ClusterCommand {
             AdminClient admin = new AdminClient(file);
             try {
                 cluster.awaitReady(
-                        () -> memberNames == null ? findStartProblem(admin, cluster) : admin.getNotReadyReason(members),
+                        () -> {
+                            if (isObsolete.test(file)) {
+                                throw new IllegalStateException("the catalog's members differ from the cluster file's");
+                            }
+                            return memberNames == null
+                                    ? findStartProblem(admin, cluster)
+                                    : admin.getNotReadyReason(members);
+                        },
                         Duration.ofSeconds(timeoutSeconds));
                 cluster.detach();
             } finally {
@@ -73,13 +127,14 @@ final class ClusterCommand {
                 }
             }
         }
-        getOutput().printf("Ready after %.1f s.%n", (System.nanoTime() - startNanos) / 1e9);
-        if (memberNames != null) {
-            return;
+    }
+
+    private static boolean hasStoredCatalog(ClusterFile file) {
+        try {
+            return LiveCatalog.findStoredCatalog(file) != null;
+        } catch (IOException e) {
+            return true; // A damaged copy, which its member reports when it starts.
         }
-        getOutput().println("Gateways: " + formatClientAddresses(file, Role.GATEWAY));
-        getOutput().println("Feeds:    " + formatClientAddresses(file, Role.FEED));
-        getOutput().println("Console:  " + file.formatConsoleUrl());
     }
 
     /** Lost entries need an operator's decision, and the command for it needs the running cluster. */

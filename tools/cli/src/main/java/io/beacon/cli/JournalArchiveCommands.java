@@ -116,7 +116,16 @@ final class JournalArchiveCommands {
         public Integer call() throws IOException {
             ClusterFile file = readFile();
             // A group that the file omits would start empty.
-            JournalBackup.listMemberNames(directory).forEach(file::getMember);
+            List<String> replicaNames = file.getCatalog().getMembers(Role.JOURNAL).stream()
+                    .map(Member::getName)
+                    .toList();
+            for (String name : JournalBackup.listMemberNames(directory)) {
+                if (!replicaNames.contains(name)) {
+                    throw new IllegalArgumentException(
+                            "the backup has a journal group that the cluster file omits; add its replicas to journals: member="
+                                    + name);
+                }
+            }
             Map<String, JournalBackup.Manifest> manifests = new LinkedHashMap<>();
             for (Member member : selectMembers(file)) {
                 List<Member> group = file.getCatalog().getJournalGroup(member.index() / Catalog.JOURNAL_GROUP_SIZE);

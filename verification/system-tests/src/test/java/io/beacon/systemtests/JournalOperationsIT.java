@@ -3,10 +3,13 @@ package io.beacon.systemtests;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.beacon.client.BeaconClient;
 import io.beacon.client.Order;
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.cluster.YamlFiles;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.FreePorts;
@@ -82,7 +85,7 @@ class JournalOperationsIT {
     }
 
     @Test
-    void shouldReplaceReplicaAndFeedAndAddJournalGroupWhileTrading() {
+    void shouldReplaceReplicaAndFeedAndAddJournalGroupWhileTrading() throws IOException {
         try (BackgroundTrader trader = new BackgroundTrader(cluster.getClientAddresses(Role.GATEWAY), key)) {
             Member replica = cluster.file.getMember("journal-2");
             runCommand("member replace journal-2 " + findFreeAddress());
@@ -106,6 +109,29 @@ class JournalOperationsIT {
         assertOrderIsAccepted("NEW-PAIR", runCommand("key create 6").strip());
         runCommand("replay PAIR-1");
         runCommand("replay NEW-PAIR");
+        assertChangedMembersAreRestored();
+    }
+
+    private void assertChangedMembersAreRestored() throws IOException {
+        Path backup = directory.resolve("backup");
+        runCommand("journal backup " + backup);
+        Catalog catalog = cluster.admin.getCatalog();
+        runCommand("cluster stop");
+        for (Member member : catalog.members()) {
+            IoUtil.delete(cluster.file.getDataDirectory(member).toFile(), false);
+        }
+        IoUtil.delete(cluster.file.getDataDirectory().resolve("feed-0").toFile(), false);
+        assertRefused("journal restore " + backup, "a journal group that the cluster file omits");
+        ObjectNode content = YamlFiles.readTree(cluster.file.getPath());
+        catalog.getJournalGroup(1).forEach(replica -> content.withArray("journals")
+                .add(replica.getInternalAddress().toString()));
+        YamlFiles.writeFile(cluster.file.getPath(), content);
+
+        runCommand("journal restore " + backup);
+        runCommand("cluster start");
+
+        assertThat(cluster.admin.getCatalog().members()).containsExactlyInAnyOrderElementsOf(catalog.members());
+        runCommand("export order NEW-PAIR --account 6 --client-order-id 1");
     }
 
     private void assertOrderIsAccepted(String symbol, String apiKey) {
