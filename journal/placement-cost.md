@@ -90,3 +90,6 @@ Nearly all undid the first placement, for two reasons:
   the home partition may now become a pair's first owner.
 
 The other four or five in each run undid takeovers after commits had stalled for over 500 ms on the starved machine.
+
+Afterwards the full `venue-local` (seed 422147573) placed each of its 401 pairs once. It still made 184 migrations home, after 488
+takeovers of partitions that had stalled during the logins and the preload.

@@ -95,3 +95,22 @@ A trace of the source's rounds at `cpu_fraction` 0.2 showed runs of about 2.7 ms
 counts the time to confirm SIGSTOP as run time, and multiplies it by four. A command that needs two runs waits 45 ms, and a session's
 results on the hot pair wait for those on the source's other pairs. That is why the first response of `weak-source` stays near its floor
 after the handoff. The injector was left as it is.
+
+## The saturated copies
+
+Shortened runs, one per row, on 32 cores, in ms:
+
+| Scenario | Seed | Steal time | First response | Cutover p99 | Worst window: `hot`, `colocated` | `hot` refused |
+|---|---|---|---|---|---|---|
+| `choke-saturated` | 999849348 | 4% | 28 | 28 | 26, 115 | 0 |
+| The same with `--no-migration` | 82385216 | 7% | | | infinite, 146 | 49% |
+| `weak-source` | 100877925 | 1% | 45 | 45 | 46, 47 | 0 |
+| `weak-source-saturated` | 507938989 | 1% | 76 | 76 | 106, 108 | 0 |
+| `weak-source-saturated` | 425431234 | 1% | 73 | 73 | 72, 84 | 0 |
+
+Without migration, `choke-saturated` accepted 1.17M and 1.37M of 1.69M commands/s in its two seconds. With `cpu_fraction` 0.68 it accepted
+1.66M in one run and 1.0M in another, so the ratio depends on the host. The rate of `weak-source-saturated` comes from an earlier run of
+`weak-source --no-migration`, whose source served about 175,000 to 225,000/s; the copy itself was not run that way.
+
+In one run with `cpu_fraction` 0.68 on a slow host (seed 882513642), the source was saturated before the surge. Its small pairs took both
+spares, and the hot pair then moved by a throttled snapshot, with 50% refused. Small pairs now avoid the spare that holds a standby.

@@ -34,4 +34,4 @@ surges:
   - {pairs: 1, at_seconds: 3, ramp_seconds: 0.1, per_second: 1120000}
 
 faults:
-  - {at_seconds: 3, role: partition, index: 0, action: restrict_cpu, cpu_fraction: 0.68, duration_seconds: 7}
+  - {at_seconds: 3, role: partition, index: 0, action: restrict_cpu, cpu_fraction: 0.58, duration_seconds: 7}
