@@ -55,3 +55,12 @@ Only the leader accepts changes, and a follower does not know which coordinator 
 
 The page is plain JavaScript modules without a build step. It creates only text nodes and attributes from data, and its
 content security policy forbids inline scripts.
+
+## Incidents in the console
+
+The console showed the state but not its effect: "3 problems" above green cards, and no trace of an outage afterwards, because a
+second without acks has no p99. The coordinator now samples the pairs that cannot trade once a second. An outage needs a pair in
+two consecutive samples, since one sample can fall into a cutover. A halt is a problem but no outage, because an operator chose it.
+
+Rows were sorted by rate, so Migrate often hit another pair. Freezing the rows under the pointer does not help on a touch screen,
+and sorting by symbol would hide the busiest pairs. The page does the first, and also ranks by a rate that follows only a doubling or a halving.
