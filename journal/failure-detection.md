@@ -130,6 +130,16 @@ On a machine that other work overloaded, `venue-local` still had false suspicion
 being longer than the learned timeout. Stalls of two partitions that end by themselves now suspend the short timeout for 15 s.
 That was tested only in simulated time.
 
+### A false takeover at startup
+
+In 3 of 12 starts, a healthy partition was `CUT_OFF_FROM_GATEWAYS` for about 20 ms and lost its pairs. In the one log examined,
+the gateways were still warming up, so no partition had received a ping. The last partition to start was in its grace period and
+counted as reachable, which let the verdict on the others be confirmed. The first one to receive a ping then took the pairs over.
+
+A partition in its grace period is no longer a reference for the others. Also, a partition's own report is now ignored from a
+gateway's first heartbeat, instead of from its first report. A longer confirmation was not built: it would depend on the
+warm-up's duration. `GatewayStartupTest` reproduces both cases in simulated time; the real starts were not repeated.
+
 ### The cost of false suspicions
 
 `steady` ran for 60 s on one 8-core machine, with 12 busy loops for 2 s of every 10. Runs alternated between the defaults and

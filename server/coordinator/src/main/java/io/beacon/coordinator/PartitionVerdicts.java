@@ -47,11 +47,11 @@ final class PartitionVerdicts {
     /** Call before each round of decisions. */
     void updateVerdicts() {
         List<NodeView> gateways = context.view.nodes.stream()
-                .filter(node ->
-                        node.member.role() == Role.GATEWAY && node.hasReportedPeers && context.failures.isRunning(node))
+                .filter(node -> node.member.role() == Role.GATEWAY && context.failures.isRunning(node))
                 .toList();
-        List<NodeView> connectedGateways =
-                gateways.stream().filter(this::hadTimeToConnect).toList();
+        List<NodeView> connectedGateways = gateways.stream()
+                .filter(gateway -> gateway.hasReportedPeers && hadTimeToConnect(gateway))
+                .toList();
         List<PartitionView> partitions = context.view.partitions;
         matrix = new ReachabilityMatrix(partitions.stream()
                 .map(partition -> createColumn(
@@ -120,7 +120,7 @@ final class PartitionVerdicts {
                         .map(gateway -> gateway.peers.getStatus(Role.PARTITION, partition.getId()))
                         .toList(),
                 hearsGateway,
-                partition.notReadyReason == null,
+                partition.notReadyReason == null && hadTimeToConnect(partition),
                 classifyLoad(partition));
     }
 

@@ -32,6 +32,7 @@ record ReachabilityMatrix(List<Column> columns) {
      *
      * @param gatewayStatuses one for each running gateway that has reported
      * @param hearsGateway false if neither this coordinator nor the partition hears a gateway
+     * @param ready false also during its grace period, in which its reachability is assumed and not observed
      */
     record Column(
             Heartbeats heartbeats,
