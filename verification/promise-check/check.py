@@ -12,6 +12,7 @@ from disconnect_check import check_cancel_on_disconnect
 from findings import Findings
 from fix_check import FixSessionCheck
 from market_data_check import MarketDataCheck
+from pair_settings import check_setting_changes, read_setting_changes
 from recording import read_manifest, read_records
 from revocation import check_revocation
 from silence_check import check_silence, classify_stream_frame, create_market_data_classifier
@@ -73,6 +74,7 @@ def check_recording(directory, final_directories):
             check_pair, [(pair, path, manifest.end_time) for pair in manifest.pairs for path in paths], chunksize=1)
         streams.check_streams([session.session_id for session in manifest.sessions])
         figures = check_sessions(directory, manifest, streams, findings)
+        check_setting_changes(read_setting_changes(directory), streams, findings)
         figures["max_silence_seconds"] = check_subscriptions(directory, manifest, streams, findings)
         figures.update(takeovers=timing.group_pair_events(streams.takeovers),
                        gateway_losses=timing.group_pair_events(streams.gateway_losses))

@@ -391,6 +391,7 @@ class Matcher:
             self.emit_ack(remaining_quantity=1)
             self.emit_report(p.OPEN_ORDER, order, 1, session_id=entry.session_id)
             return
+        require_condition(not self.scans.is_running(account_id), REPORTS_PENDING)
         self.emit_ack(remaining_quantity=len(self.account_orders[account_id]))
         for order in self.account_orders[account_id].values():
             order.listing_session_id = entry.session_id

@@ -17,11 +17,11 @@ class AdminClient:
         self.urls, self.token = list(urls), token
         self.tls_context = ssl.create_default_context(cafile=ca_file) if ca_file else None
 
-    def send_request(self, path, body=None):
+    def send_request(self, path, body=None, method=None):
         """Returns the leader's response, or None if no coordinator accepts the request."""
         for url in self.urls:
             request = urllib.request.Request(f"{url}/v1/{path}", None if body is None else json.dumps(body).encode(),
-                                             {"Authorization": f"Bearer {self.token}"})
+                                             {"Authorization": f"Bearer {self.token}"}, method=method)
             try:
                 with urllib.request.urlopen(request, timeout=1, context=self.tls_context) as response:
                     result = json.load(response)

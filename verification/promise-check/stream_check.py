@@ -6,10 +6,11 @@ from itertools import groupby, zip_longest
 from operator import attrgetter
 
 import protocol as p
-from matcher import Matcher
+from matcher import DELISTED, Matcher
 from recording import RECEIVED
 
 UNCHAINED_TYPES = (p.CONTROL, p.SESSION_SUPERSEDED)
+SETTING_TYPES = (p.PAIR_CONFIGURATION, p.TRADING_STATUS, p.TRADING_RULES)
 SEQUENCE_OFFSET = 68
 TICK_NANOS = 100_000_000
 # The trading time for which a pair may have queued scans and no CONTINUE_SCANS.
@@ -23,7 +24,8 @@ class Streams:
         self.findings, self.data, self.emitters = findings, defaultdict(bytearray), {}
         self.deliveries = defaultdict(list)  # pairId: the last sequence and Unix time of each frame that extended the stream
         self.chains = {}  # sessionId: {pairId: its acks and order reports}
-        self.active_ticks = {}  # pairId: the sorted timestamps of its entries, divided by TICK_NANOS
+        self.active_ticks = {}  # pairId: the sorted timestamps of its entries until a delisting, divided by TICK_NANOS
+        self.setting_changes = defaultdict(list)  # pairId: its outcomes of SETTING_TYPES
         self.handoffs = defaultdict(list)  # pairId: the Unix times of each SEAL and of the next EPOCH_START
         self.takeovers, self.gateway_losses = [], []  # The Unix time and pairId of each
 
@@ -97,9 +99,16 @@ class Streams:
             self.check_epochs(pair_id)
 
     def check_commands(self, pair_id):
-        request_sequences, ticks, trade_count = Counter(), set(), 0
+        request_sequences, ticks, trade_count, is_delisted = Counter(), set(), 0, False
         for outcome in self.iterate_outcomes(pair_id):
-            ticks.add(outcome.timestamp_nanos // TICK_NANOS)
+            if not is_delisted:
+                ticks.add(outcome.timestamp_nanos // TICK_NANOS)
+            if outcome.reason:
+                kind = "rejected" if outcome.outcome_type == p.REJECTED else "ended"
+                self.findings.counts[f"{kind}.{p.REASON_NAMES[outcome.reason]}"] += 1
+            if outcome.outcome_type == p.CONTROL and outcome.entry_type in SETTING_TYPES:
+                self.setting_changes[pair_id].append(outcome)
+                is_delisted |= (outcome.entry_type, outcome.side) == (p.TRADING_STATUS, DELISTED)
             if outcome.outcome_type in p.ACK_TYPES:
                 if outcome.request_sequence <= request_sequences[outcome.session_id]:
                     self.findings.report_violation("duplicate_or_reordered", f"{pair_id=} {outcome}")
@@ -166,7 +175,7 @@ def check_matching(streams, pair_id, findings):
             findings.counts.update(scan_entries=1, scan_entry_reports=len(outcomes) - 1)
         elif head is not outcomes[0]:
             findings.counts["reports_before_ack"] += head.sequence - outcomes[0].sequence
-        if not matcher.scans.queued_account_ids:
+        if not matcher.scans.queued_account_ids and not (matcher.status == DELISTED and matcher.client_orders):
             scan_delivery_time = None
         elif scan_delivery_time is None or head.entry_type == p.CONTINUE_SCANS:
             # An owner without a journal quorum still sequences entries, so only a delivery shows that it knows of the scan.

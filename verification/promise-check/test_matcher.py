@@ -5,7 +5,17 @@ import unittest
 import protocol as p
 from example_history import STREAM, create_stream_records
 from findings import Findings
-from matcher import DISCONNECTED, KEY_REVOKED, Matcher
+from matcher import (
+    DELISTED,
+    DISCONNECTED,
+    KEY_REVOKED,
+    PAIR_DELISTED,
+    PRICE_BAND,
+    PRICE_INCREMENT,
+    REPORTS_PENDING,
+    Matcher,
+)
+from pair_settings import SettingChange, check_setting_changes
 from scans import MAX_STEP_COUNT
 from stream_check import TICK_NANOS, Streams, check_matching, recover_entry
 
@@ -40,11 +50,12 @@ class MatcherTest(unittest.TestCase):
         for price in [200] * (MAX_STEP_COUNT + DEFERRED_COUNT - 1) + [100]:
             self.place_order(MAKER, p.SELL, price)
 
-    def assert_violations(self, *kinds):
+    def assert_violations(self, *kinds, setting_changes=()):
         streams = Streams(Findings())
         streams.add_subscriber("first", create_stream_records(self.stream))
         streams.check_streams([])
         check_matching(streams, 1, streams.findings)
+        check_setting_changes(setting_changes, streams, streams.findings)
         self.assertEqual(set(kinds), set(streams.findings.violation_counts))
 
     def test_revocation_cancels_orders_and_rejects_commands(self):
@@ -99,3 +110,43 @@ class MatcherTest(unittest.TestCase):
         for tick in range(30):
             self.apply_entry(p.TRADING_STATUS, timestamp_nanos=tick * TICK_NANOS)
         self.assert_violations("stalled_scan")
+
+    def test_list_is_rejected_while_scan_runs(self):
+        self.place_ladder()
+        self.place_ladder()
+        self.apply_command(MAKER, p.LIST_ORDERS)
+        outcomes = self.apply_command(MAKER, p.LIST_ORDERS)
+        self.assertEqual([p.OPEN_ORDER] * MAX_STEP_COUNT + [p.REJECTED], get_outcome_types(outcomes))
+        self.assertEqual(REPORTS_PENDING, outcomes[-1].reason)
+        self.assert_violations()
+
+    def test_trading_rules_reject_orders(self):
+        self.apply_entry(p.TRADING_RULES, request_sequence=5, price=1000)  # An increment of 5 ticks, and a band of 10%.
+        for session_id, side, price in ((MAKER, p.SELL, 100), (MAKER, p.SELL, 115), (TAKER, p.BUY, 100)):
+            self.place_order(session_id, side, price)
+        reasons = [self.place_order(TAKER, p.BUY, price)[0].reason for price in (101, 115)]
+        self.assertEqual([PRICE_INCREMENT, PRICE_BAND], reasons)
+        self.assert_violations()
+        self.matcher.band_basis_points = 0
+        self.place_order(TAKER, p.BUY, 115)
+        self.assert_violations("matching")
+
+    def test_delisting_cancels_orders(self):
+        self.place_order(MAKER, p.SELL, 100)
+        self.apply_entry(p.TRADING_STATUS, side=DELISTED)
+        outcomes = self.place_order(TAKER, p.BUY, 100) + self.apply_entry(p.CONTINUE_SCANS)[1:]
+        self.assertEqual([p.REJECTED, p.CANCELLED], get_outcome_types(outcomes))
+        self.assertEqual({PAIR_DELISTED}, {outcome.reason for outcome in outcomes})
+        self.assert_violations()
+
+    def test_owner_does_not_cancel_delisted_orders(self):
+        self.place_order(MAKER, p.SELL, 100)
+        for tick in range(30):
+            self.apply_entry(p.TRADING_STATUS, side=DELISTED, timestamp_nanos=tick * TICK_NANOS)
+        self.assert_violations("stalled_scan")
+
+    def test_setting_is_confirmed_before_its_entry(self):
+        self.apply_entry(p.TRADING_RULES, request_sequence=5, timestamp_nanos=10 * 10**9)
+        change = SettingChange(pair_id=1, response_time=10, settings={"price_increment_ticks": 5})
+        self.assert_violations(setting_changes=[change])
+        self.assert_violations("setting_not_applied", setting_changes=[change._replace(response_time=9)])

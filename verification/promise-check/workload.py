@@ -8,6 +8,8 @@ MID_PRICE = 1_000_000
 LADDER_ORDER_COUNTS = range(1100, 5000)
 LADDER_PRICE_OFFSETS = range(1, 40)
 SCAN_COMMAND_COUNT = 60
+# A few orders have distant prices and large quantities, so that takers reach the limit of a price band of 100 ticks.
+OUTLIER_FRACTION, OUTLIER_PRICE_OFFSETS, MAX_OUTLIER_QUANTITY = 0.02, range(-400, 401), 1_000_000
 KnownOrder = namedtuple("KnownOrder", "client_order_id side order_type")
 
 
@@ -59,6 +61,10 @@ class Workload:
             if order.order_type != p.MARKET:
                 known_orders.append(order)
             fields = dict(order._asdict(), self_trade_prevention=draw.randrange(3), **self.draw_amounts(order.side))
+            if draw.random() < OUTLIER_FRACTION and pair_id != self.pair_ids[0]:
+                fields.update(self.draw_amounts(order.side, OUTLIER_PRICE_OFFSETS))
+                if order.order_type in (p.IMMEDIATE_OR_CANCEL, p.FILL_OR_KILL):
+                    fields.update(quantity=draw.randint(1, MAX_OUTLIER_QUANTITY))
             command = p.NEW_ORDER, fields | dict(price=0) if order.order_type == p.MARKET else fields
         elif kind < 0.8:
             command = p.CANCEL, dict(client_order_id=target.client_order_id)
