@@ -12,7 +12,7 @@ agreed with the product on its first run, so `docs/matching-rules.md` was suffic
 Runs 1 to 7 used only the binary protocol without TLS. They checked promises 1 to 8 and 11 to 13, and the effect of the entries
 of promise 10. The [third check](#third-check-three-protocols-tls-and-market-data) covers the rest.
 The [fourth check](#fourth-check-acting-leaders-overload-and-long-resumes) adds overload, and the
-[sixth](#sixth-check-rules-version-2-the-catalog-and-the-upgrade) is the latest.
+[seventh](#seventh-check-shared-links-fast-takeovers-and-operator-commands) is the latest.
 
 | # | Promise | Source | How it is checked |
 |---|---|---|---|
@@ -603,3 +603,71 @@ simulation detected all 21 defects of `tools/mutations.py`.
 - A first `memory-limit` run, on 8a63c3d, shared its 8 cores with another cluster and a recorder. It failed with 59,577 unresolved commands and 137
   violations; those that were read are reports beyond the end of the recorded stream. Its data was not kept, so the cause is not established.
 - Not checked: the Java `Report`, a replica that stays far behind, full disks, torn blocks, and faults at the full surge.
+
+## Seventh check: shared links, fast takeovers and operator commands
+
+A seventh author, who read no Java source, extended the tool from the docs.
+
+**No run had a violation. Finding 27 is fixed: subscribers were silent for at most 2.9 s. Without faults, 306 of 307 cutovers on separate
+machines met the 50 ms bound.**
+
+`README.md` and `docs/guarantees.md` still make promises 1 to 9, 11 to 14, 20 and 22. These promises are new or stronger:
+
+| # | Promise | Source | How it is checked |
+|---|---|---|---|
+| 20 | A feed that regenerates outcomes also ends its subscriptions | Binary protocol | `silent_subscription`, now without an exception |
+| 28 | Price bands, increments, halts, delistings and `REPORTS_PENDING` follow the rules | Matching rules | The matcher, while `pair_settings.py` makes up to 2 changes per second |
+| 29 | A confirmed setting or status is in effect, and a delisting empties the book | Operations | `setting_not_applied`, `stalled_scan` |
+| 30 | An owner that is killed, paused, cut off or slow is replaced, with a standby after about 20 to 100 ms | Guarantees | Takeovers and stalls. The recorder reports only stalls from 1 s, so the times are not confirmed. |
+| 31 | Two voting replicas commit while they are cut off from each other | Changelog | That cut, then a power loss of the third replica, and in run 103 of an owner: no stall |
+| 32 | Changes of members and of the secret lose nothing, and a backup holds every acknowledged order | Operations, runbooks | The `operations` profile, whose final recording reads a restored backup |
+
+The author of the new rules had already added them to `matcher.py`, so those lines are not independent. They were compared with
+`matching-rules.md`, and only `REPORTS_PENDING` was missing. Each full run had 28 to 82 such rejections, but at most a few dozen
+`PRICE_BAND` outcomes.
+
+### Runs
+
+Each run recorded 21 sessions, 7 on each protocol. A profile is `run-local` on one 8-core virtual machine, with a surge of 10,000 commands/s.
+"Cluster" is 12 virtual machines with 4 cores and 2 for the clients, with TLS, two journal groups and a surge of 8,000.
+
+| Run | Commit | Set-up | Seed | Commands | Outcomes | Handoffs | Longest stall in s |
+|---|---|---|---|---|---|---|---|
+| 93 | 6ffda85c | `mixed`, TLS | 70930011 | 584,404 | 2,632,514 | 551 | 21.2, with both feeds down for 19 |
+| 94 | 6ffda85c | `overload` | 70930012 | 1,133,517 | 3,324,768 | 672 | 3.8 |
+| 95 | 6ffda85c | Cluster | 70930013 | 693,774 | 3,888,214 | 493 | 18.3, after both feeds lost their disks |
+| 96 | 6ffda85c | `operations`, ended early by an invalid option in the script | 70930014 | 107,809 | 1,680,797 | 26 | None |
+| 97 | 001ddb6f | `retention` | 70930015 | 285,672 | 2,040,630 | 1,109 | 7.6 |
+| 98 | 001ddb6f | `operations`, completed manually after findings 31 and 32 | 70930014 | 651,799 | 2,822,746 | 867 | 11.6, in the restart of the recorder's last gateway |
+| 99 | 001ddb6f | Cluster | 70930016 | 617,917 | 3,564,061 | 460 | 33.1; see finding 34 |
+| 100 | 001ddb6f | `migration` | 70930017 | 557,712 | 2,600,389 | 594 | None |
+| 101 | c3372b8d | `operations`, with the replicas' addresses in the cluster file | 70930018 | 615,728 | 2,703,155 | 861 | 9.2, as in run 98 |
+| 102 | c3372b8d | `mixed`, TLS | 70930019 | 613,434 | 2,773,735 | 441 | 16.5, after both feeds lost their disks |
+| 103 | c3372b8d | Cluster | 70930020 | 680,667 | 3,566,802 | 427 | 23.2, after a power loss of the whole cluster |
+
+The cluster runs had power losses of every role, partial and one-way cuts, splits, pauses, nodes with 60 to 250 ms of delay and packet loss,
+and journal disks at 50 or 400 IOPS. Runs 99 and 103 had a power loss of the whole cluster, after which one replica of each group was
+emptied, and in run 103 both feeds too. `bench` and every replay passed; run 98 had no replay.
+
+| Run | Cutovers before the first fault | Under 50 ms | Median and worst p99 in ms, from `bench` | The generator's steal time |
+|---|---|---|---|---|
+| 95 | 72 | 72 | 13, 34 | 4% |
+| 99 | 143 | 143 | 10, 33 | 3% |
+| 103 | 92 | 91 | 17, 64 | 10% |
+
+The miss came 2 s after the start of the load. The Python recorder, whose figure includes its own delay, had a p99 of 65 to 148 ms in three
+10 s intervals at the start of runs 99 and 103. Over the whole runs, faults included, 150 of 1,281 cutovers missed the bound.
+
+### Findings
+
+31. After `member replace`, the runbook's restore failed: `cluster start` used the replica's old address, and stopped every node when that
+    replica exited. Fixed in 238f2571, and retested on run 101's backup. Nodes that are started singly were not tested.
+32. After a replica's replacement, `journal backup` refuses its earlier directory, with a clear message. The runbook did not say so.
+33. **Open: an owner without an injected fault was replaced in 2 of the 3 cluster runs**, as `UNRESPONSIVE` in run 95 and as `SLOW` in run 103.
+    The verdicts ended within 60 ms, and the pairs had new owners after 13 to 19 ms. Steal time is a possible cause.
+34. **Open: a replica that restarts while it is cut off from its peers does not vote until the cut ends**, although the owners reach all
+    three. When a second replica then lost power in run 99, trading stopped for 23 s, the last 7 with all three running.
+35. `docs/guarantees.md` gave 12 s for a resume after the loss of both feeds' disks. Run 95 had 18.3 s, restart included.
+
+Not checked: commits after c3372b8d; the 4,096-order bound of a fill-or-kill check, which no run is known to have reached; drop copies,
+`ReplaySince` and requests for all pairs; an added journal group; link resets; full disks; and faults at the full surge.
