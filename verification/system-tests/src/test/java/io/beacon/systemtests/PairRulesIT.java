@@ -24,7 +24,7 @@ class PairRulesIT {
     private static final String CLUSTER = """
             {zookeepers: 1, coordinators: 1, feeds: 1, partitions: 1, spares: 1, gateways: 1,
              pairs: [{symbol: ETH-BTC, price_band_basis_points: 1000}],
-             settings: {partition: {warm_up_millis: 0}, gateway: {shard_count: 1}}}
+             settings: {partition: {warm_up_millis: 0}, gateway: {shard_count: 1, max_queue_delay_millis: 30000}}}
             """;
     private static final int ORDER_COUNT = 3_000;
 
