@@ -208,7 +208,7 @@ public final class AdminService {
     }
 
     public CompletableFuture<MemberList> replaceMember(String name, Address address) {
-        return changeMembers(catalog -> Membership.replaceMember(catalog, name, address, this::isRunning));
+        return changeMembers(catalog -> Membership.replaceMember(catalog, name, address, this::isFullyReady));
     }
 
     public CompletableFuture<Acknowledgement> removeMember(String name) {
@@ -340,6 +340,11 @@ public final class AdminService {
     private boolean isRunning(Member member) {
         NodeView node = context.view.findNode(member.role().getCode(), member.index());
         return node != null && context.failures.isRunning(node);
+    }
+
+    private boolean isFullyReady(Member member) {
+        NodeView node = context.view.findNode(member.role().getCode(), member.index());
+        return node != null && context.failures.isReady(node) && node.degradedReason == null;
     }
 
     private static Runnable createAcknowledger(CompletableFuture<Acknowledgement> result, String message) {

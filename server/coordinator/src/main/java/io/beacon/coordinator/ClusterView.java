@@ -81,9 +81,14 @@ final class ClusterView {
         return nodes.stream().anyMatch(node -> node.connection != null && node.catalogVersion > catalog.version());
     }
 
+    /** Returns whether a command has removed or replaced the member. */
+    boolean isRemoved(NodeView node) {
+        return catalog.memberChanges().findRemovedMember(node.member) != null;
+    }
+
     private void addNode(Member member, @Nullable NodeView previous) {
         NodeView node = previous;
-        if (node == null) {
+        if (node == null || (!node.member.equals(member) && isRemoved(node))) {
             node = member.role() == Role.PARTITION
                     ? new PartitionView(member, settings, clock)
                     : new NodeView(member, clock);

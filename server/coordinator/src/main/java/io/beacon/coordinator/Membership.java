@@ -61,16 +61,17 @@ final class Membership {
         return changed;
     }
 
-    static Catalog replaceMember(Catalog catalog, String name, Address address, Predicate<Member> isRunning) {
+    static Catalog replaceMember(Catalog catalog, String name, Address address, Predicate<Member> isReady) {
         Member member = requireMember(catalog, name);
         if (member.role() != Role.JOURNAL) {
             throw createInvalidRequest("only a journal replica is replaced; add another member, and remove " + name);
         }
         requireFreeAddress(catalog, address);
         for (Member peer : catalog.getJournalGroup(member.index() / Catalog.JOURNAL_GROUP_SIZE)) {
-            if (!peer.equals(member) && !isRunning.test(peer)) {
+            if (!peer.equals(member) && !isReady.test(peer)) {
                 throw new AdminException(
-                        Kind.CONFLICT, "a replacement needs both peers, and " + peer.getName() + " is not running");
+                        Kind.CONFLICT,
+                        "a replacement needs both peers, and " + peer.getName() + " is not running or not ready");
             }
         }
         return catalog.changeMembers(List.of(member), List.of(createReplica(member.index(), address)));

@@ -217,6 +217,13 @@ final class NodeConnections {
                 return;
             }
             if (sender != node) {
+                // A replaced process has its successor's index until it exits. One that outlasts the grace is the
+                // successor.
+                if (node != null
+                        && context.view.isRemoved(node)
+                        && node.heartbeats.getSilenceNanos() / 1_000_000 < context.settings.reconnectGraceMillis()) {
+                    return;
+                }
 
                 node = sender;
                 memberHandlers.add(this);
