@@ -608,7 +608,7 @@ simulation detected all 21 defects of `tools/mutations.py`.
 
 A seventh author, who read no Java source, extended the tool from the docs.
 
-**No run had a violation. Finding 27 is fixed: subscribers were silent for at most 2.9 s. Without faults, 306 of 307 cutovers on separate
+**No run had a violation. Finding 27 is fixed: subscribers were silent for 3.4 s in run 104, and otherwise under 3 s. Without faults, 306 of 307 cutovers on separate
 machines met the 50 ms bound.**
 
 `README.md` and `docs/guarantees.md` still make promises 1 to 9, 11 to 14, 20 and 22. These promises are new or stronger:
@@ -644,6 +644,8 @@ Each run recorded 21 sessions, 7 on each protocol. A profile is `run-local` on o
 | 101 | c3372b8d | `operations`, with the replicas' addresses in the cluster file | 70930018 | 615,728 | 2,703,155 | 861 | 9.2, as in run 98 |
 | 102 | c3372b8d | `mixed`, TLS | 70930019 | 613,434 | 2,773,735 | 441 | 16.5, after both feeds lost their disks |
 | 103 | c3372b8d | Cluster | 70930020 | 680,667 | 3,566,802 | 427 | 23.2, after a power loss of the whole cluster |
+| 104 | c3372b8d | `overload` | 70930021 | 1,443,880 | 3,788,446 | 594 | 10.4, after a kill of two replicas |
+| 105 | a8394bda | `mixed`, with 60 s of faults | 70930022 | 370,628 | 1,543,346 | 333 | 1.8 |
 
 The cluster runs had power losses of every role, partial and one-way cuts, splits, pauses, nodes with 60 to 250 ms of delay and packet loss,
 and journal disks at 50 or 400 IOPS. Runs 99 and 103 had a power loss of the whole cluster, after which one replica of each group was
@@ -669,5 +671,5 @@ The miss came 2 s after the start of the load. The Python recorder, whose figure
     three. When a second replica then lost power in run 99, trading stopped for 23 s, the last 7 with all three running.
 35. `docs/guarantees.md` gave 12 s for a resume after the loss of both feeds' disks. Run 95 had 18.3 s, restart included.
 
-Not checked: commits after c3372b8d; the 4,096-order bound of a fill-or-kill check, which no run is known to have reached; drop copies,
+Not checked: a8394bda on separate machines; the 4,096-order bound of a fill-or-kill check, which no run is known to have reached; drop copies,
 `ReplaySince` and requests for all pairs; an added journal group; link resets; full disks; and faults at the full surge.
