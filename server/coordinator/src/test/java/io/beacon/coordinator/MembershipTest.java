@@ -41,6 +41,15 @@ class MembershipTest {
     }
 
     @Test
+    void shouldNotCountAReplacedProcessAsItsSuccessor() {
+        cluster.completeRequest(admin -> admin.replaceMember("journal-2", new Address("new-journal-2", 9_000)));
+        cluster.runMillis(1_000);
+
+        assertThatThrownBy(() -> cluster.completeRequest(admin -> admin.replaceMember("journal-1", new Address("new-journal-1", 9_000))))
+                .hasMessageContaining("journal-2 is not running");
+    }
+
+    @Test
     void shouldTakeNoPairFromCurrentFeedsWhenFeedsAreAdded() {
         Catalog previous = cluster.callAdmin(AdminService::getCatalog);
         for (int index = 0; index < 4; index++) {
