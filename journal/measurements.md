@@ -364,3 +364,35 @@ Consecutive runs on an idle 32-core VM, without a violation or an unresolved com
 
 The first two migrations of each `venue-local` run moved pairs of about 80 commands/s, all with `sourceCost=1.25` and
 `targetCost=0.962`, from partitions with a utilization of 0.00. That was not investigated.
+
+## Commits aa9d41b8 to c3372b8d
+
+Consecutive runs on idle 32-core VMs, as `tools/run_scenarios.py` prints them. One run each of `aa9d41b8`, without steal time, had worst
+windows of 24 (`slice`), 16 (`venue-local`, with 116 migrations), 17 (`mass-cancel`), 56 (`growing-book` without standbys, in every second after
+the operator's move), 32 (`slice` on 16 cores), 60 (`slice-tls`) and 74 (`slow-owner`).
+
+| `dd7f6a94` | Run 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| `capacity`: highest passing step, M/s | 2.2 | 3.0 | 1.8 | 1.4 | 2.2 |
+| The last step before the first failing one | 2.2 | 2.2 | 1.8 | 1.4 | 1.4 |
+| Aeron, directly afterwards | 2.0 | 2.0 | 2.0 | 1.5 | 2.0 |
+| `fill-or-kill-burst`: worst window | 6.1 | 5.7 | 4.0 | 5.3 | 5.4 |
+| `mass-cancel`: worst window | 15.4 | 15.8 | 13.7 | 31.6 | 14.3 |
+
+Every run of `capacity` had a second with 2.8M results or more, and failing seconds often alternate with passing ones. So a periodic stall, not
+the matcher's rate, seems to set the figure. Checkpoints, which are at least 2 s apart, are the untested suspect.
+
+`c3372b8d`:
+
+```
+slice errors=0 worst=15.5/15/15.2/14.3 p50=3.95 refused%=0 cores=14 steal%=6 moves/reversed=13/0 delay=- cutover=26.6 response=26.6 duration=192 pause=0.528
+venue-local errors=0 worst=35.1/20.4/34.6/17.9 p50=8.45 refused%=0 cores=18.1 steal%=3 moves/reversed=34/0 delay=- cutover=22.7 response=22.7 duration=431 pause=1.37
+slice errors=0 worst=14.3/16.6/14/17.9 p50=2.24 refused%=0 cores=14.5 steal%=0 moves/reversed=2/0 delay=215 cutover=8.19 response=8.19 duration=201 pause=0.959
+venue-local errors=0 worst=12.2/14.4/12.4/10.6 p50=6.17 refused%=0 cores=17.4 steal%=0 moves/reversed=32/0 delay=- cutover=15 response=15 duration=274 pause=0.515
+slice errors=0 worst=13.2/12.8/13.7/13.6 p50=2.06 refused%=0 cores=14.5 steal%=0 moves/reversed=2/0 delay=230 cutover=10 response=10 duration=179 pause=0.256
+venue-local errors=0 worst=14.7/11.6/15.1/10.7 p50=6.14 refused%=0 cores=17.4 steal%=0 moves/reversed=46/0 delay=- cutover=18.7 response=18.7 duration=338 pause=0.964
+slice errors=0 worst=6.33/16.6/5.47/6.75 p50=1.98 refused%=0 cores=14.3 steal%=0 moves/reversed=2/0 delay=225 cutover=8 response=8 duration=178 pause=1.07
+venue-local errors=0 worst=13.6/17/14.2/10.6 p50=5.98 refused%=0 cores=17 steal%=0 moves/reversed=12/0 delay=- cutover=17.4 response=17.4 duration=262 pause=0.782
+slice errors=0 worst=8.89/10/8.7/10.4 p50=1.96 refused%=0 cores=14.2 steal%=0 moves/reversed=2/0 delay=213 cutover=7.81 response=7.81 duration=172 pause=0.232
+venue-local errors=0 worst=14.8/18.9/13.7/11.8 p50=6.75 refused%=0 cores=17.9 steal%=0 moves/reversed=33/0 delay=- cutover=18.6 response=18.6 duration=292 pause=1.74
+```

@@ -45,7 +45,8 @@ class MembershipTest {
         cluster.completeRequest(admin -> admin.replaceMember("journal-2", new Address("new-journal-2", 9_000)));
         cluster.runMillis(1_000);
 
-        assertThatThrownBy(() -> cluster.completeRequest(admin -> admin.replaceMember("journal-1", new Address("new-journal-1", 9_000))))
+        assertThatThrownBy(() -> cluster.completeRequest(
+                        admin -> admin.replaceMember("journal-1", new Address("new-journal-1", 9_000))))
                 .hasMessageContaining("journal-2 is not running");
     }
 
