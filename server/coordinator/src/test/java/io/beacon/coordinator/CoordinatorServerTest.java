@@ -52,7 +52,7 @@ class CoordinatorServerTest {
 
     @AfterEach
     void stopMembers() throws Exception {
-        for (Role role : List.of(Role.COORDINATOR, Role.ZOOKEEPER)) {
+        for (Role role : List.of(Role.COORDINATOR, Role.JOURNAL, Role.ZOOKEEPER)) {
             for (Member member : catalog.getMembers(role)) {
                 stopMember(member.getName());
             }
