@@ -365,7 +365,7 @@ Consecutive runs on an idle 32-core VM, without a violation or an unresolved com
 The first two migrations of each `venue-local` run moved pairs of about 80 commands/s, all with `sourceCost=1.25` and
 `targetCost=0.962`, from partitions with a utilization of 0.00. That was not investigated.
 
-## Commits aa9d41b8 to c3372b8d
+## Commits aa9d41b8 to 9a3e27bb
 
 Consecutive runs on idle 32-core VMs, as `tools/run_scenarios.py` prints them. One run each of `aa9d41b8`, without steal time, had worst
 windows of 24 (`slice`), 16 (`venue-local`, with 116 migrations), 17 (`mass-cancel`), 56 (`growing-book` without standbys, in every second after
@@ -395,4 +395,25 @@ slice errors=0 worst=6.33/16.6/5.47/6.75 p50=1.98 refused%=0 cores=14.3 steal%=0
 venue-local errors=0 worst=13.6/17/14.2/10.6 p50=5.98 refused%=0 cores=17 steal%=0 moves/reversed=12/0 delay=- cutover=17.4 response=17.4 duration=262 pause=0.782
 slice errors=0 worst=8.89/10/8.7/10.4 p50=1.96 refused%=0 cores=14.2 steal%=0 moves/reversed=2/0 delay=213 cutover=7.81 response=7.81 duration=172 pause=0.232
 venue-local errors=0 worst=14.8/18.9/13.7/11.8 p50=6.75 refused%=0 cores=17.9 steal%=0 moves/reversed=33/0 delay=- cutover=18.6 response=18.6 duration=292 pause=1.74
+```
+
+`4cdd4e00`, and `9a3e27bb` for `crash`:
+
+```
+choke errors=0 worst=67.6/66/70.7/59.9 p50=8.64 refused%=0 cores=15.7 steal%=2 moves/reversed=1/0 delay=48.2 cutover=37.4 response=37.4 duration=19.3 pause=0
+weak-source errors=0 worst=137/85/85/79.4 p50=2.69 refused%=0.17 recovery=37 cores=11.3 steal%=3 moves/reversed=11/0 delay=102 cutover=79.4 response=79.4 duration=88.9 pause=0
+slow-owner errors=0 worst=62.5/21.4/62.5/8.13 p50=2.06 refused%=0 recovery=56 cores=10.7 steal%=1 moves/reversed=2/0 delay=41.8 cutover=12.1 response=12.1 duration=227 pause=0.945
+choke errors=0 worst=64.3/41.7/42.5/22.4 p50=6.69 refused%=0.0275 cores=14.7 steal%=1 moves/reversed=1/0 delay=85.4 cutover=61.7 response=61.7 duration=24.1 pause=0
+weak-source errors=0 worst=169/165/143/141 p50=2.3 refused%=0.233 recovery=76 cores=10.9 steal%=1 moves/reversed=11/0 delay=166 cutover=108 response=106 duration=39.6 pause=0
+slow-owner errors=0 worst=91.1/66/92.2/5.12 p50=1.74 refused%=0 recovery=38 cores=10.4 steal%=0 moves/reversed=2/0 delay=- cutover=10.9 response=10.9 duration=175 pause=0.5
+choke errors=0 worst=154/53.2/72.2/44.5 p50=6.05 refused%=0.797 cores=15.1 steal%=0 moves/reversed=1/0 delay=69.1 cutover=18.6 response=18.6 duration=6.24 pause=0
+weak-source errors=0 worst=59.4/60.4/59.9/54 p50=2 refused%=0 recovery=26 cores=11 steal%=0 moves/reversed=11/0 delay=70.9 cutover=64 response=64 duration=76.7 pause=0.357
+slow-owner errors=0 worst=68.1/39.2/67.6/6.75 p50=1.92 refused%=0 recovery=61 cores=10.9 steal%=0 moves/reversed=2/0 delay=- cutover=7.46 response=7.46 duration=182 pause=4.25
+choke errors=0 worst=16.5/13.2/15.4/10.7 p50=6.3 refused%=0 cores=15.2 steal%=0 moves/reversed=1/0 delay=48 cutover=10.8 response=10.8 duration=8.76 pause=0
+weak-source errors=0 worst=191/133/122/117 p50=2.29 refused%=0.281 recovery=62 cores=10.8 steal%=1 moves/reversed=11/0 delay=151 cutover=115 response=114 duration=66 pause=0
+slow-owner errors=0 worst=87/67.1/87/11.8 p50=2.02 refused%=0 recovery=54 cores=10.7 steal%=0 moves/reversed=2/0 delay=- cutover=8.1 response=8.1 duration=267 pause=2.27
+choke errors=0 worst=28.5/20.2/27.1/12.5 p50=6.66 refused%=0 cores=15 steal%=1 moves/reversed=1/0 delay=65.3 cutover=22.3 response=22.3 duration=11.5 pause=0
+weak-source errors=0 worst=120/63/78.8/54.3 p50=1.83 refused%=0.287 recovery=36 cores=10.1 steal%=0 moves/reversed=11/0 delay=96.3 cutover=73.2 response=63.5 duration=78.3 pause=0
+slow-owner errors=0 worst=121/97.8/118/5.92 p50=2.02 refused%=0 recovery=109 cores=10.8 steal%=0 moves/reversed=2/0 delay=- cutover=7.39 response=7.39 duration=201 pause=1.04
+crash errors=0 worst=1376/1212/1360/1155 p50=3.42 refused%=0.69 recovery=54/128/9/5/166/11/3/152/11/7/13/157/12/7/145/11/112/144/9/7/436/140/11/57/147/10/6/123/7/10/26/130/7/130/140/10/95/124/7/131/28/6/8/134/3/12/103/4/8/124/16/39/8/39/3/6/36/4/44/47/1393/143/3/142/158/405/361/8/7/1278/8/128/128/366/366/401/401/535/535/19/19 cores=13.3 steal%=3 moves/reversed=198/7 delay=253 cutover=1393 response=1180 duration=2614 pause=2.57
 ```

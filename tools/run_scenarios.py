@@ -18,7 +18,7 @@ from summarize_report import count_reversed_migrations
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 NO_STANDBY_SETTINGS = "settings: {coordinator: {max_standby_count_per_partition: 0}}"
 LATENCY_LIMIT_MILLIS = 50
-LEGEND = """Times are in ms. errors: violations and unresolved commands. worst: the worst window of hot/colocated/other.
+LEGEND = """Times are in ms. errors: violations and unresolved commands. worst: the worst window of each population.
 p50: settled, of the worst population. cutover, response, duration, pause: the highest of all migrations. rate: the
 highest offered rate that lasted 2 s with a p99 under 50 ms."""
 
