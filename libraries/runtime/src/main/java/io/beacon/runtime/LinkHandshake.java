@@ -18,7 +18,7 @@ final class LinkHandshake {
      * Increment it with any change of the messages between nodes that the previous release would misread. It is sent as
      * one byte, counted from the digit 0.
      */
-    static final int PROTOCOL_VERSION = 4;
+    static final int PROTOCOL_VERSION = 5;
 
     private static final byte[] MAGIC = "BEACON-".getBytes(US_ASCII);
     private static final int NONCE_OFFSET = MAGIC.length + 1;
