@@ -8,18 +8,21 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,14 +93,28 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public List<String> listFiles(String directory) throws IOException {
-        try (Stream<Path> entries = Files.list(resolvePath(directory))) {
-            return entries.filter(Files::isRegularFile)
-                    .map(entry -> entry.getFileName().toString())
-                    .filter(name -> !name.startsWith("."))
-                    .sorted()
-                    .toList();
+        List<String> names = new ArrayList<>();
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(resolvePath(directory))) {
+            for (Path entry : entries) {
+                String name = entry.getFileName().toString();
+                if (!name.startsWith(".") && isRegularFile(entry)) {
+                    names.add(name);
+                }
+            }
         } catch (NoSuchFileException e) {
             return List.of();
+        } catch (DirectoryIteratorException e) {
+            throw e.getCause();
+        }
+        return names.stream().sorted().toList();
+    }
+
+    /** Unlike Files.isRegularFile, it does not report a file as absent after an I/O error. */
+    private static boolean isRegularFile(Path path) throws IOException {
+        try {
+            return Files.readAttributes(path, BasicFileAttributes.class).isRegularFile();
+        } catch (NoSuchFileException e) {
+            return false;
         }
     }
 
@@ -130,7 +147,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public void syncDirectory(String directory) throws IOException {
         Path path = resolvePath(directory);
-        if (Files.exists(path)) {
+        if (!Files.notExists(path)) {
             forceDirectory(path);
         }
     }

@@ -1,6 +1,7 @@
 package io.beacon.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -46,6 +47,16 @@ class FileDiskTest {
             assertThat(renamed.getSize()).isEqualTo(FILE_BYTES);
             assertThat(directory.resolve("backup")).hasSize(FILE_BYTES);
             assertThat(directory.resolve("target")).hasSize(FILE_BYTES);
+        }
+    }
+
+    @Test
+    void shouldNotOmitEntryWhoseAttributesAreUnreadable() throws IOException {
+        Files.createSymbolicLink(directory.resolve("loop"), directory.resolve("loop"));
+        try (FileDisk disk = FileDisk.open(directory)) {
+            assertThatThrownBy(() -> disk.listFiles(""))
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining("loop");
         }
     }
 

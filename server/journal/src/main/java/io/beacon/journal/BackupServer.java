@@ -11,6 +11,9 @@ import io.beacon.runtime.Worker;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +31,11 @@ final class BackupServer {
         }
     }
 
+    private record FileRead(Connection connection, long fileId, long position, long startNanos) {}
+
     private static final int CHUNK_BYTES = 256 << 10;
+    /** Below the client's timeout, so that its error names the file. */
+    private static final long REPAIR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(BackupSource.TIMEOUT_SECONDS / 2);
 
     /** The peers learn of a commit within this time. */
     private static final long COMMIT_NOTICE_NANOS = 4 * WriterChannel.TIMER_NANOS;
@@ -39,8 +46,10 @@ final class BackupServer {
     private final JournalStorage storage;
     private final PeerComparison comparison;
     private final Supplier<@Nullable String> problemSource;
+    private final LongConsumer onDamagedArchive;
     private final MessageBuffer message = new MessageBuffer();
     private final List<Request> requests = new ArrayList<>();
+    private final List<FileRead> readsAwaitingRepair = new ArrayList<>();
 
     /** problemSource returns why the replica may lack a committed entry, or null. */
     BackupServer(
@@ -49,13 +58,15 @@ final class BackupServer {
             JournalFiles files,
             JournalStorage storage,
             PeerComparison comparison,
-            Supplier<@Nullable String> problemSource) {
+            Supplier<@Nullable String> problemSource,
+            LongConsumer onDamagedArchive) {
         this.clock = clock;
         this.worker = worker;
         this.files = files;
         this.storage = storage;
         this.comparison = comparison;
         this.problemSource = problemSource;
+        this.onDamagedArchive = onDamagedArchive;
     }
 
     void onStart(Connection connection) {
@@ -64,23 +75,50 @@ final class BackupServer {
 
     void onTimer() {
         requests.removeIf(request -> !request.connection.isOpen() || advanceRequest(request));
+        removeWaitingReads(read -> clock.getNanos() - read.startNanos() >= REPAIR_TIMEOUT_NANOS)
+                .forEach(read -> sendChunk(read.connection(), new UnsafeBuffer(new byte[0]), BooleanType.TRUE));
     }
 
     void onFileRead(Connection connection, JournalFileReadDecoder request) {
-        long fileId = request.fileId();
-        long position = request.filePosition();
+        serveRead(new FileRead(connection, request.fileId(), request.filePosition(), clock.getNanos()));
+    }
+
+    void onArchiveReplaced(long fileId) {
+        removeWaitingReads(read -> read.fileId() == fileId).forEach(this::serveRead);
+    }
+
+    private List<FileRead> removeWaitingReads(Predicate<FileRead> filter) {
+        List<FileRead> reads = readsAwaitingRepair.stream().filter(filter).toList();
+        readsAwaitingRepair.removeAll(reads);
+        return reads;
+    }
+
+    /** Verifies the whole file before its first chunk. */
+    private void serveRead(FileRead read) {
+        long fileId = read.fileId();
+        long position = read.position();
         UnsafeBuffer chunk = new UnsafeBuffer(new byte[0]);
         if (position < 0 || fileId < 1 || storage.getArchiveRange().findFileBefore(fileId + 1) != fileId) {
-            sendChunk(connection, chunk, BooleanType.TRUE);
+            sendChunk(read.connection(), chunk, BooleanType.TRUE);
             return;
         }
         Worker.Task readChunk = () -> {
+            if (position == 0) {
+                new ArchiveReader(files).verifyFile(fileId);
+            }
             ByteBuffer bytes = files.readArchive(fileId, file -> JournalFiles.readBytes(file, position, CHUNK_BYTES));
             chunk.wrap(bytes, 0, bytes.limit());
         };
-        worker.submit(
-                readChunk,
-                failure -> sendChunk(connection, chunk, failure == null ? BooleanType.FALSE : BooleanType.TRUE));
+        worker.submit(readChunk, failure -> {
+            if (failure != null) {
+                onDamagedArchive.accept(fileId);
+            }
+            if (failure != null && position == 0) {
+                readsAwaitingRepair.add(read);
+            } else {
+                sendChunk(read.connection(), chunk, failure == null ? BooleanType.FALSE : BooleanType.TRUE);
+            }
+        });
     }
 
     /** Returns whether the response was sent. */

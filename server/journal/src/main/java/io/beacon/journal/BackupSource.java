@@ -23,7 +23,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** A blocking client of one replica's {@link BackupServer}. Its connection ends with the environment. */
 final class BackupSource implements ConnectionHandler {
-    private static final int TIMEOUT_SECONDS = 30;
+    static final int TIMEOUT_SECONDS = 30;
 
     private final NettyEnvironment environment;
     private final MessageBuffer message = new MessageBuffer();
@@ -51,7 +51,7 @@ final class BackupSource implements ConnectionHandler {
             message.beginMessage(new JournalFileReadEncoder()).fileId(fileId).filePosition(content.size());
             UnsafeBuffer frame = sendRequest();
             if (Messages.wrapMessage(new JournalFileChunkDecoder(), frame, 0).failed() != BooleanType.FALSE) {
-                throw new JournalFiles.DamageException(fileId, "the replica cannot read this file");
+                throw new JournalFiles.DamageException(fileId, "the replica can neither read nor repair this file");
             }
             int offset = Messages.getPayloadOffset(frame, 0);
             if (offset == frame.capacity()) {

@@ -77,7 +77,7 @@ public final class JournalChecker {
     }
 
     private void checkSegments(List<Long> segmentIds) throws IOException {
-        SegmentReplay replay = new SegmentReplay(files, state, stateArchiveId);
+        SegmentReplay replay = new SegmentReplay(files, state, stateArchiveId, true);
         for (long segmentId : segmentIds) {
             if (segmentId > stateArchiveId) {
                 String damage = replay.replaySegment(segmentId).damage();

@@ -60,9 +60,10 @@ record JournalFiles(Disk disk, int memberIndex, AtomicLong offloadedId) {
     static final String SEGMENT_SUFFIX = ".wal";
     static final String ARCHIVE_SUFFIX = ".lz4";
     /** Exists from the discovery of an empty or damaged disk until the replica has caught up. */
-    private static final String INCOMPLETE_MARKER_NAME = "incomplete";
+    static final String INCOMPLETE_MARKER_PATH = WAL_DIRECTORY + "/incomplete";
+    /** Exists while a restore writes the files. */
+    static final String RESTORING_MARKER_PATH = WAL_DIRECTORY + "/restoring";
 
-    static final String INCOMPLETE_MARKER_PATH = WAL_DIRECTORY + "/" + INCOMPLETE_MARKER_NAME;
     private static final String GAP_SUFFIX = ".gap";
     private static final Pattern ID_NAME = Pattern.compile("\\d{12}\\.\\w+");
     static final int FILES_PER_DIRECTORY = 1000;
@@ -203,7 +204,34 @@ record JournalFiles(Disk disk, int memberIndex, AtomicLong offloadedId) {
     }
 
     boolean isMarkedIncomplete() throws IOException {
-        return disk.listFiles(WAL_DIRECTORY).contains(INCOMPLETE_MARKER_NAME);
+        return hasMarker(INCOMPLETE_MARKER_PATH);
+    }
+
+    /** markerPath is in WAL_DIRECTORY. */
+    boolean hasMarker(String markerPath) throws IOException {
+        return disk.listFiles(WAL_DIRECTORY).contains(markerPath.substring(WAL_DIRECTORY.length() + 1));
+    }
+
+    /** Durably creates the empty file markerPath in WAL_DIRECTORY. */
+    void createMarker(String markerPath) throws IOException {
+        disk.openFile(markerPath).close();
+        syncDirectory(WAL_DIRECTORY);
+    }
+
+    void writeVerifiedArchive(long segmentId, ByteBuffer content) throws IOException {
+        writeFile(locateArchive(segmentId), content);
+        syncDirectory(locateDirectory(segmentId));
+        new ArchiveReader(this).verifyFile(segmentId);
+    }
+
+    /** Replaces path atomically. Does not sync the directory. */
+    void writeFile(String path, ByteBuffer content) throws IOException {
+        try (DiskFile file = disk.openFile(path + ".tmp")) {
+            file.truncate(0);
+            file.write(content, 0);
+            file.sync();
+        }
+        disk.renameFile(path + ".tmp", path);
     }
 
     /** Opening a missing file would create it. */

@@ -6,12 +6,16 @@ import io.beacon.cluster.Member;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.MetricSink;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a journal group. docs/journal.md describes the protocol. */
 public final class JournalNode {
+    /** After this many failed attempts to load the files, an unreadable one counts as damaged. */
+    private static final int TRANSIENT_ERROR_ATTEMPT_COUNT = 20;
+
     private final Environment environment;
     private final Catalog catalog;
     private final Member member;
@@ -21,6 +25,7 @@ public final class JournalNode {
     private @Nullable Replica replica;
 
     public JournalNode(Environment environment, Catalog catalog, Member member, JournalSettings settings) {
+        settings.requireDirectMemory(environment.getDirectMemoryLimitBytes());
         this.environment = environment;
         this.catalog = catalog;
         this.member = member;
@@ -63,8 +68,10 @@ public final class JournalNode {
         JournalFiles files = new JournalFiles(environment.getDisk(), member.index());
         long startTime = environment.getEpochNanos();
         AtomicReference<StorageLoader.Result> loaded = new AtomicReference<>();
+        AtomicLong attemptCount = new AtomicLong();
         BackgroundJobs.Job loadJob = stepBytes -> {
-            loaded.set(new StorageLoader(files, settings, startTime).loadState());
+            boolean readErrorIsDamage = attemptCount.incrementAndGet() > TRANSIENT_ERROR_ATTEMPT_COUNT;
+            loaded.set(new StorageLoader(files, settings, startTime).loadState(readErrorIsDamage));
             return true;
         };
         loadJobs = new BackgroundJobs(environment, "journal-load", settings, () -> true);

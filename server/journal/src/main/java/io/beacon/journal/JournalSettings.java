@@ -43,6 +43,19 @@ public record JournalSettings(
         requireRange("memory_chunk_shift", memoryChunkShift, 0, 16);
     }
 
+    /**
+     * Throws IllegalArgumentException unless limitBytes holds the unarchived entries, three batches, and three segments: one
+     * each for loading, for a repair and for the reserve.
+     */
+    void requireDirectMemory(long limitBytes) {
+        long requiredBytes = maxUnarchivedBytes + 3L * segmentBytes + 3L * maxBatchBytes;
+        if (limitBytes < requiredBytes) {
+            throw new IllegalArgumentException("processes.journal.direct_memory_mebibytes is too small for"
+                    + " max_unarchived_bytes, segment_bytes and max_batch_bytes: requiredBytes=" + requiredBytes
+                    + ", limitBytes=" + limitBytes);
+        }
+    }
+
     public static JournalSettings createDefault() {
         return new JournalSettings(2 << 20, 32 << 20, 192L << 20, 8 << 20, 256 << 10, 1_000, 1024, 16_384, 10_000, 8);
     }

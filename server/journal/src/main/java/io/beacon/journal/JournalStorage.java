@@ -336,7 +336,7 @@ final class JournalStorage {
         filledBytes += SegmentFormat.BATCH_HEADER_LENGTH + sealedBatch.getRecordBytes();
         if (closingContent != null) {
             long chargedBytes =
-                    position + CHANGED_LOG_BYTES * closingContent.pairs().size();
+                    filledBytes + CHANGED_LOG_BYTES * closingContent.pairs().size();
             closedSegments.add(new ClosedSegment(closingContent, chargedBytes));
             closedBytes += chargedBytes;
             closingContent = null;

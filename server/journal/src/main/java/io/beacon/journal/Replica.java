@@ -79,7 +79,7 @@ final class Replica {
         readServer =
                 new ReadServer(environment, storage, settings, files, recovery::isRecovered, this::onDamagedArchive);
         repair = new ArchiveRepair(
-                environment, files, settings, storage, group::listMembers, peers, readServer::onArchiveReplaced);
+                environment, files, settings, storage, group::listMembers, peers, this::onArchiveReplaced);
         RunClock clock = new RunClock(environment, 2 * TIMER_NANOS);
         comparison =
                 new PeerComparison(clock, replies, self, peerMembers, storage, peers, catchUp, recovery::isRecovered);
@@ -89,7 +89,8 @@ final class Replica {
                 files,
                 storage,
                 comparison,
-                () -> recovery.isRecovered() ? findRedundancyProblem().orElse(null) : getNotReadyReason());
+                () -> recovery.isRecovered() ? findRedundancyProblem().orElse(null) : getNotReadyReason(),
+                this::onDamagedArchive);
         environment.addPoller(this::pollWork);
         environment.scheduleRepeating(TIMER_NANOS, this::onTimer);
         environment.listen(self.getInternalAddress(), ConnectionKind.INTERNAL, RequestHandler::new);
@@ -144,6 +145,11 @@ final class Replica {
 
     private void onDamagedArchive(long segmentId) {
         repair.reportDamage(segmentId);
+    }
+
+    private void onArchiveReplaced(long segmentId) {
+        readServer.onArchiveReplaced(segmentId);
+        backups.onArchiveReplaced(segmentId);
     }
 
     private void mergeVector(long incarnationVector) {

@@ -18,11 +18,17 @@ final class SegmentFormat {
      *
      * @param closed whether the prefix ends with the segment's last batch
      * @param damage what shows that synced data is invalid, or null if at most the last write is torn
+     * @param unreadable whether the damage is a read error, which may be transient
      */
     record Scan(
             List<ByteBuffer> batches,
             boolean closed,
-            @Nullable String damage) {}
+            @Nullable String damage,
+            boolean unreadable) {
+        Scan(List<ByteBuffer> batches, boolean closed, @Nullable String damage) {
+            this(batches, closed, damage, false);
+        }
+    }
 
     static final int HEADER_LENGTH = 32;
     static final int BATCH_HEADER_LENGTH = 17;
@@ -54,13 +60,24 @@ final class SegmentFormat {
 
     static Scan scanSegment(JournalFiles files, long segmentId) throws IOException {
         String path = JournalFiles.getSegmentPath(segmentId);
-        ByteBuffer content;
         try (DiskFile file = files.disk().openFile(path)) {
-            // A segment that grew while the disk was slow can exceed the heap.
-            content = ByteBuffer.allocateDirect(Math.toIntExact(file.getSize())).order(ByteOrder.LITTLE_ENDIAN);
-            file.read(content, 0);
-            content.flip();
+            ByteBuffer content = ByteBuffer.allocate(0);
+            try {
+                // A segment that grew while the disk was slow can exceed the heap.
+                content = ByteBuffer.allocateDirect(Math.toIntExact(file.getSize()))
+                        .order(ByteOrder.LITTLE_ENDIAN);
+                file.read(content, 0);
+            } catch (IOException e) {
+                String damage = path + ": unreadable, offset=" + content.position() + ": " + e.getMessage();
+                Scan prefix = scanContent(files, segmentId, content.flip());
+                return new Scan(prefix.batches(), prefix.closed(), damage, true);
+            }
+            return scanContent(files, segmentId, content.flip());
         }
+    }
+
+    private static Scan scanContent(JournalFiles files, long segmentId, ByteBuffer content) {
+        String path = JournalFiles.getSegmentPath(segmentId);
         if (content.limit() < HEADER_LENGTH
                 || content.getInt() != MAGIC
                 || content.getInt(HEADER_CHECKSUM_OFFSET)

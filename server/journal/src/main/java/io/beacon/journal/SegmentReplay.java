@@ -10,10 +10,13 @@ final class SegmentReplay {
 
     private final JournalFiles files;
     private final ReplicaState state;
+    private final boolean readErrorIsDamage;
     private long previousId;
     private boolean previousClosed = true;
 
-    SegmentReplay(JournalFiles files, ReplicaState state, long archiveId) {
+    /** Unless readErrorIsDamage is set, a read error is thrown. */
+    SegmentReplay(JournalFiles files, ReplicaState state, long archiveId, boolean readErrorIsDamage) {
+        this.readErrorIsDamage = readErrorIsDamage;
         this.files = files;
         this.state = state;
         previousId = archiveId;
@@ -21,6 +24,9 @@ final class SegmentReplay {
 
     Result replaySegment(long segmentId) throws IOException {
         SegmentFormat.Scan scan = SegmentFormat.scanSegment(files, segmentId);
+        if (scan.unreadable() && !readErrorIsDamage) {
+            throw new IOException(scan.damage());
+        }
         if (scan.batches().isEmpty() && scan.damage() == null) {
             return new Result(false, null);
         }

@@ -2,6 +2,7 @@ package io.beacon.journal;
 
 import io.beacon.journal.JournalFiles.DamageException;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -34,16 +35,20 @@ final class StorageLoader {
         state = new ReplicaState(settings.memoryChunkShift());
     }
 
-    Result loadState() throws IOException {
+    /** readErrorIsDamage is for an error that has persisted: discarding a file also discards the later segments. */
+    Result loadState(boolean readErrorIsDamage) throws IOException {
+        if (files.hasMarker(JournalFiles.RESTORING_MARKER_PATH)) {
+            throw new IOException("`beacon journal restore` was interrupted; stop this replica, and repeat it");
+        }
         files.offloadedId().set(Marker.OFFLOADED_ID.readValue(files));
         List<Long> segmentIds = files.listSegmentIds();
-        long archiveId = loadNewestArchive(segmentIds.isEmpty() ? 0 : segmentIds.get(0));
+        long archiveId = loadNewestArchive(segmentIds.isEmpty() ? 0 : segmentIds.get(0), readErrorIsDamage);
         if (segmentIds.isEmpty()) {
             markIncomplete();
         }
         List<ArchiveContent> contents = new ArrayList<>();
         List<Long> damagedIds = new ArrayList<>();
-        SegmentReplay replay = new SegmentReplay(files, state, archiveId);
+        SegmentReplay replay = new SegmentReplay(files, state, archiveId, readErrorIsDamage);
         for (long segmentId : segmentIds) {
             if (segmentId <= archiveId) {
                 continue;
@@ -79,7 +84,7 @@ final class StorageLoader {
     }
 
     /** Returns the identifier of the newest archive file with readable state, or 0. */
-    private long loadNewestArchive(long recentSegmentId) throws IOException {
+    private long loadNewestArchive(long recentSegmentId, boolean readErrorIsDamage) throws IOException {
         ArchiveReader reader = new ArchiveReader(files);
         long archiveId = files.findNewestArchiveId(recentSegmentId);
         if (archiveId == 0 && recentSegmentId > 1 && !files.isMarkedIncomplete()) {
@@ -101,8 +106,9 @@ final class StorageLoader {
                 }
                 reportDamage(path + ": no state records");
             } catch (DamageException e) {
-                if (e.getCause() != null) {
-                    throw e; // The error may pass, whereas discarding the file also discards the later segments.
+                // A FileSystemException comes from opening the file, and says nothing about its content.
+                if (e.getCause() instanceof FileSystemException || (e.getCause() != null && !readErrorIsDamage)) {
+                    throw e;
                 }
                 reportDamage(String.valueOf(e.getMessage()));
             }
@@ -131,7 +137,6 @@ final class StorageLoader {
     }
 
     private void markIncomplete() throws IOException {
-        files.disk().openFile(JournalFiles.INCOMPLETE_MARKER_PATH).close();
-        files.syncDirectory(JournalFiles.WAL_DIRECTORY);
+        files.createMarker(JournalFiles.INCOMPLETE_MARKER_PATH);
     }
 }

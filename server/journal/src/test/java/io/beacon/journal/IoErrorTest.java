@@ -4,10 +4,14 @@ import static io.beacon.journal.SimulatedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.journal.SimulatedClient.Writer;
+import io.beacon.protocol.Records;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.io.IOException;
+import java.util.Comparator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that an I/O error on one file ends no background job. */
 class IoErrorTest {
@@ -44,6 +48,28 @@ class IoErrorTest {
         assertThat(group.getDegradedReason(0)).contains(JournalFiles.getArchivePath(1));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {JournalFiles.SEGMENT_SUFFIX, JournalFiles.ARCHIVE_SUFFIX})
+    void shouldStartWithUnreadableNewestFile(String suffix) {
+        group.killReplica(0);
+        String path = disk.listPaths().stream()
+                .filter(name -> name.endsWith(suffix))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+        disk.breakFile(path);
+        assertThat(group.checkFiles(0).problems()).anyMatch(problem -> problem.startsWith(path));
+
+        group.startReplica(0);
+        group.world.runFor(SECOND);
+        assertThat(group.getNotReadyReason(0)).contains("cannot load the journal", path);
+        group.waitUntilRedundant();
+
+        assertThat(disk.listPaths()).anyMatch(name -> name.startsWith(path) && name.endsWith(".damaged"));
+        group.hideFromVerifier(1);
+        group.hideFromVerifier(2);
+        group.verifyLog(1);
+    }
+
     @Test
     void shouldKeepArchivingWhenTemporaryFileIsBroken() throws IOException {
         JournalFiles files = new JournalFiles(disk.openDisk(), 0);
@@ -52,6 +78,26 @@ class IoErrorTest {
         writer.commitEntries(2000);
 
         assertThat(files.findNewestArchiveId(0)).isGreaterThan(newestId + 5);
+    }
+
+    @Test
+    void shouldBoundEntriesInMemoryWhileNoArchiveFileCanBeWritten() throws IOException {
+        group.killReplica(2);
+        long nextId = new JournalFiles(disk.openDisk(), 0).findNewestArchiveId(0) + 1;
+        long firstSequence = writer.committedSequence;
+
+        for (int step = 0; step < 2000; step++) {
+            disk.breakFile(JournalFiles.getArchivePath(nextId) + ".tmp");
+            if (writer.getUncommittedCount() == 0) {
+                writer.appendEntries(10);
+            }
+            group.world.runFor(SECOND / 100);
+        }
+
+        assertThat((writer.committedSequence - firstSequence) * Records.ENTRY_LENGTH)
+                .isLessThanOrEqualTo(JournalSettings.createSmall().maxUnarchivedBytes());
+        assertThat(group.getNotReadyReason(0)).startsWith("cannot write the journal");
+        writer.waitUntilCommitted();
     }
 
     @Test

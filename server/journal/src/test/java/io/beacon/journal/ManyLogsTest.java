@@ -65,7 +65,7 @@ class ManyLogsTest {
         group.verifyLog(1);
         JournalFiles files = new JournalFiles(group.getDisk(0).openDisk(), 0);
         PairLog log = new StorageLoader(files, JournalSettings.createSmall(), 0)
-                .loadState()
+                .loadState(false)
                 .state()
                 .getLog(1);
         assertThat(log.getEpochHistory().getFirstSequence()).isGreaterThan(1000);

@@ -255,6 +255,18 @@ class StorageTest {
     }
 
     @Test
+    void shouldRefuseBudgetsThatExceedDirectMemory() {
+        group.getHost(0).setDirectMemoryLimitBytes(256 << 20);
+
+        assertThatThrownBy(() -> new JournalNode(
+                        group.getProcess(0).getEnvironment(),
+                        group.catalog,
+                        group.catalog.members().get(0),
+                        JournalSettings.createDefault()))
+                .hasMessageContaining("direct_memory_mebibytes is too small");
+    }
+
+    @Test
     void shouldRefuseDiskOfAnotherMember() {
         group.killReplica(0);
         disk.restoreImage(group.getDisk(1).copyImage());
@@ -286,7 +298,7 @@ class StorageTest {
     }
 
     private StorageLoader.Result loadState() throws IOException {
-        return new StorageLoader(files, JournalSettings.createSmall(), 0).loadState();
+        return new StorageLoader(files, JournalSettings.createSmall(), 0).loadState(false);
     }
 
     private int findSegmentEnd() throws IOException {

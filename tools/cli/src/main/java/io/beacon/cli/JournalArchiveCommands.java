@@ -4,9 +4,9 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
-import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.journal.ArchiveDirectories;
 import io.beacon.journal.JournalBackup;
+import io.beacon.journal.JournalRestore;
 import io.beacon.node.MemberLookup;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.FreePorts;
@@ -21,6 +21,8 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -30,6 +32,10 @@ import picocli.CommandLine.Parameters;
 /** The subcommands of `beacon journal` that copy or move archive files. */
 @SuppressWarnings("NullAway.Init") // Injected by picocli.
 final class JournalArchiveCommands {
+    private static final int DEFAULT_KEPT_FILE_COUNT = 1000;
+    private static final String KEEP_FILES_DESCRIPTION =
+            "The newest files that are not offloaded. Default: " + DEFAULT_KEPT_FILE_COUNT + ".";
+
     private JournalArchiveCommands() {}
 
     private static <T> String formatLines(Map<String, T> resultsByMemberName, Function<T, String> formatResult) {
@@ -40,6 +46,18 @@ final class JournalArchiveCommands {
 
     private static String formatManifest(JournalBackup.Manifest manifest) {
         return "every entry committed before " + manifest.startTime() + ", file_count=" + manifest.lastFileId();
+    }
+
+    static final class OffloadOptions {
+        @Option(
+                names = "--offload",
+                required = true,
+                paramLabel = "TARGET",
+                description = "Write the old archive files to TARGET, and keep offloading there.")
+        Path directory;
+
+        @Option(names = "--keep-files", paramLabel = "N", description = KEEP_FILES_DESCRIPTION)
+        int keptFileCount = DEFAULT_KEPT_FILE_COUNT;
     }
 
     abstract static class LocalReplicaCommand implements Callable<Integer> {
@@ -83,17 +101,15 @@ final class JournalArchiveCommands {
         @Mixin
         JsonOption json;
 
-        /** Group 0 is last, so that its catalog and session registry cover the entries of the others. */
         @Override
         public Integer call() throws IOException {
             ClusterFile file = cluster.readFile();
-            Catalog catalog = new AdminClient(file).getCatalog().withMembersOf(file.getCatalog());
+            Catalog catalog = PairLookup.readCatalog(file);
             Map<String, JournalBackup.Manifest> manifests = new LinkedHashMap<>();
             try (NettyEnvironment environment = NettyEnvironment.start("backup")) {
                 environment.setSecurity(file.createClientSecurity());
-                for (int group = catalog.getJournalGroupCount() - 1; group >= 0; group--) {
-                    JournalBackup.Manifest manifest =
-                            new JournalBackup(directory, catalog.getJournalGroup(group)).updateBackup(environment);
+                for (JournalBackup.Manifest manifest :
+                        new JournalBackup(directory).updateBackup(environment, catalog)) {
                     manifests.put(manifest.member(), manifest);
                 }
             }
@@ -109,17 +125,22 @@ final class JournalArchiveCommands {
         @Parameters(index = "0", paramLabel = "DIR", description = "The backup.")
         Path directory;
 
+        @ArgGroup(exclusive = false)
+        @Nullable
+        OffloadOptions offload;
+
         @Mixin
         JsonOption json;
 
         @Override
         public Integer call() throws IOException {
             ClusterFile file = readFile();
+            JournalBackup backup = new JournalBackup(directory);
             // A group that the file omits would start empty.
             List<String> replicaNames = file.getCatalog().getMembers(Role.JOURNAL).stream()
                     .map(Member::getName)
                     .toList();
-            for (String name : JournalBackup.listMemberNames(directory)) {
+            for (String name : backup.listMemberNames()) {
                 if (!replicaNames.contains(name)) {
                     throw new IllegalArgumentException(
                             "the backup has a journal group that the cluster file omits; add its replicas to journals: member="
@@ -127,11 +148,12 @@ final class JournalArchiveCommands {
                 }
             }
             Map<String, JournalBackup.Manifest> manifests = new LinkedHashMap<>();
+            JournalRestore restore = new JournalRestore(
+                    backup,
+                    file.getCatalog(),
+                    offload == null ? null : new JournalRestore.Offload(offload.directory, offload.keptFileCount));
             for (Member member : selectMembers(file)) {
-                List<Member> group = file.getCatalog().getJournalGroup(member.index() / Catalog.JOURNAL_GROUP_SIZE);
-                manifests.put(
-                        member.getName(),
-                        new JournalBackup(directory, group).restoreReplica(member, file.getDataDirectory(member)));
+                manifests.put(member.getName(), restore.restoreReplica(member, file.getDataDirectory(member)));
             }
             json.printResult(
                     manifests, results -> formatLines(results, result -> "restored " + formatManifest(result)));
@@ -146,11 +168,8 @@ final class JournalArchiveCommands {
         @Parameters(index = "0", paramLabel = "DIR", description = "Receives one subdirectory per replica.")
         Path directory;
 
-        @Option(
-                names = "--keep-files",
-                paramLabel = "N",
-                description = "The newest files that stay. Default: ${DEFAULT-VALUE}.")
-        int keptFileCount = 1000;
+        @Option(names = "--keep-files", paramLabel = "N", description = KEEP_FILES_DESCRIPTION)
+        int keptFileCount = DEFAULT_KEPT_FILE_COUNT;
 
         @Mixin
         JsonOption json;

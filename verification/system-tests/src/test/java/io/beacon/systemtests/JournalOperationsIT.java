@@ -69,6 +69,8 @@ class JournalOperationsIT {
             backedUpCount = trader.getAcceptedCount();
             runCommand("journal backup " + backup);
             runCommand("replay PAIR-1");
+            runCommand("cluster stop coordinator-0");
+            runCommand("journal backup " + backup);
         }
         runCommand("cluster stop");
         assertRefused("journal restore " + backup, "already has a journal");

@@ -1,0 +1,211 @@
+package io.beacon.journal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.journal.JournalBackup.Manifest;
+import io.beacon.runtime.FileDisk;
+import io.beacon.runtime.NettyEnvironment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backs up and restores two groups of replicas with real sockets and files. */
+@Timeout(120)
+class JournalBackupTest {
+    /** The scrub does not run within a test. */
+    private static final JournalSettings SETTINGS =
+            new JournalSettings(2 << 10, 16 << 10, 256 << 10, 64 << 10, 4 << 10, 1_000, 16, 64, 600_000, 4);
+
+    @TempDir
+    Path directory;
+
+    private final List<NettyEnvironment> environments = new ArrayList<>();
+    private final List<JournalNode> nodes = new ArrayList<>();
+    private ClusterFile file;
+    private NettyEnvironment client;
+    private JournalBackup backup;
+
+    @BeforeEach
+    void startGroups() {
+        file = ClusterFile.createTemporary("{pairs: 1, journals: 6}", directory);
+        for (Member member : file.getCatalog().getMembers(Role.JOURNAL)) {
+            NettyEnvironment environment = NettyEnvironment.start(member.getName(), file.getDataDirectory(member));
+            environment.setSecurity(file.createNodeSecurity(member));
+            JournalNode node = new JournalNode(environment, file.getCatalog(), member, SETTINGS);
+            environment.execute(node::start);
+            environments.add(environment);
+            nodes.add(node);
+        }
+        client = NettyEnvironment.start("client");
+        client.setSecurity(file.createClientSecurity());
+        backup = new JournalBackup(directory.resolve("backup"));
+    }
+
+    @AfterEach
+    void stopGroups() {
+        client.close();
+        environments.forEach(NettyEnvironment::close);
+    }
+
+    @Test
+    void shouldKeepPreviousBackupOfEveryGroupIfOneGroupFails() throws Exception {
+        List<Manifest> manifests = updateBackup();
+        environments.remove(0).close();
+        nodes.remove(0);
+
+        assertThatThrownBy(this::updateBackup).hasMessageContaining("journal-0");
+
+        assertThat(restoreReplica("journal-0", null)).isEqualTo(manifests.get(0));
+        assertThat(restoreReplica("journal-4", null)).isEqualTo(manifests.get(1));
+    }
+
+    @Test
+    void shouldRefuseToRestoreGroupThatIsNewerThanCatalog() throws Exception {
+        Path manifest = directory.resolve("backup/journal-0/backup.json");
+        updateBackup();
+        byte[] oldManifest = Files.readAllBytes(manifest);
+        updateBackup();
+        Files.write(manifest, oldManifest);
+
+        assertThatThrownBy(() -> restoreReplica("journal-3", null)).hasMessageContaining("newer than the catalog");
+    }
+
+    @Test
+    void shouldRepairDamagedFileThatBackupReads() throws Exception {
+        commitEntry();
+        new JournalBackup(directory.resolve("other")).updateBackup(client, file.getCatalog());
+        flipFirstBit(getSourcePath(1));
+
+        assertThat(updateBackup().get(0).member()).isEqualTo("journal-0");
+
+        restoreReplica("journal-1", null);
+        assertRestoredLog("journal-1", 1);
+    }
+
+    @Test
+    void shouldContinueBackupAfterSourceHasRepairedItsNewestFile() throws Exception {
+        commitEntry();
+        flipFirstBit(getSourcePath(updateBackup().get(0).lastFileId()));
+        commitEntry();
+
+        updateBackup();
+
+        restoreReplica("journal-1", null);
+        assertRestoredLog("journal-1", 2);
+    }
+
+    @Test
+    void shouldRestoreOldFilesToOffloadDirectory() throws Exception {
+        for (int count = 0; count < 3; count++) {
+            commitEntry();
+            updateBackup();
+        }
+        Path archive = Files.createDirectories(getRestoredDirectory("journal-1").resolve("journal/archive"));
+
+        restoreReplica("journal-1", new JournalRestore.Offload(directory.resolve("large"), 2));
+
+        assertThat(directory.resolve("large/journal-1/000000000/000000000001.lz4"))
+                .exists();
+        assertThat(archive.resolve("000000000/000000000001.lz4")).doesNotExist();
+        assertRestoredLog("journal-1", 3);
+    }
+
+    @Test
+    void shouldNotLoadInterruptedRestoreUntilItIsRepeated() throws Exception {
+        commitEntry();
+        updateBackup();
+        commitEntry();
+        Path copy = directory
+                .resolve("backup/journal-0")
+                .resolve(JournalFiles.getArchivePath(updateBackup().get(0).lastFileId()));
+        flipFirstBit(copy);
+        assertThatThrownBy(() -> restoreReplica("journal-1", null)).hasMessageContaining("checksum mismatch");
+        try (FileDisk disk = FileDisk.open(getRestoredDirectory("journal-1"))) {
+            assertThatThrownBy(() -> new StorageLoader(new JournalFiles(disk, 1), SETTINGS, 0).loadState(false))
+                    .hasMessageContaining("was interrupted");
+        }
+
+        flipFirstBit(copy);
+        restoreReplica("journal-1", null);
+
+        assertRestoredLog("journal-1", 2);
+        assertThatThrownBy(() -> restoreReplica("journal-1", null)).hasMessageContaining("already has a journal");
+    }
+
+    private List<Manifest> updateBackup() throws IOException, InterruptedException {
+        waitUntilRedundant();
+        return backup.updateBackup(client, file.getCatalog());
+    }
+
+    private void waitUntilRedundant() throws InterruptedException {
+        for (int index = 0; index < nodes.size(); index++) {
+            JournalNode node = nodes.get(index);
+            while (!environments
+                    .get(index)
+                    .call(() -> node.getNotReadyReason() == null && node.getDegradedReason() == null)
+                    .join()) {
+                Thread.sleep(10);
+            }
+        }
+    }
+
+    /** Commits one EPOCH_START in log 1 of group 0. The writer stays open, and announces the commit. */
+    private void commitEntry() throws InterruptedException {
+        waitUntilRedundant();
+        CompletableFuture<Long> committed = new CompletableFuture<>();
+        LogWriter.Listener listener = new LogWriter.Listener() {
+            @Override
+            public void onStart(long epoch, long epochStartSequence, DirectBuffer entry, int offset) {}
+
+            @Override
+            public void onCommit(long committedSequence) {
+                committed.complete(committedSequence);
+            }
+
+            @Override
+            public void onFenced(long higherEpoch, int ownerPartitionId) {}
+        };
+        client.execute(() -> new JournalClient(client, file.getCatalog(), 0).takeOver(1, 0, 0, 1, listener));
+        committed.join();
+    }
+
+    private Manifest restoreReplica(String memberName, JournalRestore.Offload offload) throws IOException {
+        return new JournalRestore(backup, file.getCatalog(), offload)
+                .restoreReplica(file.getMember(memberName), getRestoredDirectory(memberName));
+    }
+
+    private void assertRestoredLog(String memberName, long expectedLastSequence) throws IOException {
+        try (FileDisk disk = FileDisk.open(getRestoredDirectory(memberName))) {
+            JournalChecker.Report report =
+                    JournalChecker.checkFiles(disk, file.getMember(memberName).index());
+            assertThat(report.problems()).isEmpty();
+            assertThat(report.pairs().get(0).lastSequence()).isEqualTo(expectedLastSequence);
+        }
+    }
+
+    private Path getRestoredDirectory(String memberName) {
+        return directory.resolve("restored").resolve(memberName);
+    }
+
+    private Path getSourcePath(long fileId) {
+        return file.getDataDirectory(file.getMember("journal-0")).resolve(JournalFiles.getArchivePath(fileId));
+    }
+
+    private static void flipFirstBit(Path path) throws IOException {
+        Files.write(path, new byte[] {(byte) (Files.readAllBytes(path)[0] ^ 1)}, StandardOpenOption.WRITE);
+    }
+}
