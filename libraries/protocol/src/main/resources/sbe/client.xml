@@ -41,6 +41,9 @@
       <validValue name="REVOKE_SESSION">15</validValue>
       <validValue name="CONTINUE_SCANS">16</validValue>
       <validValue name="TRADING_RULES">17</validValue>
+      <validValue name="DISABLE_SESSION">18</validValue>
+      <validValue name="ENABLE_SESSION">19</validValue>
+      <validValue name="ACCESS_REVISION">20</validValue>
     </enum>
     <enum name="Side" encodingType="uint8">
       <validValue name="NONE">0</validValue>
@@ -111,6 +114,7 @@
       <validValue name="PRICE_INCREMENT">28</validValue>
       <validValue name="QUANTITY_INCREMENT">29</validValue>
       <validValue name="REPORTS_PENDING">30</validValue>
+      <validValue name="ACCOUNT_DISABLED">31</validValue>
     </enum>
     <enum name="RefusalReason" encodingType="uint8">
       <validValue name="OVERLOADED">1</validValue>
@@ -191,6 +195,13 @@
     <composite name="StatusEntry">
       <ref name="entryType" type="EntryType"/>
       <ref name="tradingStatus" type="TradingStatus"/>
+      <type name="revision" primitiveType="int64" offset="20"/>
+      <type name="timestampNanos" primitiveType="int64" offset="60"/>
+    </composite>
+    <!-- View of an ACCESS_REVISION entry, or of its outcome. -->
+    <composite name="AccessEntry">
+      <ref name="entryType" type="EntryType"/>
+      <type name="revision" primitiveType="int64" offset="20"/>
       <type name="timestampNanos" primitiveType="int64" offset="60"/>
     </composite>
     <!-- An outcome, 116 bytes. Its first 68 bytes have the layout of Entry. -->

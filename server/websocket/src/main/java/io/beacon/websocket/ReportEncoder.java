@@ -113,6 +113,7 @@ final class ReportEncoder {
             case PAIR_HALTED -> writeError(true, Field.SYMBOL, "is halted");
             case PAIR_CANCEL_ONLY -> writeError(true, Field.SYMBOL, "accepts only cancels");
             case PAIR_DELISTED -> writeError(false, Field.SYMBOL, "is delisted");
+            case ACCOUNT_DISABLED -> writeError(false, null, "the account is disabled");
             case PRICE_BAND -> writeError(false, null, "the best opposite price is outside the pair's price band");
             case PRICE_INCREMENT -> writeError(false, Field.PRICE, "must be a multiple of price_increment");
             case QUANTITY_INCREMENT -> writeError(false, Field.QUANTITY, "must be a multiple of quantity_increment");

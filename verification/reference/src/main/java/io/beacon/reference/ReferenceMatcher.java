@@ -61,7 +61,8 @@ public final class ReferenceMatcher {
             case CANCEL_ACCOUNT -> applyCancelAccount();
             case REVOKE_SESSION -> applyRevokeSession();
             case CONTINUE_SCANS -> applyContinueScans();
-            case SBE_UNKNOWN, NULL_VAL -> publishControl(OutcomeReason.INVALID_ENTRY_TYPE);
+            case DISABLE_SESSION, ENABLE_SESSION, ACCESS_REVISION, SBE_UNKNOWN, NULL_VAL ->
+                publishControl(OutcomeReason.INVALID_ENTRY_TYPE);
         }
     }
 
