@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param pairs the added and the changed pairs
  * @param feedIndexesByPairId the added and the changed assignments
  * @param revokedSessionIds the added revocations
- * @param keys is null if at most its sessionIdLimit has changed
+ * @param keys is null if at most its sessionIdLimit and accessRevision have changed
  */
 public record CatalogChange(
         long baseVersion,
@@ -31,6 +31,7 @@ public record CatalogChange(
         List<Integer> disabledAccountIds,
         List<Integer> enabledAccountIds,
         int sessionIdLimit,
+        long accessRevision,
         @Nullable KeyState keys,
         @Nullable MemberChanges memberChanges,
         @Nullable Map<Integer, TradingStatus> tradingStatusesByPairId) {
@@ -39,6 +40,7 @@ public record CatalogChange(
         Map<Integer, List<Integer>> assignments = new TreeMap<>(target.feedIndexesByPairId());
         base.feedIndexesByPairId().forEach(assignments::remove);
         int sessionIdLimit = target.keys().sessionIdLimit();
+        long accessRevision = target.keys().accessRevision();
         return new CatalogChange(
                 base.version(),
                 target.version(),
@@ -50,7 +52,13 @@ public record CatalogChange(
                 subtractList(target.disabledAccountIds(), base.disabledAccountIds()),
                 subtractList(base.disabledAccountIds(), target.disabledAccountIds()),
                 sessionIdLimit,
-                base.keys().withSessionIdLimit(sessionIdLimit).equals(target.keys()) ? null : target.keys(),
+                accessRevision,
+                base.keys()
+                                .withSessionIdLimit(sessionIdLimit)
+                                .withAccessRevision(accessRevision)
+                                .equals(target.keys())
+                        ? null
+                        : target.keys(),
                 base.memberChanges().equals(target.memberChanges()) ? null : target.memberChanges(),
                 base.tradingStatusesByPairId().equals(target.tradingStatusesByPairId())
                         ? null
@@ -74,7 +82,9 @@ public record CatalogChange(
                 assignments,
                 concatenateLists(base.revokedSessionIds(), revokedSessionIds),
                 concatenateLists(subtractList(base.disabledAccountIds(), enabledAccountIds), disabledAccountIds),
-                requireNonNullElse(keys, base.keys()).withSessionIdLimit(sessionIdLimit),
+                requireNonNullElse(keys, base.keys())
+                        .withSessionIdLimit(sessionIdLimit)
+                        .withAccessRevision(accessRevision),
                 requireNonNullElse(memberChanges, base.memberChanges()),
                 requireNonNullElse(tradingStatusesByPairId, base.tradingStatusesByPairId()));
     }

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param secretFingerprint identifies the secret that signs new keys, or is empty before the catalog's first entry
  * @param earlierSecretDigests the registered keys that an earlier secret has signed
  * @param wrappedSecrets the secrets that signed the first unregistered ranges; see {@link SecretRotation}
+ * @param accessRevision increases with each change of the catalog's {@link AccessLists}; each pair journals it
  */
 public record KeyState(
         int sessionIdLimit,
@@ -22,8 +23,9 @@ public record KeyState(
         List<SessionIdRange> revokedRanges,
         String secretFingerprint,
         KeyDigests earlierSecretDigests,
-        Map<String, String> wrappedSecrets) {
-    public static final KeyState EMPTY = new KeyState(0, List.of(), List.of(), "", KeyDigests.EMPTY, Map.of());
+        Map<String, String> wrappedSecrets,
+        long accessRevision) {
+    public static final KeyState EMPTY = new KeyState(0, List.of(), List.of(), "", KeyDigests.EMPTY, Map.of(), 0);
 
     /** A stored document may lack wrappedSecrets. */
     public KeyState {
@@ -39,7 +41,24 @@ public record KeyState(
 
     public KeyState withSessionIdLimit(int limit) {
         return new KeyState(
-                limit, unregisteredRanges, revokedRanges, secretFingerprint, earlierSecretDigests, wrappedSecrets);
+                limit,
+                unregisteredRanges,
+                revokedRanges,
+                secretFingerprint,
+                earlierSecretDigests,
+                wrappedSecrets,
+                accessRevision);
+    }
+
+    public KeyState withAccessRevision(long revision) {
+        return new KeyState(
+                sessionIdLimit,
+                unregisteredRanges,
+                revokedRanges,
+                secretFingerprint,
+                earlierSecretDigests,
+                wrappedSecrets,
+                revision);
     }
 
     /** Adds the range from firstSessionId to sessionIdLimit, unless it is empty. */
@@ -51,7 +70,13 @@ public record KeyState(
                         unregisteredRanges.stream(), Stream.of(new SessionIdRange(firstSessionId, sessionIdLimit)))
                 .toList();
         return new KeyState(
-                sessionIdLimit, ranges, revokedRanges, secretFingerprint, earlierSecretDigests, wrappedSecrets);
+                sessionIdLimit,
+                ranges,
+                revokedRanges,
+                secretFingerprint,
+                earlierSecretDigests,
+                wrappedSecrets,
+                accessRevision);
     }
 
     /** Revokes the unregistered ranges from firstIndex on. */
@@ -65,6 +90,7 @@ public record KeyState(
                 ranges,
                 secretFingerprint,
                 earlierSecretDigests,
-                firstIndex == 0 ? Map.of() : wrappedSecrets);
+                firstIndex == 0 ? Map.of() : wrappedSecrets,
+                accessRevision);
     }
 }

@@ -52,7 +52,8 @@ public final class SecretRotation {
                         state.revokedRanges(),
                         computeFingerprint(secrets.get(0)),
                         state.earlierSecretDigests().addDigests(registeredDigests),
-                        wrappedSecrets)
+                        wrappedSecrets,
+                        state.accessRevision())
                 .revokeUnregisteredRanges(rangeSecrets.size());
     }
 
