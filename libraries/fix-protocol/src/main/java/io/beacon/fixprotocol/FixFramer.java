@@ -66,6 +66,10 @@ public final class FixFramer {
         return bytes.length;
     }
 
+    public int getUnreadBytes() {
+        return end - start;
+    }
+
     /** Returns whether garbled input follows the last message that was returned. */
     public boolean hasSkippedInput() {
         return skippedLength > 0;

@@ -200,7 +200,7 @@ public final class FixInitiator {
             try {
                 for (String text = framer.readMessage(); text != null && source.isOpen(); text = framer.readMessage()) {
                     InboundMessage message = InboundMessage.parseText(text);
-                    if (message == null) {
+                    if (message == null || message.findViolation() != null) {
                         throw new InvalidMessage("garbled message: " + text);
                     }
                     session.next(message);

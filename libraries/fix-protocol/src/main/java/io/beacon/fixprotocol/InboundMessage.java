@@ -1,16 +1,18 @@
 package io.beacon.fixprotocol;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import quickfix.FieldNotFound;
+import quickfix.DataDictionary;
+import quickfix.FieldException;
 import quickfix.InvalidMessage;
 import quickfix.Message;
+import quickfix.MessageUtils;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.Password;
+import quickfix.field.SessionRejectReason;
 
 /**
  * A parsed message. The password and the custom fields are moved out of its field map, so that QuickFIX/J never
@@ -18,12 +20,33 @@ import quickfix.field.Password;
  */
 @SuppressWarnings("serial") // Never serialized.
 public final class InboundMessage extends Message {
-    private static final int[] LOGON_TAGS = {
-        Password.FIELD, CustomTags.CANCEL_ON_DISCONNECT, CustomTags.INCLUDE_OUTCOMES
-    };
+    private static final Set<Integer> REPORT_TAGS = Set.of(CustomTags.OUTCOME, CustomTags.REFUSAL);
+    private static final Map<String, Set<Integer>> EXTRACTED_TAGS_BY_TYPE = Map.of(
+            MsgType.LOGON,
+            Set.of(Password.FIELD, CustomTags.CANCEL_ON_DISCONNECT, CustomTags.INCLUDE_OUTCOMES),
+            MsgType.ORDER_SINGLE,
+            Set.of(CustomTags.SELF_TRADE_PREVENTION),
+            MsgType.EXECUTION_REPORT,
+            REPORT_TAGS,
+            MsgType.ORDER_CANCEL_REJECT,
+            REPORT_TAGS,
+            MsgType.ORDER_MASS_CANCEL_REPORT,
+            REPORT_TAGS);
 
-    private static final Set<String> REPORT_TYPES =
-            Set.of(MsgType.EXECUTION_REPORT, MsgType.ORDER_CANCEL_REJECT, MsgType.ORDER_MASS_CANCEL_REPORT);
+    /** The parser ends a repeating group only at a tag that its dictionary has. */
+    private static final DataDictionary PARSER_DICTIONARY = new DataDictionary(QuickFixSessions.getDictionary()) {
+        @Override
+        public boolean isField(int tag) {
+            return super.isField(tag)
+                    || EXTRACTED_TAGS_BY_TYPE.values().stream().anyMatch(tags -> tags.contains(tag));
+        }
+
+        @Override
+        public boolean isMsgField(String messageType, int tag) {
+            return super.isMsgField(messageType, tag)
+                    || getExtractedTags(messageType).contains(tag);
+        }
+    };
 
     /** A field's map entry and objects, and those of a repeating group that has only this field. */
     private static final int FIELD_BYTES = 320;
@@ -32,32 +55,31 @@ public final class InboundMessage extends Message {
     private String type = "";
     private int sequenceNumber;
     private int heapBytes;
+    private @Nullable FieldException violation;
 
-    /** Returns null for a garbled message. */
+    /** text is a result of {@link FixFramer}. Returns null if it is garbled: its CheckSum is wrong, or MsgType is not third. */
     public static @Nullable InboundMessage parseText(String text) {
-        InboundMessage message = new InboundMessage();
-        try {
-            message.fromString(text, QuickFixSessions.getDictionary(), true);
-            message.type = message.getHeader().getString(MsgType.FIELD);
-            // QuickFIX/J answers a missing MsgSeqNum with a Logout.
-            if (message.getHeader().isSetField(MsgSeqNum.FIELD)) {
-                message.sequenceNumber = message.getHeader().getInt(MsgSeqNum.FIELD);
-            }
-        } catch (InvalidMessage | FieldNotFound | RuntimeException e) {
-            return null; // The exception quotes the message, which may contain the API key.
+        int typeStart = text.indexOf('\001', text.indexOf('\001') + 1) + 1;
+        if (!text.startsWith("35=", typeStart) || !hasValidChecksum(text)) {
+            return null;
         }
+        InboundMessage message = new InboundMessage();
+        message.type = text.substring(typeStart + "35=".length(), text.indexOf('\001', typeStart));
+        try {
+            message.fromString(text, PARSER_DICTIONARY, true, false);
+        } catch (InvalidMessage | RuntimeException e) {
+            // The exception quotes the message, which may contain the API key.
+            message.violation = new FieldException(
+                    SessionRejectReason.INCORRECT_DATA_FORMAT_FOR_VALUE,
+                    "a tag, a group count or the length of a data field is missing or malformed",
+                    -1);
+        }
+        message.parseSequenceNumber(text);
         message.heapBytes = 2 * text.length();
         for (int index = text.indexOf('\001'); index >= 0; index = text.indexOf('\001', index + 1)) {
             message.heapBytes += FIELD_BYTES;
         }
-        if (message.type.equals(MsgType.LOGON)) {
-            Arrays.stream(LOGON_TAGS).forEach(message::extractField);
-        } else if (message.type.equals(MsgType.ORDER_SINGLE)) {
-            message.extractField(CustomTags.SELF_TRADE_PREVENTION);
-        } else if (REPORT_TYPES.contains(message.type)) {
-            message.extractField(CustomTags.OUTCOME);
-            message.extractField(CustomTags.REFUSAL);
-        }
+        getExtractedTags(message.type).forEach(message::extractField);
         return message;
     }
 
@@ -65,6 +87,16 @@ public final class InboundMessage extends Message {
         return type;
     }
 
+    /** Returns a reason for a Reject that QuickFIX/J's validation does not find. */
+    public @Nullable FieldException findViolation() {
+        return violation;
+    }
+
+    public void setViolation(FieldException newViolation) {
+        violation = newViolation;
+    }
+
+    /** Returns 0 if MsgSeqNum is absent or malformed. */
     public int getSequenceNumber() {
         return sequenceNumber;
     }
@@ -87,6 +119,25 @@ public final class InboundMessage extends Message {
     /** Puts the extracted fields back, after validation. */
     public void restoreFields() {
         extractedValues.forEach(this::setString);
+    }
+
+    private static Set<Integer> getExtractedTags(String messageType) {
+        return EXTRACTED_TAGS_BY_TYPE.getOrDefault(messageType, Set.of());
+    }
+
+    private static boolean hasValidChecksum(String text) {
+        String digits = Integer.toString(MessageUtils.checksum(text));
+        return text.endsWith("=" + "0".repeat(3 - digits.length()) + digits + '\001');
+    }
+
+    /** Reads text, because the parser stops at the first invalid field. */
+    private void parseSequenceNumber(String text) {
+        try {
+            sequenceNumber = Integer.parseInt(MessageUtils.getStringField(text, MsgSeqNum.FIELD));
+            getHeader().setInt(MsgSeqNum.FIELD, sequenceNumber);
+        } catch (NumberFormatException e) {
+            getHeader().removeField(MsgSeqNum.FIELD); // QuickFIX/J answers its absence with a Logout.
+        }
     }
 
     private void extractField(int tag) {

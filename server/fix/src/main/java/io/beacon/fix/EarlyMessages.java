@@ -1,57 +1,76 @@
 package io.beacon.fix;
 
 import io.beacon.fixprotocol.InboundMessage;
-import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import quickfix.MessageUtils;
-import quickfix.field.MsgType;
 
-/** Bounds the messages that QuickFIX/J queues after a sequence gap. Its queue has no bound, and no accessor. */
+/**
+ * The messages that follow a sequence gap, and the state of the gap's ResendRequest. QuickFIX/J never sees a gap: its own
+ * queue has no bound and no flow control, and survives a reset.
+ */
 final class EarlyMessages {
+    /** message is null if it was answered on arrival, and only its number remains to be counted. */
+    record Entry(@Nullable InboundMessage message, int heapBytes) {}
+
     private static final int MAX_APPLICATION_BYTES = 1 << 20;
     private static final int MAX_BYTES = 2 * MAX_APPLICATION_BYTES;
 
-    /** The queue is processed without flow control, and each of these has a response per pair or order. */
-    private static final Set<String> MASS_REQUEST_TYPES =
-            Set.of(MsgType.ORDER_MASS_CANCEL_REQUEST, MsgType.ORDER_MASS_STATUS_REQUEST, MsgType.SECURITY_LIST_REQUEST);
-
-    private static final int MASS_REQUEST_BYTES = MAX_APPLICATION_BYTES / 4;
-
-    private final TreeMap<Integer, Integer> bytesByNumber = new TreeMap<>();
+    private final TreeMap<Integer, Entry> entriesByNumber = new TreeMap<>();
     private long heapBytes;
 
-    /**
-     * Returns false for a message that must be dropped. The open-ended ResendRequest that the gap's first message caused
-     * covers it.
-     */
-    boolean admitMessage(InboundMessage message, int expectedNumber, boolean memoryLimited) {
-        if (message.getSequenceNumber() <= expectedNumber) {
-            return true;
-        }
-        if (!bytesByNumber.isEmpty()
-                && (memoryLimited || heapBytes >= MAX_APPLICATION_BYTES)
-                && !MessageUtils.isAdminMessage(message.getType())) {
-            return false;
-        }
-        int messageBytes =
-                message.getHeapBytes() + (MASS_REQUEST_TYPES.contains(message.getType()) ? MASS_REQUEST_BYTES : 0);
-        Integer replacedBytes = bytesByNumber.put(message.getSequenceNumber(), messageBytes);
-        heapBytes += messageBytes - (replacedBytes == null ? 0 : replacedBytes);
-        return true;
-    }
+    /** Includes dropped messages. */
+    private int highestNumber;
 
-    /** Releases the messages below expectedNumber, which QuickFIX/J has processed. */
-    void releaseMessages(int expectedNumber) {
-        while (!bytesByNumber.isEmpty() && bytesByNumber.firstKey() < expectedNumber) {
-            Map.Entry<Integer, Integer> processed = bytesByNumber.pollFirstEntry();
-            heapBytes -= processed.getValue();
+    /** The last number of the gap that caused the last ResendRequest. */
+    private int lastRequestedNumber;
+
+    private int stalledNumber;
+    private long stalledMillis;
+
+    /** Drops an application message that does not fit. The gap then lasts until it has been resent. */
+    void addMessage(InboundMessage message, boolean answered, boolean memoryLimited) {
+        highestNumber = Math.max(highestNumber, message.getSequenceNumber());
+        if (entriesByNumber.isEmpty()
+                || (!memoryLimited && heapBytes < MAX_APPLICATION_BYTES)
+                || MessageUtils.isAdminMessage(message.getType())) {
+            Entry replaced = entriesByNumber.put(
+                    message.getSequenceNumber(), new Entry(answered ? null : message, message.getHeapBytes()));
+            heapBytes += message.getHeapBytes() - (replaced == null ? 0 : replaced.heapBytes());
         }
     }
 
-    /** The messages that a SequenceReset skips stay in QuickFIX/J's queue, and charged, until the connection ends. */
-    void skipMessages(int newNumber) {
-        bytesByNumber.headMap(newNumber).clear();
+    /** Discards the entries below expectedNumber, which were resent or skipped, and removes the one with that number. */
+    @Nullable
+    Entry pollEntry(int expectedNumber) {
+        while (!entriesByNumber.isEmpty() && entriesByNumber.firstKey() <= expectedNumber) {
+            var first = entriesByNumber.pollFirstEntry();
+            heapBytes -= first.getValue().heapBytes();
+            if (first.getKey() == expectedNumber) {
+                return first.getValue();
+            }
+        }
+        return null;
+    }
+
+    boolean hasGap(int expectedNumber) {
+        return expectedNumber <= highestNumber;
+    }
+
+    boolean isResendRequested(int expectedNumber) {
+        return expectedNumber <= lastRequestedNumber;
+    }
+
+    void recordResendRequest() {
+        lastRequestedNumber = highestNumber - 1;
+        stalledMillis = 0;
+    }
+
+    /** Returns for how long a gap has started at expectedNumber since the last ResendRequest. */
+    long advanceStalledTime(int expectedNumber, int elapsedMillis) {
+        stalledMillis = hasGap(expectedNumber) && expectedNumber == stalledNumber ? stalledMillis + elapsedMillis : 0;
+        stalledNumber = expectedNumber;
+        return stalledMillis;
     }
 
     boolean isOverflowing() {

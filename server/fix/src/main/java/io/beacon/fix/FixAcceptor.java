@@ -47,6 +47,10 @@ final class FixAcceptor {
         this.connectedSessionIds = connectedSessionIds;
     }
 
+    long getMonotonicNanos() {
+        return environment.getMonotonicNanos();
+    }
+
     void listenAt(Address address) {
         environment.listen(address, ConnectionKind.CLIENT_STREAM, () -> new FixConnection(this));
     }

@@ -18,7 +18,13 @@ interface FixApplication {
     /** Runs after each round of events that concerned the session. Returns true if other pollers now have work. */
     boolean poll();
 
+    /** Returns whether {@link #poll} has messages to send once the connection's output has drained. */
+    default boolean isSending() {
+        return false;
+    }
+
     void onTick();
 
+    /** May be called more than once. */
     void close();
 }

@@ -8,20 +8,15 @@ import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.fixprotocol.QuickFixSessions;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
-import java.time.Duration;
-import java.time.LocalDateTime;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quickfix.FieldException;
-import quickfix.FieldNotFound;
 import quickfix.FixVersions;
 import quickfix.Message;
 import quickfix.SystemTime;
 import quickfix.field.BeginString;
-import quickfix.field.HeartBtInt;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.SenderCompID;
@@ -32,7 +27,8 @@ import quickfix.field.Text;
 /** One client connection: framing, the checks of its first message, flow control of its input, and its timeout. */
 final class FixConnection implements ConnectionHandler {
     private static final Logger LOG = LoggerFactory.getLogger(FixConnection.class);
-    private static final int MAX_HEARTBEAT_SECONDS = 300;
+    /** How much is read behind a held message, so that heartbeats and the end of the connection are noticed. */
+    private static final int READ_AHEAD_BYTES = 16 << 10;
 
     /** The unsent output of a thread's connections, resent messages included. */
     private static final long OUTPUT_BUDGET_BYTES = 512 << 20;
@@ -42,12 +38,19 @@ final class FixConnection implements ConnectionHandler {
 
     private final FixAcceptor acceptor;
     private final FixFramer framer;
+    private final SendingTimeCheck sendingTimeCheck = new SendingTimeCheck();
     private @Nullable Connection connection;
     private @Nullable FixSession session;
     private @Nullable InboundMessage heldMessage;
     private String clientCompId = "";
     private int connectedSessionId;
     private int waitingMillis;
+    private long holdStartMillis;
+    private long writtenBytes;
+
+    /** writtenBytes less the queued bytes, at the last tick. */
+    private long drainedBytes;
+
     private boolean readPaused;
     private boolean closed;
     private boolean failed;
@@ -68,6 +71,9 @@ final class FixConnection implements ConnectionHandler {
     @Override
     public void onFrame(Connection source, DirectBuffer buffer, int offset, int length) {
         framer.appendBytes(buffer, offset, length);
+        if (session != null) {
+            session.recordInput();
+        }
         runGuarded(this::processInput);
     }
 
@@ -100,7 +106,7 @@ final class FixConnection implements ConnectionHandler {
         } catch (RuntimeException e) {
             failed = true;
             LOG.warn("closing a FIX connection after an exception: sessionId={}", connectedSessionId, e);
-            closeConnection();
+            abortConnection("UNAVAILABLE retryable=true: the gateway had an internal error");
         }
     }
 
@@ -117,9 +123,7 @@ final class FixConnection implements ConnectionHandler {
 
     /** Continues held input and commits the session's changes. */
     void poll() {
-        if (heldMessage != null) {
-            processInput();
-        }
+        processInput();
         if (session != null && !closed && session.poll()) {
             acceptor.requestRound();
         }
@@ -127,16 +131,19 @@ final class FixConnection implements ConnectionHandler {
 
     /** Returns whether progress depends on the connection's output draining, which has no callback. */
     boolean needsPolling() {
-        return !closed && session != null && (heldMessage != null || session.isWaiting());
+        return !closed && session != null && (heldMessage != null || session.needsPolling());
     }
 
     void onTick() {
+        long previousDrainedBytes = drainedBytes;
+        drainedBytes = writtenBytes - getQueuedBytes();
+        boolean outputStalled = drainedBytes < writtenBytes && drainedBytes <= previousDrainedBytes;
         waitingMillis = session == null || session.isWaiting() ? waitingMillis + FixAcceptor.TICK_MILLIS : 0;
         if (waitingMillis > acceptor.settings.logonTimeoutMillis()) {
             abortConnection("LOGIN_TIMEOUT retryable=true: no progress for logonTimeoutMillis="
                     + acceptor.settings.logonTimeoutMillis());
         } else if (session != null) {
-            session.onTick(heldMessage != null);
+            session.onTick(heldMessage != null, outputStalled);
         }
     }
 
@@ -153,6 +160,7 @@ final class FixConnection implements ConnectionHandler {
     }
 
     void writeText(String message) {
+        writtenBytes += message.length();
         requireNonNull(connection).send(new UnsafeBuffer(message.getBytes(ISO_8859_1)), message.length());
     }
 
@@ -187,19 +195,25 @@ final class FixConnection implements ConnectionHandler {
     private void processInput() {
         while (!closed) {
             InboundMessage message = heldMessage == null ? readMessage() : heldMessage;
-            heldMessage = null;
             if (message == null) {
                 break;
             } else if (session == null) {
                 openSession(message);
             } else if (session.canAcceptMessage(message)) {
+                if (heldMessage != null) {
+                    heldMessage = null;
+                    sendingTimeCheck.addDelay(SystemTime.currentTimeMillis() - holdStartMillis);
+                }
                 session.processMessage(message);
             } else {
-                heldMessage = message;
+                if (heldMessage == null) {
+                    heldMessage = message;
+                    holdStartMillis = SystemTime.currentTimeMillis();
+                }
                 break;
             }
         }
-        if (readPaused != (heldMessage != null)) {
+        if (readPaused != (heldMessage != null && framer.getUnreadBytes() >= READ_AHEAD_BYTES)) {
             readPaused = !readPaused;
             requireNonNull(connection).setReadPaused(readPaused);
         }
@@ -207,10 +221,15 @@ final class FixConnection implements ConnectionHandler {
 
     /** After the Logon, a garbled message is ignored; the gap that it leaves causes a ResendRequest. */
     private @Nullable InboundMessage readMessage() {
+        InboundMessage earlyMessage = session == null ? null : session.pollEarlyMessage();
+        if (earlyMessage != null) {
+            return earlyMessage;
+        }
         try {
             for (String text = framer.readMessage(); text != null; text = framer.readMessage()) {
                 InboundMessage message = InboundMessage.parseText(text);
                 if (message != null) {
+                    sendingTimeCheck.checkMessage(message);
                     return message;
                 } else if (session == null) {
                     closeConnection();
@@ -235,7 +254,7 @@ final class FixConnection implements ConnectionHandler {
         int sessionId = 0;
         try {
             sessionId = acceptor.logonHandler.authenticateLogon(logon);
-            checkLogon(logon);
+            LogonChecks.checkLogon(logon, acceptor.settings.compId());
             if (!requireNonNull(connection).tryAdmit(OUTPUT_BUDGET_BYTES)) {
                 throw new LogonHandler.LogonException(
                         "UNAVAILABLE retryable=true: the gateway has its maximum number of connections", true);
@@ -254,42 +273,6 @@ final class FixConnection implements ConnectionHandler {
             } else {
                 closeConnection();
             }
-        }
-    }
-
-    private void checkLogon(InboundMessage logon) throws LogonHandler.LogonException {
-        if (!logon.getHeaderValue(BeginString.FIELD).equals(FixVersions.BEGINSTRING_FIX44)) {
-            throw new LogonHandler.LogonException("BeginString is not " + FixVersions.BEGINSTRING_FIX44, false);
-        }
-        if (!logon.getHeaderValue(TargetCompID.FIELD).equals(acceptor.settings.compId())) {
-            throw new LogonHandler.LogonException("TargetCompID is not " + acceptor.settings.compId(), false);
-        }
-        checkSendingTime(logon);
-        String interval = logon.getValue(HeartBtInt.FIELD);
-        if (!interval.matches("0{0,6}[1-9][0-9]{0,2}") || Integer.parseInt(interval) > MAX_HEARTBEAT_SECONDS) {
-            throw new LogonHandler.LogonException(
-                    "PROTOCOL_ERROR retryable=false: HeartBtInt must be from 1 to " + MAX_HEARTBEAT_SECONDS, true);
-        }
-    }
-
-    private static void checkSendingTime(InboundMessage logon) throws LogonHandler.LogonException {
-        LocalDateTime sendingTime;
-        try {
-            sendingTime = logon.getHeader().getUtcTimeStamp(SendingTime.FIELD);
-        } catch (FieldNotFound | FieldException e) {
-            throw new LogonHandler.LogonException(
-                    "PROTOCOL_ERROR retryable=false: SendingTime (52) must be YYYYMMDD-HH:MM:SS with 0, 3, 6, 9 or 12"
-                            + " fractional digits",
-                    true);
-        }
-        long offsetSeconds = Duration.between(SystemTime.getLocalDateTime(), sendingTime)
-                .abs()
-                .toSeconds();
-        if (offsetSeconds >= QuickFixSessions.MAX_CLOCK_OFFSET_SECONDS) {
-            throw new LogonHandler.LogonException(
-                    "SendingTime is not within " + QuickFixSessions.MAX_CLOCK_OFFSET_SECONDS
-                            + " seconds of the gateway's clock: offsetSeconds=" + offsetSeconds,
-                    false);
         }
     }
 }

@@ -6,10 +6,11 @@ import io.beacon.journal.JournalClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quickfix.ApplicationAdapter;
+import quickfix.FieldException;
 import quickfix.FieldNotFound;
 import quickfix.IncorrectDataFormat;
 import quickfix.IncorrectTagValue;
@@ -21,11 +22,20 @@ import quickfix.Responder;
 import quickfix.Session;
 import quickfix.SessionID;
 import quickfix.UnsupportedMessageType;
+import quickfix.field.BeginSeqNo;
+import quickfix.field.EndSeqNo;
+import quickfix.field.GapFillFlag;
 import quickfix.field.HeartBtInt;
+import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.NewSeqNo;
 import quickfix.field.NextExpectedMsgSeqNum;
+import quickfix.field.RefMsgType;
+import quickfix.field.RefSeqNum;
+import quickfix.field.RefTagID;
 import quickfix.field.SenderCompID;
+import quickfix.field.SessionRejectReason;
+import quickfix.field.Text;
 
 /**
  * An authenticated connection's session layer: QuickFIX/J's protocol state machine, with its store in a {@link
@@ -45,14 +55,22 @@ final class FixSession {
     private final int sessionId;
     private final InboundMessage logon;
     private final StoredSession stored;
-    private final EarlyMessages earlyMessages = new EarlyMessages();
+
     private final SessionLog log;
     private final LogMessageStore store;
     private final MessageOutput output;
     private final Session protocol;
     private final FixApplication application;
-    private final int heartbeatSeconds;
-    private long heldMillis;
+    private final HeartbeatTimer heartbeats;
+    private EarlyMessages earlyMessages = new EarlyMessages();
+
+    /** The log entry whose commit the next message of a memory-limited session awaits, or 0 until it is chosen. */
+    private long awaitedSequence;
+
+    /** The first missing number while QuickFIX/J answers an early message as if it were next, and otherwise 0. */
+    private int gapStartNumber;
+
+    private int closingMillis;
     private long journalSilenceMillis;
     private boolean logonAnswered;
     private boolean stateLoaded;
@@ -67,18 +85,19 @@ final class FixSession {
         stored = acceptor.sessionCache.openSession(journal, sessionId);
         log = stored.log;
         store = stored.store;
-        output = new MessageOutput(connection, log);
+        output = new MessageOutput(connection, log, store, this::createResend, this::hasSequenceGap);
         application = acceptor.logonHandler.createApplication(this, logon);
         protocol = QuickFixSessions.createSession(
                 acceptor.settings.compId(),
                 logon.getHeaderValue(SenderCompID.FIELD),
                 Map.of(
+                        Session.SETTING_CHECK_LATENCY,
+                        "N", // SendingTimeCheck replaces it.
                         Session.SETTING_ENABLE_NEXT_EXPECTED_MSG_SEQ_NUM,
                         logon.isSetField(NextExpectedMsgSeqNum.FIELD) ? "Y" : "N"),
                 new ProtocolCallbacks(),
                 unusedId -> store);
-        heartbeatSeconds = Integer.parseInt(logon.getValue(HeartBtInt.FIELD));
-        protocol.setHeartBeatInterval(heartbeatSeconds);
+        heartbeats = new HeartbeatTimer(protocol, acceptor::getMonotonicNanos);
         stored.attachSession(this, acceptor.gatewayIndex, acceptor.incarnation);
     }
 
@@ -141,40 +160,63 @@ final class FixSession {
         }
     }
 
-    /** Returns whether the session waits for the journal or for its output, and is subject to the logon timeout. */
+    /** Returns whether the session waits for the cluster or for its last output, and is subject to the logon timeout. */
     boolean isWaiting() {
-        return !stateLoaded || closing || output.isResendActive();
+        return !stateLoaded || closing || output.isReadingLog();
     }
 
-    /** A session at its memory limit proceeds one message at a time, so that a burst is delayed and not rejected. */
+    /** Returns whether the session may have work once the connection's output has drained. */
+    boolean needsPolling() {
+        return isWaiting() || output.isResendActive() || application.isSending();
+    }
+
+    void recordInput() {
+        heartbeats.recordInput();
+    }
+
+    /**
+     * A session at its memory limit proceeds one message at a time, so that a burst is delayed and not rejected. A reset waits
+     * for the end of a resend, whose index it discards.
+     */
     boolean canAcceptMessage(InboundMessage message) {
-        return !isWaiting()
-                && !(isMemoryLimited() && (log.getUncommittedBytes() > 0 || stored.state.getUnansweredCount() > 0))
+        return stateLoaded
+                && !closing
+                && !(isMemoryLimited() && !areAnswersCommitted())
                 && log.getUncommittedBytes() < MAX_BACKLOG_BYTES
-                && output.getQueuedBytes() < MAX_BACKLOG_BYTES
+                && output.getQueuedBytes() + output.getHeldBytes() < MAX_BACKLOG_BYTES
+                && !(message.getType().equals(MsgType.LOGON) && output.isResendActive())
                 && (MessageUtils.isAdminMessage(message.getType()) || application.canAcceptMessage());
     }
 
+    /** Returns the message that waited for a gap and is now next. */
+    @Nullable
+    InboundMessage pollEarlyMessage() {
+        while (!closing) {
+            int expectedNumber = store.getNextTargetMsgSeqNum();
+            EarlyMessages.Entry entry = earlyMessages.pollEntry(expectedNumber);
+            if (entry == null) {
+                break;
+            } else if (entry.message() != null) {
+                return entry.message();
+            }
+            store.setNextTargetMsgSeqNum(Math.incrementExact(expectedNumber));
+        }
+        return null;
+    }
+
     void processMessage(InboundMessage message) {
-        if (!earlyMessages.admitMessage(message, store.getNextTargetMsgSeqNum(), isMemoryLimited())) {
-            return;
+        if (message.getType().equals(MsgType.LOGON)) {
+            try {
+                LogonChecks.checkRepeatedLogon(message, logon);
+            } catch (LogonHandler.LogonException e) {
+                logOut(String.valueOf(e.getMessage()));
+                return;
+            }
+            earlyMessages = new EarlyMessages();
+            output.onSequenceReset();
         }
-        if (earlyMessages.isOverflowing()) {
-            logOut("PROTOCOL_ERROR retryable=false: no resend of MsgSeqNum=" + store.getNextTargetMsgSeqNum());
-            return;
-        }
-        try {
-            protocol.next(message);
-            earlyMessages.releaseMessages(store.getNextTargetMsgSeqNum());
-        } catch (FieldNotFound
-                | RejectLogon
-                | IncorrectDataFormat
-                | IncorrectTagValue
-                | UnsupportedMessageType
-                | InvalidMessage
-                | IOException e) {
-            logOut("PROTOCOL_ERROR retryable=false: cannot process MsgSeqNum=" + message.getSequenceNumber());
-        }
+        sequenceMessage(message);
+        awaitedSequence = 0;
     }
 
     /** Commits what this round has produced. Returns true if other pollers now have work. */
@@ -183,7 +225,7 @@ final class FixSession {
             return false;
         }
         boolean workCreated = application.poll();
-        output.throttleResend();
+        output.continueOutput();
         store.commitChanges();
         if (stateLoaded && log.isCheckpointDue() && stored.canWriteCheckpoint()) {
             stored.state.encodeState(log.beginRecord(RecordType.TRADING_CHECKPOINT));
@@ -194,23 +236,32 @@ final class FixSession {
     }
 
     /** A client is not silent while this gateway does not read its messages, unless the client does not read either. */
-    void onTick(boolean inputHeld) {
+    void onTick(boolean inputHeld, boolean outputStalled) {
         application.onTick();
         if (!logonAnswered) {
             checkJournal();
-        }
-        if (!logonAnswered || closing || output.isResendActive()) {
-            return;
-        }
-        if (stateLoaded && (!inputHeld || output.getQueuedBytes() >= MAX_BACKLOG_BYTES)) {
-            heldMillis = 0;
+        } else if (closing) {
+            // Requests that precede a Logout get a tick to be submitted. Cancel-on-disconnect waits no longer for the
+            // journal.
+            closingMillis += FixAcceptor.TICK_MILLIS;
+            if (closingMillis > FixAcceptor.TICK_MILLIS) {
+                application.close();
+            }
+        } else if (stateLoaded && (!inputHeld || outputStalled) && heartbeats.advanceSilence()) {
+            LOG.info(
+                    "disconnecting sessionId={}: no message for timeoutMillis={}",
+                    sessionId,
+                    heartbeats.getTimeoutMillis());
+            connection.closeConnection();
+        } else if (!output.isResendActive()) {
+            heartbeats.sendHeartbeatIfDue(inputHeld || !stateLoaded);
             runProtocolTimers();
-            return;
-        }
-        heldMillis += FixAcceptor.TICK_MILLIS;
-        if (heldMillis >= TimeUnit.SECONDS.toMillis(heartbeatSeconds) / 2) {
-            heldMillis = 0;
-            protocol.generateHeartbeat();
+            // A message of the client's resend may itself be garbled or dropped.
+            if (!inputHeld
+                    && earlyMessages.advanceStalledTime(store.getNextTargetMsgSeqNum(), FixAcceptor.TICK_MILLIS)
+                            > heartbeats.getTimeoutMillis()) {
+                requestResend();
+            }
         }
     }
 
@@ -244,7 +295,7 @@ final class FixSession {
                 store.getNextTargetMsgSeqNum(),
                 store.getNextSenderMsgSeqNum());
         protocol.setResponder(new ProtocolResponder());
-        processMessage(logon);
+        sequenceMessage(logon);
         if (!protocol.isLoggedOn()) {
             closeAfterOutput();
         }
@@ -257,6 +308,107 @@ final class FixSession {
         if (!closing) {
             application.start();
         }
+    }
+
+    /** Reports that follow the last answer are not awaited, so a stream of fills cannot starve a cancel. */
+    private boolean areAnswersCommitted() {
+        if (stored.state.getUnansweredCount() > 0) {
+            return false;
+        }
+        if (awaitedSequence == 0) {
+            awaitedSequence = log.getTransactionSequence();
+        }
+        return log.getUncommittedBytes() == 0 || log.getCommittedSequence() >= awaitedSequence;
+    }
+
+    private boolean hasSequenceGap() {
+        return earlyMessages.hasGap(store.getNextTargetMsgSeqNum());
+    }
+
+    private Resend createResend(LogMessageStore.Range range, boolean duplicate) {
+        return new Resend(protocol.getSessionID(), range, duplicate, connection::writeText);
+    }
+
+    /** A Logout and a SequenceReset that is no gap fill ignore a gap. A Logon and a ResendRequest are answered before it ends. */
+    private void sequenceMessage(InboundMessage message) {
+        int expectedNumber = store.getNextTargetMsgSeqNum();
+        String type = message.getType();
+        if (message.getSequenceNumber() <= expectedNumber
+                || type.equals(MsgType.LOGOUT)
+                || (type.equals(MsgType.SEQUENCE_RESET)
+                        && !message.getValue(GapFillFlag.FIELD).equals("Y"))) {
+            executeMessage(message);
+            return;
+        }
+        boolean answered = type.equals(MsgType.LOGON) || type.equals(MsgType.RESEND_REQUEST);
+        if (answered) {
+            store.setNextTargetMsgSeqNum(message.getSequenceNumber());
+            gapStartNumber = expectedNumber;
+            executeMessage(message);
+            gapStartNumber = 0;
+            store.setNextTargetMsgSeqNum(expectedNumber);
+        }
+        if (closing) {
+            return;
+        }
+        earlyMessages.addMessage(message, answered, isMemoryLimited());
+        if (earlyMessages.isOverflowing()) {
+            logOut("PROTOCOL_ERROR retryable=false: no resend of MsgSeqNum=" + expectedNumber);
+        } else if (type.equals(MsgType.LOGON) && message.isSetField(NextExpectedMsgSeqNum.FIELD)) {
+            earlyMessages.recordResendRequest(); // The answer's NextExpectedMsgSeqNum is the request.
+        } else if (!earlyMessages.isResendRequested(expectedNumber)) {
+            requestResend();
+        }
+    }
+
+    private void executeMessage(InboundMessage message) {
+        store.setCurrentMessageNumber(message.getSequenceNumber());
+        FieldException violation = message.findViolation();
+        if (violation != null && message.getHeader().isSetField(MsgSeqNum.FIELD)) {
+            rejectMessage(message, violation);
+            return;
+        }
+        try {
+            protocol.next(message);
+        } catch (FieldNotFound
+                | RejectLogon
+                | IncorrectDataFormat
+                | IncorrectTagValue
+                | UnsupportedMessageType
+                | InvalidMessage
+                | IOException e) {
+            // QuickFIX/J answers every error of the client itself. The exception's text may quote the API key.
+            IllegalStateException failure = new IllegalStateException("cannot process MsgSeqNum="
+                    + message.getSequenceNumber() + ": " + e.getClass().getName());
+            failure.setStackTrace(e.getStackTrace());
+            throw failure;
+        }
+    }
+
+    private void rejectMessage(InboundMessage message, FieldException violation) {
+        Message reject = QuickFixSessions.createMessage(MsgType.REJECT);
+        reject.setInt(RefSeqNum.FIELD, message.getSequenceNumber());
+        if (!message.getType().isEmpty()) {
+            reject.setString(RefMsgType.FIELD, message.getType());
+        }
+        if (violation.isFieldSpecified()) {
+            reject.setInt(RefTagID.FIELD, violation.getField());
+        }
+        reject.setInt(SessionRejectReason.FIELD, violation.getSessionRejectReason());
+        reject.setString(Text.FIELD, violation.getMessage());
+        store.incrNextTargetMsgSeqNum();
+        sendMessage(reject);
+        if (violation.getSessionRejectReason() == SessionRejectReason.SENDINGTIME_ACCURACY_PROBLEM) {
+            logOut("PROTOCOL_ERROR retryable=false: " + violation.getMessage());
+        }
+    }
+
+    private void requestResend() {
+        Message request = QuickFixSessions.createMessage(MsgType.RESEND_REQUEST);
+        request.setInt(BeginSeqNo.FIELD, store.getNextTargetMsgSeqNum());
+        request.setInt(EndSeqNo.FIELD, 0);
+        sendMessage(request);
+        earlyMessages.recordResendRequest();
     }
 
     private void runProtocolTimers() {
@@ -278,13 +430,21 @@ final class FixSession {
         /** Applies a verified SequenceReset before QuickFIX/J does, which would loop from 1 to NewSeqNo. */
         @Override
         public void fromAdmin(Message message, SessionID id) throws FieldNotFound {
-            if (((InboundMessage) message).getType().equals(MsgType.SEQUENCE_RESET)) {
+            String type = ((InboundMessage) message).getType();
+            if (type.equals(MsgType.LOGON)) {
+                heartbeats.setIntervalSeconds(message.getInt(HeartBtInt.FIELD));
+            } else if (type.equals(MsgType.SEQUENCE_RESET)) {
                 int newNumber = message.getInt(NewSeqNo.FIELD);
                 if (newNumber > store.getNextTargetMsgSeqNum()) {
-                    earlyMessages.releaseMessages(store.getNextTargetMsgSeqNum() + 1);
-                    earlyMessages.skipMessages(newNumber);
                     store.setNextTargetMsgSeqNum(newNumber);
                 }
+            }
+        }
+
+        @Override
+        public void toAdmin(Message message, SessionID id) {
+            if (gapStartNumber != 0 && message.isSetField(NextExpectedMsgSeqNum.FIELD)) {
+                message.setInt(NextExpectedMsgSeqNum.FIELD, gapStartNumber);
             }
         }
 
@@ -297,11 +457,10 @@ final class FixSession {
     private final class ProtocolResponder implements Responder {
         @Override
         public boolean send(String message) {
+            heartbeats.recordOutput();
             LogMessageStore.Range range = store.takeRequestedRange();
             if (range != null) {
-                output.startResend(
-                        new Resend(protocol.getSessionID(), range, connection::writeText),
-                        () -> store.findEntries(range));
+                output.startResend(range);
             }
             // The store returned no message, so QuickFIX/J fills the whole range. The resend replaces that gap fill.
             if (range == null || !MsgType.SEQUENCE_RESET.equals(MessageUtils.getStringField(message, MsgType.FIELD))) {

@@ -6,10 +6,8 @@ import io.beacon.cluster.TradingRules;
 import io.beacon.fixprotocol.QuickFixSessions;
 import io.beacon.protocol.codec.Side;
 import java.util.ArrayDeque;
-import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.function.IntFunction;
 import quickfix.Group;
 import quickfix.Message;
 import quickfix.field.BusinessRejectReason;
@@ -36,13 +34,17 @@ import quickfix.field.TotNumReports;
  * session's durable state, so the end of the connection ends it.
  */
 final class ListResponses {
+    /** messageFactory takes an index, and runs when that message is sent, so that no report is older than an earlier one. */
+    private record Response(int messageCount, IntFunction<Message> messageFactory) {}
+
     private static final int MAX_QUEUED_BYTES = 16 << 10;
     private static final int FRAGMENT_PAIR_COUNT = 10;
 
     private final FixSession session;
     private final PairIndex pairs;
     private final TradingState state;
-    private final ArrayDeque<Iterator<Message>> responses = new ArrayDeque<>(1);
+    private final ArrayDeque<Response> responses = new ArrayDeque<>(1);
+    private int nextMessageIndex;
 
     ListResponses(FixSession session, PairIndex pairs, TradingState state) {
         this.session = session;
@@ -68,8 +70,7 @@ final class ListResponses {
 
     void startResponse(Request request) {
         responses.addLast(
-                (request.type == Request.MASS_STATUS ? streamOrderStatuses(request) : streamSecurityList(request))
-                        .iterator());
+                request.type == Request.MASS_STATUS ? createOrderStatuses(request) : createSecurityList(request));
         sendMessages();
     }
 
@@ -79,17 +80,19 @@ final class ListResponses {
 
     void sendMessages() {
         while (isSending() && session.getQueuedBytes() < MAX_QUEUED_BYTES) {
-            session.sendMessage(responses.getFirst().next());
-            if (!responses.getFirst().hasNext()) {
+            Response response = responses.getFirst();
+            session.sendMessage(response.messageFactory().apply(nextMessageIndex++));
+            if (nextMessageIndex == response.messageCount()) {
+                nextMessageIndex = 0;
                 responses.removeFirst();
             }
         }
     }
 
-    private Stream<Message> streamOrderStatuses(Request request) {
+    private Response createOrderStatuses(Request request) {
         List<Order> orders = state.orders.listOpenOrders(order ->
                 selectsPair(request, order.pairId) && (request.side == Side.NONE || order.side == request.side));
-        return IntStream.range(0, Math.max(1, orders.size())).mapToObj(index -> {
+        return new Response(Math.max(1, orders.size()), index -> {
             Message report = orders.isEmpty()
                     ? ReportEncoder.createRejection(request, ExecType.ORDER_STATUS, "0")
                     : ReportEncoder.createOrderReport(pairs, orders.get(index), ExecType.ORDER_STATUS, "0");
@@ -100,26 +103,24 @@ final class ListResponses {
         });
     }
 
-    private Stream<Message> streamSecurityList(Request request) {
+    private Response createSecurityList(Request request) {
         List<DecimalPair> selected = pairs.listPairs().stream()
                 .filter(pair -> selectsPair(request, pair.getPairId()))
                 .toList();
         String responseId = Long.toString(state.getAnswerCount());
-        return IntStream.iterate(
-                        0,
-                        firstIndex -> firstIndex == 0 || firstIndex < selected.size(),
-                        firstIndex -> firstIndex + FRAGMENT_PAIR_COUNT)
-                .mapToObj(firstIndex -> {
-                    int endIndex = Math.min(selected.size(), firstIndex + FRAGMENT_PAIR_COUNT);
-                    Message list = QuickFixSessions.createMessage(MsgType.SECURITY_LIST);
-                    list.setString(SecurityReqID.FIELD, request.qualifier);
-                    list.setString(SecurityResponseID.FIELD, responseId);
-                    list.setInt(SecurityRequestResult.FIELD, SecurityRequestResult.VALID_REQUEST);
-                    list.setInt(TotNoRelatedSym.FIELD, selected.size());
-                    list.setBoolean(LastFragment.FIELD, endIndex == selected.size());
-                    selected.subList(firstIndex, endIndex).forEach(pair -> list.addGroup(describePair(pair)));
-                    return list;
-                });
+        int fragmentCount = Math.max(1, (selected.size() + FRAGMENT_PAIR_COUNT - 1) / FRAGMENT_PAIR_COUNT);
+        return new Response(fragmentCount, fragmentIndex -> {
+            int firstIndex = fragmentIndex * FRAGMENT_PAIR_COUNT;
+            int endIndex = Math.min(selected.size(), firstIndex + FRAGMENT_PAIR_COUNT);
+            Message list = QuickFixSessions.createMessage(MsgType.SECURITY_LIST);
+            list.setString(SecurityReqID.FIELD, request.qualifier);
+            list.setString(SecurityResponseID.FIELD, responseId);
+            list.setInt(SecurityRequestResult.FIELD, SecurityRequestResult.VALID_REQUEST);
+            list.setInt(TotNoRelatedSym.FIELD, selected.size());
+            list.setBoolean(LastFragment.FIELD, endIndex == selected.size());
+            selected.subList(firstIndex, endIndex).forEach(pair -> list.addGroup(describePair(pair)));
+            return list;
+        });
     }
 
     /** FIX 4.4 has no field for a tick size or a maximum, so Text has them. */

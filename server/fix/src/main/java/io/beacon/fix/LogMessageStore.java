@@ -34,6 +34,7 @@ final class LogMessageStore implements MessageStore {
 
     private int nextSenderNumber = 1;
     private int nextTargetNumber = 1;
+    private int currentMessageNumber;
     private boolean numbersChanged;
     private boolean loading;
     private boolean resetWhileLoading;
@@ -41,6 +42,11 @@ final class LogMessageStore implements MessageStore {
 
     LogMessageStore(SessionLog log) {
         this.log = log;
+    }
+
+    /** Returns whether message is an application message. Session messages are not stored. */
+    static boolean isStoredType(String message) {
+        return !MessageUtils.isAdminMessage(requireNonNull(MessageUtils.getStringField(message, MsgType.FIELD)));
     }
 
     /** Starts a connection. Until {@link #finishLoad}, only the replay changes the index. */
@@ -123,7 +129,7 @@ final class LogMessageStore implements MessageStore {
 
     @Override
     public boolean set(int number, String message) {
-        if (!MessageUtils.isAdminMessage(requireNonNull(MessageUtils.getStringField(message, MsgType.FIELD)))) {
+        if (isStoredType(message)) {
             indexMessage(number, log.getTransactionSequence());
             log.beginRecord(RecordType.SENT_MESSAGE).writeInt(number).writeString(message);
         }
@@ -162,9 +168,17 @@ final class LogMessageStore implements MessageStore {
         setNextSenderMsgSeqNum(Math.incrementExact(nextSenderNumber));
     }
 
+    /** Names the MsgSeqNum of the message whose processing starts. */
+    void setCurrentMessageNumber(int number) {
+        currentMessageNumber = number;
+    }
+
+    /** Only the expected message consumes its number. QuickFIX/J also calls this for some invalid ones that have another. */
     @Override
     public void incrNextTargetMsgSeqNum() {
-        setNextTargetMsgSeqNum(Math.incrementExact(nextTargetNumber));
+        if (currentMessageNumber == nextTargetNumber) {
+            setNextTargetMsgSeqNum(Math.incrementExact(nextTargetNumber));
+        }
     }
 
     @Override

@@ -203,11 +203,6 @@ final class RequestParser {
     }
 
     private void parseNewOrder(Request request, InboundMessage message) throws InvalidRequestException {
-        if (!request.account.equals(message.getValue(Account.FIELD))) {
-            throw new InvalidRequestException(
-                    Failure.UNSUPPORTED_VALUE,
-                    "Account (1) is longer than " + request.account.length() + " characters");
-        }
         request.side = parseSide(request);
         request.orderType = parseOrderType(message);
         request.selfTradePrevention = switch (message.getValue(CustomTags.SELF_TRADE_PREVENTION)) {
@@ -268,6 +263,11 @@ final class RequestParser {
     }
 
     private void checkIgnoredFields(Request request, InboundMessage message) throws InvalidRequestException {
+        if (!request.account.equals(message.getValue(Account.FIELD))) {
+            throw new InvalidRequestException(
+                    Failure.UNSUPPORTED_VALUE,
+                    "Account (1) is longer than " + request.account.length() + " characters");
+        }
         for (Iterator<Field<?>> fields = message.iterator(); fields.hasNext(); ) {
             int tag = fields.next().getTag();
             if (!INTERPRETED_TAGS.contains(tag)) {

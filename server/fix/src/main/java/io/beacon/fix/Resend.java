@@ -19,14 +19,17 @@ import quickfix.field.SenderCompID;
 import quickfix.field.SendingTime;
 import quickfix.field.TargetCompID;
 
-/** Turns the stored messages of a range into possible duplicates, and the numbers between them into gap fills. */
+/** Sends the stored messages of a range, and turns the numbers between them into gap fills. */
 final class Resend implements TransactionDecoder.RecordHandler {
     private final SessionID sessionId;
     private final int lastNumber;
+    private final boolean duplicate;
     private final Consumer<String> output;
     private int nextNumber;
 
-    Resend(SessionID sessionId, LogMessageStore.Range range, Consumer<String> output) {
+    /** duplicate is false for messages that have never been sent. */
+    Resend(SessionID sessionId, LogMessageStore.Range range, boolean duplicate, Consumer<String> output) {
+        this.duplicate = duplicate;
         this.sessionId = sessionId;
         this.output = output;
         nextNumber = range.firstNumber();
@@ -40,14 +43,25 @@ final class Resend implements TransactionDecoder.RecordHandler {
             return;
         }
         sendGapFill(number);
-        try {
-            Message message = new Message(record.readString(), QuickFixSessions.getDictionary(), false);
-            sendDuplicate(
-                    message, message.getHeader().getUtcTimeStamp(SendingTime.FIELD), SystemTime.getLocalDateTime());
-        } catch (InvalidMessage | FieldNotFound e) {
-            throw new IllegalStateException("session log has an invalid message: MsgSeqNum=" + number, e);
+        if (duplicate) {
+            Message message = parseMessage(record.readString());
+            try {
+                sendDuplicate(
+                        message, message.getHeader().getUtcTimeStamp(SendingTime.FIELD), SystemTime.getLocalDateTime());
+            } catch (FieldNotFound e) {
+                throw new IllegalStateException("stored message has no SendingTime: MsgSeqNum=" + number, e);
+            }
+        } else {
+            output.accept(updateSendingTime(record.readString()));
         }
         nextNumber = number + 1;
+    }
+
+    /** A client logs out if a message that has waited has its original SendingTime. */
+    static String updateSendingTime(String text) {
+        Message message = parseMessage(text);
+        message.getHeader().setUtcTimeStamp(SendingTime.FIELD, SystemTime.getLocalDateTime(), true);
+        return message.toString();
     }
 
     @Override
@@ -58,6 +72,14 @@ final class Resend implements TransactionDecoder.RecordHandler {
     /** Call after the last record. */
     void finishRange() {
         sendGapFill(lastNumber + 1);
+    }
+
+    private static Message parseMessage(String text) {
+        try {
+            return new Message(text, QuickFixSessions.getDictionary(), false);
+        } catch (InvalidMessage e) {
+            throw new IllegalStateException("cannot parse a message of the gateway", e);
+        }
     }
 
     private void sendGapFill(int newNumber) {

@@ -105,6 +105,11 @@ final class TradingSession implements FixApplication, SessionTransport {
         return submitCommands();
     }
 
+    @Override
+    public boolean isSending() {
+        return lists.isSending();
+    }
+
     /** FIX heartbeats detect a dead client, so the core's idle timeout does not apply. */
     @Override
     public void onTick() {

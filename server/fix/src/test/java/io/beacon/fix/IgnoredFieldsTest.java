@@ -62,6 +62,23 @@ class IgnoredFieldsTest extends VenueTest {
         client.expectNoMessage();
     }
 
+    @ParameterizedTest
+    @CsvSource({"453=0", "453=1|448=desk|447=D|452=11", "453=1|448=desk|447=D|452=11|802=1|523=a|803=1"})
+    void shouldApplyACustomTagThatFollowsAGroup(String group) {
+        placeOrder(client, "maker", SELL + "|44=1|38=1");
+        placeOrder(client, "taker", BUY + "|44=1|38=1|" + group + "|7928=M");
+        client.expectMessage("150=4|11=maker|58=SELF_TRADE");
+        sendLogon(0, venue.createKey(2, 2), 1, "|384=1|372=D|385=S|8013=Y").expectMessage("35=A");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"G, 41=a|40=2|44=2|38=1", "F, 41=a"})
+    void shouldRejectALongAccountInEveryRequest(String type, String fields) {
+        placeOrder(client, "a", BUY + "|44=1|38=1");
+        client.sendMessage(type, "11=b|1=" + "x".repeat(129) + "|" + fields + "|" + BUY);
+        client.expectMessage("35=9|58=UNSUPPORTED_VALUE retryable=false: Account (1) is longer than 128 characters");
+    }
+
     @Test
     void shouldRefuseALogonForTestMessages() {
         sendLogon(0, venue.createKey(2, 2), 1, "|464=Y")

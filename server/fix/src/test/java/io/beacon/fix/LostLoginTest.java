@@ -5,6 +5,20 @@ import org.junit.jupiter.api.Test;
 
 class LostLoginTest extends VenueTest {
     @Test
+    void shouldEndTheLoginWhileItsLogoutWaitsForTheJournal() {
+        RawClient client = sendLogon(1, venue.createKey(1, 1), 1, "|8013=Y");
+        client.expectMessage("35=A");
+        placeOrder(client, "bid", BUY + "|44=1|38=1");
+        venue.world.getNetwork().cut("gateway-1", "journal-0");
+        venue.world.getNetwork().cut("gateway-1", "journal-1");
+        client.sendMessage("5", "");
+        venue.runForMillis(500);
+        RawClient seller = logOn(2);
+        placeOrder(seller, "ask", SELL + "|44=1|38=1|59=3");
+        seller.expectMessage("150=4|58=UNFILLED");
+    }
+
+    @Test
     void shouldLogOutWhileOwnerIsUnreachable() {
         String apiKey = venue.createKey(1, 1);
         RawClient first = sendLogon(0, apiKey, 1, "|8013=Y");

@@ -68,6 +68,18 @@ abstract class VenueTest {
         }
     }
 
+    /** Places bids at the price 1, whose ClOrdIDs count from 0. */
+    static void placeBids(RawClient client, int orderCount) {
+        for (int index = 0; index < orderCount + 100; index++) {
+            if (index < orderCount) {
+                client.sendMessage("D", "11=" + index + "|40=2|44=1|38=1|" + BUY);
+            }
+            if (index >= 100) {
+                client.expectMessage("150=0");
+            }
+        }
+    }
+
     static void placeOrder(RawClient client, String clOrdId, String fields) {
         client.sendMessage("D", "11=" + clOrdId + "|40=2|" + fields);
         client.expectMessage("35=8|150=0|11=" + clOrdId);
