@@ -3,7 +3,6 @@ package io.beacon.cluster;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -103,32 +102,30 @@ public record Catalog(
                 tradingStatusesByPairId);
     }
 
-    /** A node's own cluster file decides the address of each member that it lists, unless a command has changed it. */
+    /** Adds the members that file proposes. It cannot undo a command, or move a journal replica that stores a log. */
     public Catalog withMembersOf(Catalog file) {
-        if (members.containsAll(file.members)) {
-            return this;
-        }
-        Map<Member.Id, Member> membersById = new LinkedHashMap<>();
-        members.forEach(member -> membersById.put(member.getId(), member));
-        MemberNumbering.resolveMembers(file, this).values().forEach(member -> membersById.put(member.getId(), member));
-        return withMembers(List.copyOf(membersById.values()));
+        return members.containsAll(file.members) ? this : MemberNumbering.addFileMembers(file, this);
     }
 
     /** Applies an operator's command. To move a member, remove it and add its name with the new address. */
     public Catalog changeMembers(List<Member> removed, List<Member> added) {
         Stream<Member> remaining = members.stream().filter(member -> !removed.contains(member));
-        return new Catalog(
-                        version,
-                        members,
-                        pairs,
-                        feedCopyCount,
-                        feedIndexesByPairId,
-                        revokedSessionIds,
-                        disabledAccountIds,
-                        keys,
-                        memberChanges.recordChange(removed, added),
-                        tradingStatusesByPairId)
+        return withMemberChanges(memberChanges.recordChange(removed, added))
                 .withMembers(Stream.concat(remaining, added.stream()).toList());
+    }
+
+    Catalog withMemberChanges(MemberChanges changes) {
+        return new Catalog(
+                version,
+                members,
+                pairs,
+                feedCopyCount,
+                feedIndexesByPairId,
+                revokedSessionIds,
+                disabledAccountIds,
+                keys,
+                changes,
+                tradingStatusesByPairId);
     }
 
     public Catalog withPairs(List<PairDefinition> newPairs) {
@@ -250,17 +247,23 @@ public record Catalog(
         return getMembers(Role.JOURNAL).size() / JOURNAL_GROUP_SIZE;
     }
 
+    /** Returns whether a pair or the session registry has its log in the journal group. */
+    public boolean hasLogs(int group) {
+        return pairs.stream().anyMatch(pair -> pair.journalGroup() == group);
+    }
+
     public List<Member> getJournalGroup(int group) {
         return getMembers(Role.JOURNAL).subList(group * JOURNAL_GROUP_SIZE, (group + 1) * JOURNAL_GROUP_SIZE);
     }
 
     /** Returns the feed nodes that store a pair, the preferred one first. Pairs without an assignment take them in turn. */
     public List<Member> getFeeds(int pairId) {
-        List<Integer> assigned = feedIndexesByPairId.get(pairId);
-        if (assigned != null) {
-            return assigned.stream()
-                    .map(index -> Objects.requireNonNull(findMember(Role.FEED, index)))
-                    .toList();
+        // A relocated cluster may lack an assigned feed until the leader has assigned others.
+        List<Member> assigned = feedIndexesByPairId.getOrDefault(pairId, List.of()).stream()
+                .flatMap(index -> Stream.ofNullable(findMember(Role.FEED, index)))
+                .toList();
+        if (!assigned.isEmpty()) {
+            return assigned;
         }
         List<Member> feeds = getMembers(Role.FEED);
         List<Member> selected = new ArrayList<>();

@@ -45,6 +45,7 @@ public final class ClusterFile {
     private final String sourceName;
     private final ClusterDocument document;
     private final Catalog catalog;
+    private final Catalog declaredCatalog;
     private final ClusterTls tls;
 
     private ClusterFile(Path path, JsonNode content, String sourceName) {
@@ -53,6 +54,7 @@ public final class ClusterFile {
         YamlFiles.visitValues(content, "", this::rejectVariable);
         document = YamlFiles.convertNode(content, ClusterDocument.class, sourceName);
         catalog = new CatalogParser(document, sourceName).parseCatalog();
+        declaredCatalog = catalog;
         requireLiteralPath("data_directory", document.dataDirectory);
         requireLiteralPath("secret_file", document.secretFile);
         requireLiteralPath("tls.certificate_file", document.tls.certificateFile);
@@ -77,6 +79,7 @@ public final class ClusterFile {
         sourceName = source.sourceName;
         document = source.document;
         tls = source.tls;
+        declaredCatalog = source.declaredCatalog;
         this.catalog = catalog;
     }
 
@@ -136,6 +139,11 @@ public final class ClusterFile {
     /** Returns a copy with the members' names in stored, and with the changes that commands have made to them. */
     public ClusterFile withMembersOf(Catalog stored) {
         return new ClusterFile(this, MemberNumbering.resolveFile(catalog, stored));
+    }
+
+    /** Returns the members and pairs as the file lists them, also after {@link #withMembersOf}. */
+    public Catalog getDeclaredCatalog() {
+        return declaredCatalog;
     }
 
     /** Returns the member with a name such as "partition-3". */

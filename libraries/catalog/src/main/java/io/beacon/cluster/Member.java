@@ -1,6 +1,7 @@
 package io.beacon.cluster;
 
 import io.beacon.runtime.Address;
+import io.beacon.runtime.FreePorts;
 
 /**
  * One node of a cluster. It may use the {@link #PORT_COUNT} ports that start at port.
@@ -28,7 +29,12 @@ public record Member(Role role, int index, String host, int port, boolean spare)
 
     /** Returns whether a member that starts at otherHost:otherPort would share a port with this one. */
     public boolean overlapsPorts(String otherHost, int otherPort) {
-        return host.equals(otherHost) && Math.abs(port - otherPort) < PORT_COUNT;
+        return normalizeHost(host).equalsIgnoreCase(normalizeHost(otherHost))
+                && Math.abs(port - otherPort) < PORT_COUNT;
+    }
+
+    private static String normalizeHost(String name) {
+        return name.equalsIgnoreCase("localhost") ? FreePorts.LOOPBACK_HOST : name;
     }
 
     public boolean hasSameRoleAndAddress(Member other) {

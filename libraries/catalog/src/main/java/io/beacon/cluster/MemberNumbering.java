@@ -1,6 +1,7 @@
 package io.beacon.cluster;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,20 +16,39 @@ import java.util.stream.Stream;
  * so a new partition would otherwise renumber the spares, and a deleted gateway those after it.
  */
 public final class MemberNumbering {
-    /** The position of any other member decides its group, or its vote. */
+    /** The position of a coordinator or a ZooKeeper member decides its vote. {@link JournalNumbering} has the replicas. */
     private static final Set<Role> ROLES_IDENTIFIED_BY_ADDRESS = Set.of(Role.FEED, Role.PARTITION, Role.GATEWAY);
 
     private MemberNumbering() {}
 
-    /** Returns file with the indexes of stored, without the removed members and with the added ones. */
-    public static Catalog resolveFile(Catalog file, Catalog stored) {
+    /**
+     * Returns file with the indexes of stored, without the removed members, and with the added ones and the journal groups
+     * that store a log.
+     */
+    public static Catalog resolveFile(Catalog file, Catalog unrelocated) {
+        Catalog stored = applyRelocation(file, unrelocated);
         Map<Member.Id, Member> membersByFileId = resolveMembers(file, stored);
-        Map<Member.Id, Member> membersById = new LinkedHashMap<>();
-        Stream.concat(streamAddedMembers(stored), membersByFileId.values().stream())
-                .forEach(member -> membersById.put(member.getId(), member));
-        return file.changeMembers(
-                        stored.memberChanges().removed(), stored.memberChanges().added())
-                .withMembers(List.copyOf(membersById.values()))
+        List<Member> replicas = JournalNumbering.resolveReplicas(file, stored).replicas();
+        int groupCount = replicas.stream()
+                .filter(replica -> file.members().stream().anyMatch(replica::hasSameRoleAndAddress)
+                        || stored.memberChanges().added().contains(replica)
+                        || stored.hasLogs(replica.index() / Catalog.JOURNAL_GROUP_SIZE))
+                .mapToInt(replica -> replica.index() / Catalog.JOURNAL_GROUP_SIZE + 1)
+                .max()
+                .orElse(0);
+        // The file may list only removed members of a role, as after `member remove gateway-0` and `gateways: 1`.
+        Set<Role> presentRoles = Stream.concat(streamAddedMembers(stored), membersByFileId.values().stream())
+                .map(Member::role)
+                .collect(Collectors.toSet());
+        List<Member> lastOfRole = stored.members().stream()
+                .filter(member -> isIdentifiedByAddress(member) && !presentRoles.contains(member.role()))
+                .toList();
+        return file.withMemberChanges(stored.memberChanges())
+                .withMembers(combineMembers(List.of(
+                        lastOfRole,
+                        streamAddedMembers(stored).toList(),
+                        membersByFileId.values(),
+                        replicas.subList(0, groupCount * Catalog.JOURNAL_GROUP_SIZE))))
                 .withPairs(file.pairs().stream()
                         .map(pair -> {
                             Member home = membersByFileId.get(new Member.Id(Role.PARTITION, pair.homePartitionId()));
@@ -37,11 +57,61 @@ public final class MemberNumbering {
                         .toList());
     }
 
-    /** Returns the members of file that are not removed, with the indexes of stored, by their identifiers in file. */
-    static Map<Member.Id, Member> resolveMembers(Catalog file, Catalog stored) {
+    /** Describes each member of file that contradicts stored, and is therefore ignored. */
+    public static List<String> listConflicts(Catalog file, Catalog stored) {
+        return JournalNumbering.resolveReplicas(file, applyRelocation(file, stored))
+                .conflicts();
+    }
+
+    /**
+     * A file that has no address of a stored coordinator or journal replica moves the whole cluster, as after a restore on
+     * other machines. The stored addresses may still belong to the original, so only a journal group that stores a log and
+     * that the file omits keeps them. For any other file, the result is stored.
+     */
+    public static Catalog applyRelocation(Catalog file, Catalog stored) {
+        if (file.getJournalGroupCount() == 0
+                || file.members().stream()
+                        .filter(member -> member.role() == Role.COORDINATOR || member.role() == Role.JOURNAL)
+                        .anyMatch(member -> isAddressKnown(member, stored))) {
+            return stored;
+        }
+        int lastGroup = stored.pairs().stream()
+                .mapToInt(PairDefinition::journalGroup)
+                .max()
+                .orElse(0);
+        List<Member> replicas = stored.getMembers(Role.JOURNAL).stream()
+                .filter(replica -> replica.index() / Catalog.JOURNAL_GROUP_SIZE <= lastGroup)
+                .toList();
+        return stored.withMemberChanges(MemberChanges.EMPTY)
+                .withMembers(combineMembers(List.of(replicas, file.members())));
+    }
+
+    /** See {@link Catalog#withMembersOf}. */
+    static Catalog addFileMembers(Catalog file, Catalog unrelocated) {
+        Catalog stored = applyRelocation(file, unrelocated);
+        return stored.withMembers(combineMembers(List.of(
+                stored.members(),
+                resolveMembers(file, stored).values(),
+                JournalNumbering.resolveReplicas(file, stored).replicas())));
+    }
+
+    /** Returns whether stored has the role and the address of member, or had them until a command removed them. */
+    static boolean isAddressKnown(Member member, Catalog stored) {
+        return stored.members().stream().anyMatch(member::hasSameRoleAndAddress)
+                || stored.memberChanges().findRemovedMember(member) != null;
+    }
+
+    /**
+     * Returns the members of file that are neither removed nor journal replicas, with the indexes of stored, by their
+     * identifiers in file.
+     */
+    private static Map<Member.Id, Member> resolveMembers(Catalog file, Catalog stored) {
         Map<Member.Id, Member> membersByFileId = new LinkedHashMap<>();
         List<Member> unknown = new ArrayList<>();
         for (Member member : file.members()) {
+            if (member.role() == Role.JOURNAL) {
+                continue;
+            }
             Optional<Member> known = stored.members().stream()
                     .filter(member::hasSameRoleAndAddress)
                     .findAny();
@@ -69,6 +139,13 @@ public final class MemberNumbering {
             }
         }
         return membersByFileId;
+    }
+
+    /** Of several members with one identifier, the last one stays. */
+    private static List<Member> combineMembers(List<Collection<Member>> sources) {
+        Map<Member.Id, Member> membersById = new LinkedHashMap<>();
+        sources.forEach(source -> source.forEach(member -> membersById.put(member.getId(), member)));
+        return List.copyOf(membersById.values());
     }
 
     private static Stream<Member> streamAddedMembers(Catalog stored) {

@@ -43,6 +43,7 @@ final class AdminRoutes {
                     case "GET /v1/leader" -> admin.getLeadership();
                     case "GET /v1/status" -> admin.getStatus();
                     case "GET /v1/catalog" -> admin.getCatalog();
+                    case "GET /v1/catalog/copy" -> admin.getCatalogCopy();
                     case "GET /v1/overview" -> admin.getOverview();
                     case "GET /v1/traffic" -> admin.getVenueTraffic();
                     case "GET /v1/pairs/{id}/traffic" -> admin.getPairTraffic(shortId);

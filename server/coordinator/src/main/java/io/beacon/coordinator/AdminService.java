@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The operations of the admin API, on the environment's thread. A request that is refused throws {@link AdminException}
- * and changes nothing. All but getLeadership and getStatus need the leader.
+ * and changes nothing. All but getLeadership, getStatus and getCatalogCopy need the leader.
  */
 public final class AdminService {
     private static final Logger LOG = LoggerFactory.getLogger(AdminService.class);
@@ -64,6 +64,14 @@ public final class AdminService {
     /** Returns the members, pairs and feed assignments, without the keys and access lists. */
     public Catalog getCatalog() {
         requireLeader();
+        return getCatalogCopy();
+    }
+
+    /** As {@link #getCatalog}, but a follower answers too, with a committed version that may be old. */
+    public Catalog getCatalogCopy() {
+        if (!context.view.getCatalog().isCommitted()) {
+            throw new AdminException(Kind.UNAVAILABLE, context.member.getName() + " has not read the catalog yet");
+        }
         return context.view
                 .getCatalog()
                 .withKeys(KeyState.EMPTY)
@@ -188,8 +196,11 @@ public final class AdminService {
 
     public CompletableFuture<PairDefinition> addPair(AddPairRequest request) {
         Leader leader = requireLeader();
-        PairDefinition pair =
-                CatalogAdditions.createPair(leader.catalogs.getLatest(), leader.control.drainingPartitionIds, request);
+        PairDefinition pair = CatalogAdditions.createPair(
+                leader.catalogs.getLatest(),
+                leader.control.drainingPartitionIds,
+                context.failures::hasJournalQuorum,
+                request);
         Catalog changed = CatalogAdditions.addPair(leader.catalogs.getLatest(), pair);
         CompletableFuture<PairDefinition> result = leader.requests.addRequest(STORE);
         LOG.info("adding a pair: {}", pair);

@@ -13,6 +13,7 @@ import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,7 +55,8 @@ final class CatalogAdditions {
         }
     }
 
-    static PairDefinition createPair(Catalog catalog, Set<Integer> drainingPartitionIds, AddPairRequest request) {
+    static PairDefinition createPair(
+            Catalog catalog, Set<Integer> drainingPartitionIds, IntPredicate hasJournalQuorum, AddPairRequest request) {
         String symbol = request.symbol() == null ? "" : request.symbol();
         try {
             PairDefinition.requireValidSymbol(symbol);
@@ -64,8 +66,12 @@ final class CatalogAdditions {
         if (catalog.pairs().stream().anyMatch(pair -> pair.symbol().equalsIgnoreCase(symbol))) {
             throw new AdminException(Kind.CONFLICT, "the pair exists: symbol=" + symbol);
         }
-        List<Integer> groups =
-                IntStream.range(0, catalog.getJournalGroupCount()).boxed().toList();
+        // A pair keeps its group, so the default is never one that may not have started. The leader itself needs group
+        // 0.
+        List<Integer> groups = IntStream.range(0, catalog.getJournalGroupCount())
+                .filter(group -> request.journalGroup() != null || group == 0 || hasJournalQuorum.test(group))
+                .boxed()
+                .toList();
         List<Member> partitions = catalog.getMembers(Role.PARTITION);
         List<Integer> homes = partitions.stream()
                 .filter(member -> !member.spare() && !drainingPartitionIds.contains(member.index()))

@@ -52,8 +52,19 @@ final class Membership {
             case FEED -> {
                 return reassignFeeds(changed, catalog, isRunning);
             }
-            case JOURNAL ->
-                throw createInvalidRequest("a journal group needs all its replicas; see `beacon member replace`");
+            case PARTITION -> {
+                if (isRunning.test(member)) {
+                    throw new AdminException(Kind.CONFLICT, "drain and stop the partition first: member=" + name);
+                }
+                if (changed.getMembers(Role.PARTITION).stream()
+                        .noneMatch(other -> !other.spare() && isRunning.test(other))) {
+                    throw new AdminException(
+                            Kind.CONFLICT, "no partition other than a spare is running: member=" + name);
+                }
+            }
+            case JOURNAL -> {
+                return removeJournalGroup(catalog, member.index() / Catalog.JOURNAL_GROUP_SIZE, isRunning);
+            }
             default ->
                 throw createInvalidRequest("only the cluster file can remove a member with role="
                         + member.role().getLabel());
@@ -67,8 +78,9 @@ final class Membership {
             throw createInvalidRequest("only a journal replica is replaced; add another member, and remove " + name);
         }
         requireFreeAddress(catalog, address);
-        for (Member peer : catalog.getJournalGroup(member.index() / Catalog.JOURNAL_GROUP_SIZE)) {
-            if (!peer.equals(member) && !isReady.test(peer)) {
+        int group = member.index() / Catalog.JOURNAL_GROUP_SIZE;
+        for (Member peer : catalog.getJournalGroup(group)) {
+            if (catalog.hasLogs(group) && !peer.equals(member) && !isReady.test(peer)) {
                 throw new AdminException(
                         Kind.CONFLICT,
                         "a replacement needs both peers, and " + peer.getName() + " is not running or not ready");
@@ -90,6 +102,20 @@ final class Membership {
             changed = changed.changeMembers(List.of(), List.of(createReplica(index, address)));
         }
         return changed;
+    }
+
+    /** Groups are numbered without gaps, so only the last one can be removed. */
+    private static Catalog removeJournalGroup(Catalog catalog, int group, Predicate<Member> isRunning) {
+        if (catalog.hasLogs(group) || group != catalog.getJournalGroupCount() - 1) {
+            throw createInvalidRequest(
+                    "a journal group needs all its replicas, unless it is the last group and has no pair;"
+                            + " see `beacon member replace`: group=" + group);
+        }
+        if (catalog.getJournalGroup(group).stream().anyMatch(isRunning)) {
+            throw new AdminException(
+                    Kind.CONFLICT, "this removes the whole journal group, so stop its replicas first: group=" + group);
+        }
+        return catalog.changeMembers(catalog.getJournalGroup(group), List.of());
     }
 
     private static Member createReplica(int index, Address address) {

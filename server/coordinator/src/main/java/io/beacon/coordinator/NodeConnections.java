@@ -38,6 +38,8 @@ final class NodeConnections {
     private static final long CATALOG_REQUEST_INTERVAL_MILLIS = 100;
     private static final long LEADER_HEARTBEAT_INTERVAL_MILLIS = 150;
     private static final long PING_INTERVAL_MILLIS = 100;
+    /** A follower leaves a new version to the leader for this long, so that a node rarely receives it several times. */
+    private static final long FOLLOWER_CATALOG_DELAY_MILLIS = 500;
 
     private final CoordinatorContext context;
     private final BooleanSupplier leading;
@@ -83,6 +85,9 @@ final class NodeConnections {
 
         private long catalogVersion;
         private long sentCatalogVersion;
+        /** When the node last reported a catalog that was not older than the view's. */
+        private long catalogCurrentNanos = RunClock.NEVER;
+
         private @Nullable String notReadyReason;
         private @Nullable String degradedReason;
         private boolean unknownMemberLogged;
@@ -201,8 +206,14 @@ final class NodeConnections {
                 catalogRequestNanos = context.clock.getNanos();
                 new CatalogFrames(Catalog.EMPTY).sendTo(connection);
             }
-            // Followers serve a restarted node too, so that it learns of revoked keys while there is no leader.
-            if (catalogVersion < Catalog.MIN_COMMITTED_VERSION || leading.getAsBoolean()) {
+            if (catalogVersion >= context.view.getCatalog().version()) {
+                catalogCurrentNanos = context.clock.getNanos();
+            }
+            // Followers pass their catalog on too: no coordinator leads until the replicas agree on their group's
+            // members.
+            if (leading.getAsBoolean()
+                    || catalogVersion < Catalog.MIN_COMMITTED_VERSION
+                    || context.clock.hasElapsed(catalogCurrentNanos, FOLLOWER_CATALOG_DELAY_MILLIS)) {
                 sendCatalogIfNewer();
             }
             NodeView sender = context.view.findNode(message.role(), message.memberIndex());

@@ -7,6 +7,7 @@ import io.beacon.coordinator.admin.ClusterStatus.PairStatus;
 import io.beacon.coordinator.admin.ClusterStatus.PartitionStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.Overview;
+import io.beacon.coordinator.catalog.CatalogMerge;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.ArrayList;
@@ -36,8 +37,7 @@ final class StatusBuilder {
     ClusterStatus buildStatus() {
         List<NodeStatus> nodes =
                 context.view.nodes.stream().map(this::buildNode).toList();
-        List<PairStatus> pairs =
-                context.view.pairs.stream().map(this::buildPair).toList();
+        List<PairStatus> pairs = listPairs().stream().map(this::buildPair).toList();
         List<String> problems = listProblems(nodes, pairs);
         return new ClusterStatus(
                 problems.isEmpty(),
@@ -66,9 +66,7 @@ final class StatusBuilder {
                 context.clock.getEpochNanos() / 1_000_000,
                 buildStatus(),
                 context.traffic.venue.getLatest(),
-                context.view.pairs.stream()
-                        .map(pair -> pair.traffic.getLatest())
-                        .toList(),
+                listPairs().stream().map(pair -> pair.traffic.getLatest()).toList(),
                 migrations,
                 migrations.stream()
                         .map(migration -> context.traffic.findImpact(migration.migrationId()))
@@ -97,6 +95,11 @@ final class StatusBuilder {
         return reasonsBySymbol;
     }
 
+    /** The cluster file numbers pairs by position, so an uncommitted catalog may give a symbol another pair's identifier. */
+    private List<PairView> listPairs() {
+        return context.view.getCatalog().isCommitted() ? context.view.pairs : List.of();
+    }
+
     private Stream<NodeView> listGateways() {
         return context.view.nodes.stream().filter(node -> node.member.role() == Role.GATEWAY);
     }
@@ -114,6 +117,16 @@ final class StatusBuilder {
             problems.addAll(leader.catalogs.getProblems());
             if (!leader.catalogs.isSynchronized()) {
                 problems.add("the leader has not stored the catalog yet");
+            }
+        }
+        if (leader == null) {
+            problems.addAll(CatalogMerge.listMemberConflicts(context.view.getCatalog(), context.fileCatalog));
+        }
+        for (Role role : List.of(Role.GATEWAY, Role.FEED)) {
+            if (context.view.getCatalog().getMembers(role).isEmpty()
+                    && !context.fileCatalog.getMembers(role).isEmpty()) {
+                problems.add("the cluster has no " + role.getLabel()
+                        + ", because the cluster file lists only removed ones; run `beacon member add`");
             }
         }
         problems.addAll(context.storeProblemSource.get());

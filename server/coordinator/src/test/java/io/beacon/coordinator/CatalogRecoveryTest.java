@@ -75,6 +75,15 @@ class CatalogRecoveryTest {
     }
 
     @Test
+    void shouldListNoPairOfTheClusterFileBeforeTheCatalogIsRead() {
+        ScriptedCluster starting = new ScriptedCluster(1);
+        starting.fileCatalog.getMembers(Role.COORDINATOR).forEach(starting::startMember);
+        starting.runMillis(1_000);
+
+        assertThat(starting.getStatus(0).pairs()).isEmpty();
+    }
+
+    @Test
     void shouldRefuseToRevokeASessionWithoutAKey() {
         int sessionId = createKey();
         for (int unknownId : new int[] {5, sessionId - 1, sessionId + 1}) {

@@ -8,8 +8,12 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
+import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import io.beacon.coordinator.admin.AdminMessages.KeyPage;
 import io.beacon.coordinator.admin.AdminMessages.KeySummary;
+import io.beacon.journal.JournalNode;
+import io.beacon.journal.JournalSettings;
 import io.beacon.runtime.Address;
 import java.util.List;
 import java.util.stream.Stream;
@@ -48,6 +52,74 @@ class MembershipTest {
         assertThatThrownBy(() -> cluster.completeRequest(
                         admin -> admin.replaceMember("journal-1", new Address("new-journal-1", 9_000))))
                 .hasMessageContaining("journal-2 is not running");
+    }
+
+    @Test
+    void shouldElectALeaderAfterAReplicaHasMissedAReplacement() {
+        Catalog previous = cluster.gatewayShards.get(0).getCatalog();
+        Member replacement = cluster.completeRequest(
+                        admin -> admin.replaceMember("journal-0", new Address("new-journal-0", 9_000)))
+                .members()
+                .get(0);
+        cluster.getProcess("journal-0").kill();
+        cluster.startMember(replacement);
+        cluster.runMillis(3_000);
+        cluster.waitUntilReady();
+        Catalog current = cluster.gatewayShards.get(0).getCatalog();
+
+        cluster.restartMembers(Role.COORDINATOR);
+        for (Member replica : current.getMembers(Role.JOURNAL)) {
+            cluster.getProcess(replica.getName()).kill();
+            Catalog stored = replica.index() == 1 ? previous : current;
+            cluster.world.startProcess(replica.host(), environment -> new JournalNode(
+                            environment, stored, replica, JournalSettings.createSmall())
+                    .start());
+        }
+
+        cluster.waitUntilReady();
+        assertThat(cluster.callAdmin(AdminService::getCatalog).members()).contains(replacement);
+    }
+
+    @Test
+    void shouldRemoveAPartitionAndAJournalGroupThatNeverStarted() {
+        Member partition =
+                cluster.completeRequest(admin -> admin.addPartition(new AddPartitionRequest("127.0.0.1", 9_000, true)));
+        addJournalGroup();
+        assertThatThrownBy(() -> addGateway("localhost")).hasMessageContaining("overlap");
+
+        cluster.completeRequest(admin -> admin.removeMember(partition.getName()));
+        cluster.completeRequest(admin -> admin.removeMember("journal-4"));
+
+        cluster.waitUntilReady();
+        assertThat(cluster.callAdmin(AdminService::getCatalog).members())
+                .containsExactlyInAnyOrderElementsOf(cluster.fileCatalog.members());
+        assertThatThrownBy(() -> cluster.completeRequest(admin -> admin.removeMember("journal-0")))
+                .hasMessageContaining("needs all its replicas");
+    }
+
+    @Test
+    void shouldRemoveAHomePartitionOnlyOnceItHasStopped() {
+        assertThatThrownBy(() -> cluster.completeRequest(admin -> admin.removeMember("partition-0")))
+                .hasMessageContaining("stop the partition first");
+        cluster.getProcess("partition-0").kill();
+        cluster.runMillis(3_000);
+
+        cluster.completeRequest(admin -> admin.removeMember("partition-0"));
+        cluster.restartMembers(Role.COORDINATOR);
+        cluster.runMillis(30_000);
+
+        assertThat(cluster.getStatus().problems()).isEmpty();
+        assertThat(cluster.getStatus().partitions()).hasSize(4);
+    }
+
+    @Test
+    void shouldNotChooseAJournalGroupThatHasNotStartedForANewPair() {
+        addJournalGroup();
+
+        PairDefinition pair =
+                cluster.completeRequest(admin -> admin.addPair(new AddPairRequest("SOL-USD", null, null, null, null)));
+
+        assertThat(pair.journalGroup()).isZero();
     }
 
     @Test
@@ -135,5 +207,11 @@ class MembershipTest {
         return cluster.completeRequest(admin -> admin.addMembers(request))
                 .members()
                 .get(0);
+    }
+
+    private void addJournalGroup() {
+        List<Address> addresses =
+                Stream.of("a", "b", "c").map(host -> new Address(host, 9_000)).toList();
+        cluster.completeRequest(admin -> admin.addMembers(new AddMembersRequest(Role.JOURNAL, addresses, false)));
     }
 }

@@ -29,7 +29,7 @@ record GroupMembers(Supplier<Catalog> catalogSource, Member self) {
      */
     long computeConfigurationId() {
         Catalog catalog = catalogSource.get();
-        String configuration = catalog.memberChanges().findRemovedMember(self) != null
+        String configuration = !catalog.members().contains(self)
                 ? "replaced " + self
                 : catalog.memberChanges().added().stream()
                         .filter(member -> member.role() == Role.JOURNAL

@@ -43,7 +43,12 @@ public final class JournalClient implements EntrySource {
     /** A node needs this form, which follows a replica to a new address. */
     public JournalClient(
             Environment environment, Supplier<Catalog> catalogSource, int group, JournalClientSettings settings) {
-        Supplier<List<Member>> replicas = () -> catalogSource.get().getJournalGroup(group);
+        List<Member> initialReplicas = catalogSource.get().getJournalGroup(group);
+        // A command may remove a group that has no log, and later add another one with its number.
+        Supplier<List<Member>> replicas = () -> {
+            Catalog catalog = catalogSource.get();
+            return group < catalog.getJournalGroupCount() ? catalog.getJournalGroup(group) : initialReplicas;
+        };
         writers = new WriterChannel(environment, replicas, settings);
         readers = new ReaderChannel(environment, replicas, settings.readEntryCount());
     }

@@ -16,7 +16,7 @@ final class CatalogDownload implements CoordinatorClient.Listener {
     private final ClusterSecrets secrets;
     private final CompletableFuture<Catalog> received = new CompletableFuture<>();
     private volatile boolean roleStarted;
-    private Catalog newestCatalog = Catalog.EMPTY;
+    private volatile Catalog newestCatalog = Catalog.EMPTY;
 
     private CatalogDownload(ClusterSecrets secrets) {
         this.secrets = secrets;
@@ -47,10 +47,16 @@ final class CatalogDownload implements CoordinatorClient.Listener {
 
     @Override
     public @Nullable String getNotReadyReason() {
-        return roleStarted ? null : "waiting for the catalog from a coordinator";
+        if (roleStarted) {
+            return null;
+        }
+        return newestCatalog.isCommitted() && !isUsable(newestCatalog)
+                ? "waiting for a catalog that names this machine's secret; during a rotation, copy the staged secret here"
+                : "waiting for the catalog from a coordinator";
     }
 
     private void start(NodeContext context, Runnable startRole) {
+        newestCatalog = context.getCatalog();
         context.getMonitor().addProbe(this);
         NettyEnvironment environment = NettyEnvironment.start("catalog-download");
         environment.setSecurity(context.getSecurity());

@@ -20,7 +20,7 @@ final class CoordinatorRole implements NodeRole {
                 environment -> CoordinatorServer.start(
                         environment,
                         environment::execute,
-                        context.getFileCatalog(),
+                        context.getDeclaredCatalog(),
                         context.getCatalog(),
                         context.getLiveCatalog().createWriter(environment),
                         context.getMember(),

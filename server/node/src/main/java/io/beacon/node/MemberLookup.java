@@ -2,6 +2,7 @@ package io.beacon.node;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.runtime.Address;
@@ -31,20 +32,24 @@ public final class MemberLookup {
                 : resolveMembers(file, List.of(memberName));
     }
 
-    /** Uses the newest catalog on this machine. Asks the leader unless that places each of memberNames on this machine. */
+    /** Uses the newest catalog on this machine. Asks the coordinators unless that places each of memberNames on this machine. */
     public static ClusterFile resolveMembers(ClusterFile file, List<String> memberNames) {
         ClusterFile resolved = file.withMembersOf(findNewestCatalog(file.getDataDirectory()));
-        if (memberNames.stream().allMatch(name -> hasLocalMember(resolved, name))) {
-            return resolved;
-        }
+        return memberNames.stream().allMatch(name -> hasLocalMember(resolved, name))
+                ? resolved
+                : resolveAllMembers(file);
+    }
+
+    /** Uses the newest catalog of this machine and the coordinators, for a command that connects to members. Needs no leader. */
+    public static ClusterFile resolveAllMembers(ClusterFile file) {
+        Catalog newest = findNewestCatalog(file.getDataDirectory());
         try {
-            AdminClient admin = new AdminClient(file);
-            admin.getStatus(); // Fails at once if no coordinator runs, whereas getCatalog waits for an election.
-            return file.withMembersOf(admin.getCatalog());
+            Catalog received = new AdminClient(file).getCatalogCopy();
+            newest = received.version() >= newest.version() ? received : newest;
         } catch (AdminException e) {
-            LOG.warn("cannot look up a member in the catalog: members={}, cause={}", memberNames, e.getMessage());
-            return resolved;
+            LOG.warn("cannot read the members from a coordinator: cause={}", e.getMessage());
         }
+        return file.withMembersOf(newest);
     }
 
     private static boolean hasLocalMember(ClusterFile file, String memberName) {
@@ -59,12 +64,19 @@ public final class MemberLookup {
         }
         try (Stream<Path> directories = Files.list(dataDirectory)) {
             return directories
+                    .filter(MemberLookup::isMemberDirectory)
                     .map(MemberLookup::readCatalog)
                     .max(Comparator.comparingLong(Catalog::version))
                     .orElse(Catalog.EMPTY);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot list " + dataDirectory + ": " + e, e);
         }
+    }
+
+    /** A directory that was moved aside, such as journal-0.old, may hold a catalog that a restore has discarded. */
+    private static boolean isMemberDirectory(Path directory) {
+        String name = directory.getFileName().toString();
+        return Stream.of(Role.values()).anyMatch(role -> name.matches(role.getLabel() + "-\\d+"));
     }
 
     /** Skips a damaged copy, which its own member reports when it starts. */

@@ -129,6 +129,10 @@ public final class NodeContext {
         return file.getCatalog();
     }
 
+    Catalog getDeclaredCatalog() {
+        return file.getDeclaredCatalog();
+    }
+
     NetworkSecurity getSecurity() {
         return security;
     }
@@ -198,6 +202,12 @@ public final class NodeContext {
                 failureMessage.complete("the member at " + member.getInternalAddress() + " is not " + member.getName()
                         + "; run: beacon node " + listed.getName());
             }
+        }
+        Member listed = catalog.findMember(member.role(), member.index());
+        if (member.role() == Role.JOURNAL && listed != null && !listed.equals(member)) {
+            failureMessage.complete("the catalog has " + member.getName() + " at " + listed.getInternalAddress()
+                    + ", not at " + member.getInternalAddress()
+                    + "; correct the cluster file, or run: beacon member replace");
         }
     }
 

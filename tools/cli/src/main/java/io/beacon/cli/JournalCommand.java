@@ -123,7 +123,7 @@ final class JournalCommand {
 
         @Override
         public Integer call() {
-            ClusterFile file = MemberLookup.resolveMembers(cluster.readFile(), List.of());
+            ClusterFile file = MemberLookup.resolveAllMembers(cluster.readFile());
             Member lostMember = getJournalMember(file, memberName);
             LostReplicaDeclaration declaration = new LostReplicaDeclaration(lostMember, acceptDataLoss);
             Map<String, LostReplicaDeclaration.Result> resultsByMemberName = new TreeMap<>();

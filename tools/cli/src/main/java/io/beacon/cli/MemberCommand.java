@@ -64,7 +64,10 @@ final class MemberCommand {
                 added -> formatAddedMember(added.members().get(0)));
     }
 
-    @Command(name = "remove", description = "Remove a gateway or feed from the cluster, which ends its process.")
+    @Command(
+            name = "remove",
+            description =
+                    "Remove a gateway or feed, which ends its process; a stopped partition; or the last journal group, if it is stopped and has no pair.")
     int removeMember(
             @Mixin AdminOptions options,
             @Parameters(paramLabel = "MEMBER", description = "The member's name, such as gateway-1.") String name) {

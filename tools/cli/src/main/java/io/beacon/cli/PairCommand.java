@@ -1,8 +1,11 @@
 package io.beacon.cli;
 
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.PairDefinition;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.ClusterStatus.PairStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.protocol.codec.TradingStatus;
@@ -24,7 +27,7 @@ final class PairCommand {
 
     @Command(name = "list", description = "List every pair with its placement and load.")
     int listPairs(@Mixin AdminOptions options) {
-        return options.runRequest(client -> client.getStatus().pairs(), AdminText::formatPairs);
+        return options.runRequest(PairCommand::readPairs, AdminText::formatPairs);
     }
 
     @Command(name = "migrate", description = "Move a pair and wait for the end. Exits with 1 if it was aborted.")
@@ -143,8 +146,18 @@ final class PairCommand {
                 : migrations.stream().map(AdminText::formatMigration).collect(Collectors.joining("\n\n"));
     }
 
+    private static List<PairStatus> readPairs(AdminClient client) {
+        ClusterStatus status = client.getStatus();
+        if (status.catalogVersion() < Catalog.MIN_COMMITTED_VERSION) {
+            throw new AdminException(
+                    AdminException.Kind.UNAVAILABLE, status.coordinator() + " has not read the catalog yet");
+        }
+        return status.pairs();
+    }
+
+    /** Only the leader's catalog is known to have every pair. */
     private static int findPairId(AdminClient client, String symbolOrId) {
-        List<PairStatus> pairs = client.getStatus().pairs();
+        List<PairDefinition> pairs = client.getCatalog().pairs();
         return pairs.stream()
                 .filter(pair -> pair.symbol().equals(symbolOrId))
                 .findAny()

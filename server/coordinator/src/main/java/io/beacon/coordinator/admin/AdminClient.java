@@ -69,13 +69,14 @@ public final class AdminClient {
 
     /** Returns the cluster's problems, or why its status is unknown, or null if it is ready. Does not throw. */
     public @Nullable String getNotReadyReason() {
-        return getNotReadyReason(problem -> true);
+        return getNotReadyReason(ClusterStatus::problems);
     }
 
     /** As {@link #getNotReadyReason()}, for the problems of these members only. */
     public @Nullable String getNotReadyReason(List<Member> members) {
-        return getNotReadyReason(
-                problem -> members.stream().anyMatch(member -> problem.startsWith(member.getName() + ":")));
+        return getNotReadyReason(status -> members.stream()
+                .flatMap(member -> status.listProblems(member).stream())
+                .toList());
     }
 
     /** Returns whether the cluster has no problem other than degraded nodes. Does not throw. */
@@ -91,10 +92,9 @@ public final class AdminClient {
         }
     }
 
-    private @Nullable String getNotReadyReason(Predicate<String> filter) {
+    private @Nullable String getNotReadyReason(Function<ClusterStatus, List<String>> selectProblems) {
         try {
-            List<String> problems =
-                    getStatus().problems().stream().filter(filter).toList();
+            List<String> problems = selectProblems.apply(getStatus());
             return problems.isEmpty() ? null : String.join("; ", problems);
         } catch (AdminException e) {
             return e.getMessage();
@@ -253,6 +253,11 @@ public final class AdminClient {
 
     public Catalog getCatalog() {
         return transport.callLeader("GET", "/v1/catalog", null, Catalog.class);
+    }
+
+    /** Returns the leader's catalog, or else a follower's committed one, which may be old. Does not wait for an election. */
+    public Catalog getCatalogCopy() {
+        return transport.readFromAny("/v1/catalog/copy", Catalog.class);
     }
 
     public Acknowledgement revokeKey(int sessionId) {

@@ -1,5 +1,7 @@
 package io.beacon.coordinator.admin;
 
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -92,5 +94,19 @@ public record ClusterStatus(
                 && activeMigrations.stream()
                         .noneMatch(migration -> migration.sourcePartitionId() == partitionId
                                 || migration.targetPartitionId() == partitionId);
+    }
+
+    /** Returns why member is not ready. ZooKeeper's members have no entry in nodes. */
+    public List<String> listProblems(Member member) {
+        String name = member.getName();
+        if (member.role() != Role.ZOOKEEPER
+                && nodes.stream().noneMatch(node -> node.name().equals(name))) {
+            return List.of(
+                    name
+                            + ": not in the catalog; run `beacon member add`, or restart the coordinators with this cluster file");
+        }
+        return problems.stream()
+                .filter(problem -> problem.startsWith(name + ":"))
+                .toList();
     }
 }

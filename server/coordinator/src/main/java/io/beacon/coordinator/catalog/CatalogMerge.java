@@ -18,20 +18,25 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The stored catalog combined with the cluster file. The file decides the members that no command has changed and the
- * home partitions, and can add pairs. It names a pair by its symbol, and cannot change, renumber or remove one, whose journal depends on the definition.
+ * The stored catalog combined with the cluster file. The file decides the home partitions and the members that store no
+ * log and that no command has changed, and can add pairs and journal groups.
+ * It names a pair by its symbol, and cannot change, renumber or remove one, whose journal depends on the definition.
  *
  * @param catalog has the stored catalog's version
  * @param conflicts the file's changes that were not applied
  */
 public record CatalogMerge(Catalog catalog, List<String> conflicts) {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogMerge.class);
+    private static final String CONFLICT_PREFIX =
+            "the cluster file conflicts with the stored catalog, which stays in effect: ";
 
     /** isInUse selects the stored members that stay although the file omits them. A journal group with a pair stays too. */
-    public static CatalogMerge mergeCatalogs(Catalog stored, Catalog unresolvedFile, Predicate<Member> isInUse) {
+    public static CatalogMerge mergeCatalogs(Catalog unrelocated, Catalog unresolvedFile, Predicate<Member> isInUse) {
+        Catalog stored = MemberNumbering.applyRelocation(unresolvedFile, unrelocated);
         Catalog file = MemberNumbering.resolveFile(unresolvedFile, stored);
-        List<String> conflicts = new ArrayList<>();
-        List<PairDefinition> pairs = mergePairs(stored, file, conflicts);
+        List<String> conflicts = new ArrayList<>(listMemberConflicts(stored, unresolvedFile));
+        List<PairDefinition> pairs =
+                mergePairs(stored, file, Math.max(1, unresolvedFile.getJournalGroupCount()), conflicts);
         IntStream runningGroups = stored.getMembers(Role.JOURNAL).stream()
                 .filter(isInUse)
                 .mapToInt(member -> member.index() / Catalog.JOURNAL_GROUP_SIZE);
@@ -48,12 +53,19 @@ public record CatalogMerge(Catalog catalog, List<String> conflicts) {
                 FeedAssignment.assignFeeds(merged.withFeeds(file.feedCopyCount(), Map.of()), stored), conflicts);
     }
 
-    private static List<PairDefinition> mergePairs(Catalog stored, Catalog file, List<String> conflicts) {
+    public static List<String> listMemberConflicts(Catalog stored, Catalog file) {
+        return MemberNumbering.listConflicts(file, stored).stream()
+                .map(conflict -> CONFLICT_PREFIX + conflict)
+                .toList();
+    }
+
+    private static List<PairDefinition> mergePairs(
+            Catalog stored, Catalog file, int fileGroupCount, List<String> conflicts) {
         Map<String, PairDefinition> pairsBySymbol = new LinkedHashMap<>();
         stored.pairs().forEach(pair -> pairsBySymbol.put(pair.symbol(), pair));
         int nextPairId =
                 stored.pairs().stream().mapToInt(PairDefinition::pairId).max().orElse(-1) + 1;
-        int fileGroupCount = Math.max(1, file.getJournalGroupCount());
+
         for (PairDefinition filePair : file.pairs()) {
             PairDefinition storedPair = pairsBySymbol.get(filePair.symbol());
             if (storedPair == null) {
@@ -61,6 +73,11 @@ public record CatalogMerge(Catalog catalog, List<String> conflicts) {
                         .filter(pair -> pair.symbol().equalsIgnoreCase(filePair.symbol()))
                         .findAny()
                         .orElse(null);
+            }
+            if (storedPair == null && filePair.journalGroup() >= Math.max(1, file.getJournalGroupCount())) {
+                conflicts.add(CONFLICT_PREFIX + "symbol=" + filePair.symbol() + " has journal_group="
+                        + filePair.journalGroup() + ", which was removed");
+                continue;
             }
             if (storedPair == null) {
                 pairsBySymbol.put(filePair.symbol(), filePair.withPlacement(nextPairId++, filePair.homePartitionId()));
@@ -73,8 +90,8 @@ public record CatalogMerge(Catalog catalog, List<String> conflicts) {
                 pairsBySymbol.put(
                         storedPair.symbol(), storedPair.withPlacement(storedPair.pairId(), filePair.homePartitionId()));
             } else {
-                conflicts.add("the cluster file conflicts with the stored catalog, which stays in effect: pairId="
-                        + storedPair.pairId() + ", " + String.join(", ", differences));
+                conflicts.add(
+                        CONFLICT_PREFIX + "pairId=" + storedPair.pairId() + ", " + String.join(", ", differences));
             }
         }
         return List.copyOf(pairsBySymbol.values());

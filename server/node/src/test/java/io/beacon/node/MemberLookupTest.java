@@ -1,0 +1,75 @@
+package io.beacon.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Json;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.CoordinatorServer;
+import io.beacon.coordinator.CoordinatorSettings;
+import io.beacon.monitoring.NodeMonitor;
+import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.NettyEnvironment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MemberLookupTest {
+    private static final Member REPLACEMENT = new Member(Role.JOURNAL, 0, FreePorts.LOOPBACK_HOST, 4_000, false);
+    private static final Member ADDED_GATEWAY = new Member(Role.GATEWAY, 1, FreePorts.LOOPBACK_HOST, 4_008, false);
+
+    @Test
+    void shouldLearnTheMembersFromAFollower(@TempDir Path directory) {
+        ClusterFile file = ClusterFile.createTemporary("coordinators: 1", directory);
+        try (NettyEnvironment environment = NettyEnvironment.start("coordinator")) {
+            CoordinatorServer follower = environment
+                    .call(() -> CoordinatorServer.start(
+                            environment,
+                            environment::execute,
+                            file.getCatalog(),
+                            changeMembers(file),
+                            catalog -> {},
+                            file.getMember("coordinator-0"),
+                            file.readSecrets(),
+                            null,
+                            null,
+                            new NodeMonitor(),
+                            CoordinatorSettings.createDefault()))
+                    .join();
+            try (follower) {
+                assertThat(MemberLookup.resolveMember(file, "gateway-1")
+                                .getCatalog()
+                                .members())
+                        .contains(ADDED_GATEWAY, REPLACEMENT);
+                assertThat(MemberLookup.resolveAllMembers(file).getMember("journal-0"))
+                        .isEqualTo(REPLACEMENT);
+            }
+        }
+    }
+
+    @Test
+    void shouldIgnoreADirectoryThatWasMovedAside(@TempDir Path directory) throws IOException {
+        ClusterFile file = ClusterFile.createTemporary("{}", directory);
+        Path memberDirectory = Files.createDirectories(file.getDataDirectory().resolve("journal-1"));
+        Files.writeString(
+                memberDirectory.resolve(".catalog"), "beacon-catalog 2\n" + Json.formatJson(changeMembers(file)));
+        assertThat(MemberLookup.resolveMember(file, "journal-0").getMember("journal-0"))
+                .isEqualTo(REPLACEMENT);
+
+        Files.move(memberDirectory, memberDirectory.resolveSibling("journal-1.old"));
+
+        assertThat(MemberLookup.resolveMember(file, "journal-0").getMember("journal-0"))
+                .isEqualTo(file.getMember("journal-0"));
+    }
+
+    private static Catalog changeMembers(ClusterFile file) {
+        return file.getCatalog()
+                .changeMembers(List.of(file.getMember("journal-0")), List.of(REPLACEMENT, ADDED_GATEWAY))
+                .withVersion(Catalog.MIN_COMMITTED_VERSION);
+    }
+}
