@@ -28,6 +28,9 @@ final class StoredDataFixture {
     static final String CLUSTER_FILE = "template.yaml";
     static final String EXPECTED_FILE = "expected.json";
 
+    /** Written by `beacon journal backup` after the workload. Release 0.1.0 has no backups. */
+    static final String BACKUP_DIRECTORY = "backup";
+
     /** apiKeys has one key for each account that traded over the binary protocol. */
     record Expected(
             List<String> apiKeys,

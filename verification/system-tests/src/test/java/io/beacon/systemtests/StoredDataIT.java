@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +83,30 @@ class StoredDataIT {
         try (TestCluster cluster = createCluster()) {
             cluster.start();
             checkPairs(cluster, expected);
+        }
+    }
+
+    static List<Path> listFixturesWithBackup() throws IOException {
+        return listFixtures().stream()
+                .filter(fixture -> !fixture.getFileName().toString().startsWith("0.1."))
+                .toList();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFixturesWithBackup")
+    void shouldRestoreTheBackupOfEveryRelease(Path fixture) throws Exception {
+        Expected expected = extractFixture(fixture);
+        try (TestCluster cluster = createCluster()) {
+            IoUtil.delete(cluster.file.getDataDirectory().toFile(), false);
+            CommandResult restore = TestCommands.runCommand(
+                    cluster.file,
+                    "journal",
+                    "restore",
+                    directory.resolve(StoredDataFixture.BACKUP_DIRECTORY).toString());
+            assertThat(restore.exitCode()).as(restore.output()).isZero();
+            cluster.start();
+            checkPairs(cluster, expected);
+            checkFixSession(cluster, expected.fixSession());
         }
     }
 

@@ -17,6 +17,7 @@ import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.systemtests.StoredDataFixture.Expected;
 import io.beacon.systemtests.StoredDataFixture.ExpectedFixSession;
 import io.beacon.systemtests.StoredDataFixture.ExpectedPair;
+import io.beacon.systemtests.TestCommands.CommandResult;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -83,6 +84,14 @@ public final class StoredDataWriter {
             cluster.start();
             Expected expected = new StoredDataWriter(cluster).runWorkload();
             Files.writeString(directory.resolve(StoredDataFixture.EXPECTED_FILE), Json.formatJson(expected));
+            CommandResult backup = TestCommands.runCommand(
+                    cluster.file,
+                    "journal",
+                    "backup",
+                    directory.resolve(StoredDataFixture.BACKUP_DIRECTORY).toString());
+            if (backup.exitCode() != 0) {
+                throw new IllegalStateException("the backup failed: output=" + backup.output());
+            }
             Files.delete(cluster.file.getPath());
         }
         deleteProcessFiles(directory);
