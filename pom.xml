@@ -41,6 +41,9 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Seconds per test JVM. A test that ignores the interrupt of its own timeout then fails the build instead of blocking it. -->
+    <surefire.timeout>2400</surefire.timeout>
+    <failsafe.timeout>3600</failsafe.timeout>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-.*sources/.* -XepOpt:NullAway:AnnotatedPackages=io.beacon -XepOpt:NullAway:UnannotatedSubPackages=io.beacon.protocol.codec</errorprone.options>
   </properties>
 

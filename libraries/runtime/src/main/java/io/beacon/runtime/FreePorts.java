@@ -2,11 +2,15 @@ package io.beacon.runtime;
 
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -18,19 +22,24 @@ public final class FreePorts {
     private static final int DEFAULT_MAX_PORT = 32_768;
     private static final int MIN_RANGE_PORT_COUNT = 2_000;
     private static final int MAX_PORT = findMaxPort();
-    private static final int MAX_ATTEMPT_COUNT = 200;
+    private static final int BLOCK_PORT_COUNT = 100;
 
     /** Successive ranges of one process are adjacent, so they do not overlap even before they are bound. */
     private static int nextPort = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT);
 
+    /** A UDP socket on a block's first port reserves the block against other processes, until this one exits. */
+    private static final Map<Integer, DatagramSocket> RESERVATIONS_BY_BLOCK = new HashMap<>();
+
     private FreePorts() {}
 
-    /** Returns the first of portCount consecutive ports that are free now. */
+    /** Returns the first of portCount consecutive ports that are free now, and that no other running process was given. */
     public static synchronized int findRange(int portCount) {
-        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+        for (int attempt = 0; attempt <= (MAX_PORT - MIN_PORT) / portCount; attempt++) {
             int firstPort = nextPort + portCount > MAX_PORT ? MIN_PORT : nextPort;
             nextPort = firstPort + portCount;
-            if (IntStream.range(firstPort, nextPort).allMatch(port -> isFree(new Address(LOOPBACK_HOST, port)))) {
+            if (IntStream.range(firstPort, nextPort)
+                    .allMatch(port ->
+                            tryReserveBlock(port / BLOCK_PORT_COUNT) && isFree(new Address(LOOPBACK_HOST, port)))) {
                 return firstPort;
             }
         }
@@ -52,6 +61,17 @@ public final class FreePorts {
         } catch (IOException e) {
             return false;
         }
+    }
+
+    private static boolean tryReserveBlock(int blockIndex) {
+        return RESERVATIONS_BY_BLOCK.computeIfAbsent(blockIndex, index -> {
+                    try {
+                        return new DatagramSocket(new InetSocketAddress(LOOPBACK_HOST, index * BLOCK_PORT_COUNT));
+                    } catch (SocketException reserved) {
+                        return null;
+                    }
+                })
+                != null;
     }
 
     /** Returns the first ephemeral port, unless that leaves too few ports above MIN_PORT. */

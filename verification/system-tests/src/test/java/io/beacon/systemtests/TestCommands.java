@@ -11,6 +11,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Runs the beacon command in this process. */
@@ -39,12 +40,14 @@ final class TestCommands {
         Path scenario = Files.writeString(directory.resolve("scenario.yaml"), scenarioYaml);
         Path output = directory.resolve("output");
 
+        List<ProcessHandle> earlierProcesses =
+                ProcessHandle.current().children().toList();
         int exitCode = Main.createCommandLine().execute("bench", scenario.toString(), "--output", output.toString());
 
         assertThat(exitCode).isZero();
         assertThat(ProcessHandle.current()
                         .children()
-                        .filter(ProcessHandle::isAlive)
+                        .filter(process -> process.isAlive() && !earlierProcesses.contains(process))
                         .map(ProcessHandle::info))
                 .isEmpty();
         return readPassingReport(output);
