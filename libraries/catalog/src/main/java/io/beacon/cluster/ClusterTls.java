@@ -100,6 +100,9 @@ public final class ClusterTls {
         try {
             ServerTls server = ServerTls.readFiles(getCertificateFile(), getKeyFile());
             client.verifyServer(server, member.getClientAddress());
+            if (encryptsLinks) {
+                verifyLinks(client, server, member);
+            }
             Instant expiry = server.getExpiry();
             if (expiry.isBefore(Instant.now().plus(EXPIRY_WARNING_PERIOD))) {
                 LOG.warn("the certificate expires soon: path={}, notAfter={}", getCertificateFile(), expiry);
@@ -116,6 +119,18 @@ public final class ClusterTls {
                     sourceName,
                     "tls.certificate_file",
                     "clients of " + member.getName() + " would reject " + getCertificateFile() + ": " + cause);
+        }
+    }
+
+    private void verifyLinks(ClientTls client, ServerTls server, Member member) {
+        try {
+            client.verifyLinkServer(server, member.getInternalAddress());
+        } catch (SSLException e) {
+            throw new ConfigurationException(
+                    sourceName,
+                    "tls.certificate_file",
+                    "other nodes would reject " + getCertificateFile()
+                            + "; its key must be RSA, ECDSA P-256 or ECDSA P-384: " + TlsProtocol.describeFailure(e));
         }
     }
 

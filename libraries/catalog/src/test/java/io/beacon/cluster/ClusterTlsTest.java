@@ -3,15 +3,31 @@ package io.beacon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.ssl.OpenSsl;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a node checks about its TLS files before it listens. */
 @SuppressWarnings("NullAway.Init") // Set by JUnit and createCluster.
@@ -69,6 +85,26 @@ class ClusterTlsTest {
         assertThatThrownBy(() -> file.createNodeSecurity(file.getMember("gateway-0")))
                 .hasMessageContainingAll("private key", "key.pem")
                 .hasMessageNotContaining("private-text");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"EC, 256, SHA256withECDSA", "EC, 384, SHA384withECDSA", "RSA, 2048, SHA256withRSA"})
+    void shouldAcceptEveryDocumentedKeyType(String algorithm, int keySize, String signature) throws Exception {
+        useSelfSignedCertificate(algorithm, keySize, signature);
+        assertThat(file.createNodeSecurity(file.getMember("gateway-0")).serverTls())
+                .isNotNull();
+    }
+
+    @Test
+    void shouldRefuseKeyTypeThatLinksBetweenNodesCannotUse() throws Exception {
+        useSelfSignedCertificate("EC", 521, "SHA512withECDSA");
+        if (OpenSsl.isAvailable()) {
+            assertGatewayRefused("tls.certificate_file", "ECDSA P-256");
+        } else {
+            // The links then use the JDK's implementation, which supports P-521.
+            assertThat(file.createNodeSecurity(file.getMember("gateway-0")).serverTls())
+                    .isNotNull();
+        }
     }
 
     @Test
@@ -134,5 +170,37 @@ class ClusterTlsTest {
         assertThatThrownBy(() -> file.createNodeSecurity(file.getMember("gateway-0")))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContainingAll(expectedTexts);
+    }
+
+    private void useSelfSignedCertificate(String algorithm, int keySize, String signature) throws Exception {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
+        generator.initialize(keySize);
+        KeyPair keys = generator.generateKeyPair();
+        X500Name name = new X500Name("CN=test");
+        Instant now = Instant.now();
+        byte[] certificate = new JcaX509v3CertificateBuilder(
+                        name,
+                        BigInteger.ONE,
+                        Date.from(now.minusSeconds(60)),
+                        Date.from(now.plus(Duration.ofDays(30))),
+                        name,
+                        keys.getPublic())
+                .addExtension(
+                        Extension.subjectAlternativeName,
+                        false,
+                        new GeneralNames(new GeneralName(GeneralName.iPAddress, "127.0.0.1")))
+                .build(new JcaContentSignerBuilder(signature).build(keys.getPrivate()))
+                .getEncoded();
+        writePem(tls.getCertificateFile(), "CERTIFICATE", certificate);
+        writePem(tls.getCaFile(), "CERTIFICATE", certificate);
+        writePem(tls.getKeyFile(), "PRIVATE KEY", keys.getPrivate().getEncoded());
+        Files.writeString(file.getPath(), "tls: {enabled: true, between_nodes: true}");
+        file = ClusterFile.readFile(file.getPath());
+    }
+
+    private static void writePem(Path path, String type, byte[] content) throws IOException {
+        try (PemWriter writer = new PemWriter(Files.newBufferedWriter(path))) {
+            writer.writeObject(new PemObject(type, content));
+        }
     }
 }

@@ -2,6 +2,7 @@ package io.beacon.runtime;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelPipeline;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.net.http.HttpClient;
 import java.nio.ByteBuffer;
@@ -74,9 +75,16 @@ public final class ClientTls {
 
     /** Runs a handshake in memory. It fails if this client would reject server at address, or its key is wrong. */
     public void verifyServer(ServerTls server, Address address) throws SSLException {
-        SSLEngine clientEngine =
-                getContexts().jdkContext().newEngine(ByteBufAllocator.DEFAULT, address.host(), address.port());
-        SSLEngine serverEngine = server.createJdkEngine();
+        runHandshake(getContexts().jdkContext(), server.createJdkEngine(), address);
+    }
+
+    /** Like {@link #verifyServer}, with the implementation of the links between nodes, which supports fewer key types. */
+    public void verifyLinkServer(ServerTls server, Address address) throws SSLException {
+        runHandshake(getContexts().channelContext(), server.createChannelEngine(), address);
+    }
+
+    private static void runHandshake(SslContext client, SSLEngine serverEngine, Address address) throws SSLException {
+        SSLEngine clientEngine = client.newEngine(ByteBufAllocator.DEFAULT, address.host(), address.port());
         ByteBuffer toServer = ByteBuffer.allocate(MAX_HANDSHAKE_BYTES);
         ByteBuffer toClient = ByteBuffer.allocate(MAX_HANDSHAKE_BYTES);
         clientEngine.beginHandshake();

@@ -13,6 +13,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.io.IOException;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -151,6 +152,9 @@ final class DirectSocket implements EpollIoHandle {
         try {
             if (handler.tryDecryptRecord(input, plaintext)) {
                 connection.onInput(plaintext.retain());
+                if (handler.engine().isInboundDone()) {
+                    channel.pipeline().fireUserEventTriggered(SslCloseCompletionEvent.SUCCESS);
+                }
             }
             if (input.isReadable()) {
                 channel.pipeline().fireChannelRead(input.retain()).fireChannelReadComplete();

@@ -1,6 +1,8 @@
 package io.beacon.runtime;
 
 import io.beacon.runtime.BufferPool.PooledBuffer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -24,6 +26,12 @@ final class DirectTlsHandler extends SslHandler {
 
     DirectTlsHandler(SSLEngine engine, Executor handshakeExecutor) {
         super(engine, handshakeExecutor);
+        setCumulator(DirectTlsHandler::mergeInput);
+    }
+
+    /** Returns the memory that holds input which is not decrypted yet. */
+    int getBufferedBytes() {
+        return internalBuffer().capacity();
     }
 
     /** Returns false, without an effect, unless input is exactly the next record of the stream. */
@@ -58,5 +66,16 @@ final class DirectTlsHandler extends SslHandler {
     /** Queues the part of a record that the socket did not accept, before anything that this handler encrypts later. */
     void queueRemainder(Channel channel, PooledBuffer record) {
         channel.pipeline().context(this).writeAndFlush(Unpooled.copiedBuffer(record), channel.voidPromise());
+    }
+
+    /** Netty's default for BoringSSL retains the buffer of every read, however short, until the record is complete. */
+    private static ByteBuf mergeInput(ByteBufAllocator allocator, ByteBuf cumulation, ByteBuf input) {
+        if (cumulation.isReadable() || input.readableBytes() > MAX_PLAINTEXT_LENGTH) {
+            return MERGE_CUMULATOR.cumulate(allocator, cumulation, input);
+        }
+        ByteBuf copy = Unpooled.copiedBuffer(input);
+        input.release();
+        cumulation.release();
+        return copy;
     }
 }

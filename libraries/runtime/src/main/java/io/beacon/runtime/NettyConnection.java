@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -29,6 +30,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private final FrameWriter writer;
     private final @Nullable DirectSocket directSocket;
     private @Nullable ConnectionHandler handler;
+    private @Nullable DirectTlsHandler tls;
     /** Null for a client, and until a link between nodes is authenticated. */
     private @Nullable LinkFraming link;
 
@@ -146,6 +148,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
         network.loop.markBusy();
         open = true;
+        tls = channel.pipeline().get(DirectTlsHandler.class);
         account = channel.parent() == null
                 ? null
                 : network.getBudget().openAccount(writer::getQueuedBytes, this::evictConnection);
@@ -164,12 +167,21 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             } else {
                 setup.onException(handshake.cause());
             }
+        } else if (event instanceof SslCloseCompletionEvent closure && closure.isSuccess()) {
+            channel.close(); // The peer sent close_notify, and may keep the TCP connection open until it gets the
+            // response.
         }
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         onInput((ByteBuf) message);
+    }
+
+    /** An incomplete TLS record causes no channelRead. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        chargeInput();
     }
 
     /** Releases input. */
@@ -290,7 +302,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     private void chargeInput() {
         if (account != null) {
-            account.setInputBytes(reader.trimBuffer() + (handler == null ? 0 : handler.getBufferedBytes()));
+            account.setInputBytes(reader.trimBuffer()
+                    + (handler == null ? 0 : handler.getBufferedBytes())
+                    + (tls == null ? 0 : tls.getBufferedBytes()));
             network.getBudget().enforceByteLimits();
         }
     }
@@ -335,7 +349,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     /** Direct access to the socket would bypass any handler but this one and that of BoringSSL. */
     private void updateDirectAccess() {
-        DirectTlsHandler tls = channel.pipeline().get(DirectTlsHandler.class);
         boolean nativeTls = tls != null && tls.engine() instanceof ReferenceCountedOpenSslEngine;
         if (directSocket != null && channel.pipeline().toMap().size() == (nativeTls ? 2 : 1)) {
             if (tls != null) {

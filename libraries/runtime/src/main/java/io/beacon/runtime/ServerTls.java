@@ -77,6 +77,10 @@ public final class ServerTls {
         }
     }
 
+    SSLEngine createChannelEngine() {
+        return contexts.channelContext().newEngine(UnpooledByteBufAllocator.DEFAULT);
+    }
+
     SSLEngine createJdkEngine() {
         return contexts.jdkContext().newEngine(UnpooledByteBufAllocator.DEFAULT);
     }
