@@ -41,7 +41,7 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
         this.dataDirectory = dataDirectory;
         this.disk = disk;
         loop = new EventLoop(threadName);
-        network = new NettyNetwork(loop, () -> createWorker("resolver"));
+        network = new NettyNetwork(loop);
     }
 
     /** Starts an environment that has no disk, as a client needs. */

@@ -14,7 +14,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -64,21 +63,21 @@ final class NettyNetwork {
     private final Queue<AcceptedChannel> acceptedChannels = new ConcurrentLinkedQueue<>();
 
     private final ReadAllocator clientReadAllocator;
-    private final Supplier<Worker> resolverFactory;
+
     private volatile NetworkSecurity security = NetworkSecurity.NONE;
     private ReadAllocator internalReadAllocator;
-    private @Nullable Worker resolver;
+
     private @Nullable ConnectionBudget budget;
     private BlockStream.@Nullable Codec blockCodec;
     private boolean loopbackRemote;
     private boolean hasDrained;
     private BiConsumer<Address, Channel> outgoingChannelInitializer = (address, channel) -> {};
 
-    NettyNetwork(EventLoop loop, Supplier<Worker> resolverFactory) {
+    NettyNetwork(EventLoop loop) {
         this.loop = loop;
         setupQueue = new TimeSlicedQueue(loop, /* minSliceMicros= */ 100, /* otherWorkFactor= */ 2);
         clientWrites = new TimeSlicedQueue(loop, /* minSliceMicros= */ 500, /* otherWorkFactor= */ 4);
-        this.resolverFactory = resolverFactory;
+
         internalReadAllocator = new ReadAllocator(loop, extraReads, 256 << 10, 16);
         clientReadAllocator = new ReadAllocator(loop, extraReads, 32 << 10, 1);
         writeBudget = new WriteBudget(System::nanoTime, delayNanos -> loop.schedule(delayNanos, () -> {}));
@@ -155,13 +154,12 @@ final class NettyNetwork {
                     () -> connectResolved(address, new InetSocketAddress(literal, address.port()), kind, handler));
             return;
         }
-        if (resolver == null) {
-            resolver = resolverFactory.get();
-        }
-        AtomicReference<InetSocketAddress> resolved = new AtomicReference<>();
-        resolver.submit(
-                () -> resolved.set(new InetSocketAddress(address.host(), address.port())),
-                failure -> scheduleSetup(kind, () -> connectResolved(address, resolved.get(), kind, handler)));
+        HostResolver.SYSTEM
+                .resolveAddress(address)
+                .whenCompleteAsync(
+                        (resolved, failure) ->
+                                scheduleSetup(kind, () -> connectResolved(address, resolved, kind, handler)),
+                        loop::execute);
     }
 
     /** Takes over an accepted channel. Callable from any thread. */
