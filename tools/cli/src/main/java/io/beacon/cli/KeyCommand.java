@@ -7,6 +7,7 @@ import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.coordinator.admin.AdminMessages.KeyPage;
 import io.beacon.coordinator.admin.AdminTokens;
 import io.beacon.monitoring.ReadAccess;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +30,18 @@ final class KeyCommand {
                     boolean privileged,
             @Option(names = "--read-only", description = "Allow only reading the account's drop copy.")
                     boolean readOnly) {
-        return options.runRequest(
-                client -> client.createKey(new CreateKeyRequest(accountId, privileged, readOnly)), CreatedKey::key);
+        return options.runCommand(client -> {
+            CreatedKey key = client.createKey(new CreateKeyRequest(accountId, privileged, readOnly));
+            options.printResult(key, CreatedKey::key);
+            try {
+                StandardOutput.flushOutput(options.spec.commandLine().getOut());
+            } catch (UncheckedIOException e) {
+                throw new IllegalStateException(
+                        e.getMessage() + "; the key was created, so run 'beacon key revoke " + key.sessionId() + "'",
+                        e);
+            }
+            return ExitCode.OK;
+        });
     }
 
     @Command(name = "list", description = "List the session, account, privilege and state of each key.")

@@ -35,7 +35,20 @@ public final class Main {
                 .registerConverter(double.class, StrictConverters::parseDecimal)
                 .registerConverter(Double.class, StrictConverters::parseDecimal)
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionStrategy(Main::executeAndFlush)
                 .setExecutionExceptionHandler((exception, command, parseResult) -> reportFailure(exception, command));
+    }
+
+    private static int executeAndFlush(CommandLine.ParseResult parseResult) {
+        int exitCode = new CommandLine.RunLast().execute(parseResult);
+        for (CommandLine command : parseResult.asCommandLineList()) {
+            try {
+                StandardOutput.flushOutput(command.getOut());
+            } catch (UncheckedIOException e) {
+                return Math.max(exitCode, reportFailure(e, command));
+            }
+        }
+        return exitCode;
     }
 
     /** Prints an operating error as one message, and a defect with its stack trace. */

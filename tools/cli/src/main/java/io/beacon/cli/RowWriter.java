@@ -1,9 +1,7 @@
 package io.beacon.cli;
 
 import io.beacon.cluster.Json;
-import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,13 +51,9 @@ final class RowWriter implements AutoCloseable {
         flushText();
     }
 
-    /** System.out, which output normally wraps, does not pass its errors on. */
     private void flushText() {
         output.append(text);
         text.setLength(0);
-        if (output.checkError() || System.out.checkError()) {
-            throw new UncheckedIOException(
-                    "the output is incomplete: standard output is closed, or its disk is full", new IOException());
-        }
+        StandardOutput.flushOutput(output);
     }
 }
