@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * with the order path: other channel and buffer types in Netty's compiled methods could deoptimize them under load.
  */
 public final class MonitoringServer implements AutoCloseable {
-    private static final int MAX_THREAD_COUNT = 8;
+    /** Also the limit on threads, because the JDK's server blocks one for each incomplete request. */
+    private static final int MAX_CONNECTION_COUNT = 64;
 
     static {
         // The JDK's server reads its limits only from system properties. The times are in seconds.
@@ -29,12 +30,12 @@ public final class MonitoringServer implements AutoCloseable {
         System.setProperty("sun.net.httpserver.maxRspTime", "10");
         System.setProperty("sun.net.httpserver.maxReqHeaderSize", "32768");
         System.setProperty("sun.net.httpserver.nodelay", "true");
-        System.setProperty("jdk.httpserver.maxConnections", "64");
+        System.setProperty("jdk.httpserver.maxConnections", String.valueOf(MAX_CONNECTION_COUNT));
     }
 
     private final HttpServer server;
     private final ExecutorService executor =
-            new ThreadPoolExecutor(1, MAX_THREAD_COUNT, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), task -> {
+            new ThreadPoolExecutor(1, MAX_CONNECTION_COUNT, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), task -> {
                 Thread thread = new Thread(task, "monitoring-http");
                 thread.setDaemon(true);
                 return thread;

@@ -12,6 +12,7 @@ import io.beacon.runtime.MetricSink;
 import io.beacon.runtime.MetricSource;
 import io.beacon.runtime.NettyEnvironment;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,6 +97,23 @@ class MonitoringServerTest {
         assertThat(sendRequest("/metrics"))
                 .contains("beacon_stage_latency_seconds_bucket{stage=\"commit\",le=\"0.001048576\"} 99");
         assertThat(monitor.handleRequest("/latencies", () -> false).status()).isEqualTo(401);
+    }
+
+    @Test
+    void shouldAnswerWhileOtherRequestsAreIncomplete() throws Exception {
+        waitForResponse("/health", "200 running");
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            for (int index = 0; index < 40; index++) {
+                sockets.add(new Socket(address.host(), address.port()));
+                sockets.get(index).getOutputStream().write("GET /he".getBytes(UTF_8));
+            }
+            for (int index = 0; index < 20; index++) {
+                assertThat(sendRequest("/other")).startsWith("404");
+            }
+        } finally {
+            CloseHelper.closeAll(sockets);
+        }
     }
 
     @Test

@@ -119,18 +119,18 @@ final class WarmUpCluster {
         return coordinatorEnvironment.call(coordinator::getMigrationCount).get(1, TimeUnit.MINUTES);
     }
 
-    private void runAndStop(Workload workload) throws IOException {
+    private void runAndStop(Workload workload) {
         try {
             FileUtils.deleteDirectory(directory.toFile());
             workload.runWorkload(this);
-        } catch (ExecutionException | TimeoutException e) {
+        } catch (IOException | ExecutionException | TimeoutException e) {
             LOG.warn("warm-up failed, so the first surge will be slower", e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } finally {
             environments.forEach(NettyEnvironment::close);
             disks.forEach(FileDisk::close);
-            FileUtils.deleteDirectory(directory.toFile());
+            FileUtils.deleteQuietly(directory.toFile());
         }
     }
 

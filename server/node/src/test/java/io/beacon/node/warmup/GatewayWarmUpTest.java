@@ -11,6 +11,7 @@ import io.beacon.runtime.NetworkSecurity;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +37,16 @@ class GatewayWarmUpTest {
             assertThat(ackCount).isPositive();
             assertThat(directory).isEmptyDirectory();
         }
+    }
+
+    @Test
+    void shouldSkipTheWarmUpIfItsDirectoryCannotBeCreated(@TempDir Path directory) throws IOException {
+        Member member =
+                new Member(Role.GATEWAY, 0, FreePorts.LOOPBACK_HOST, FreePorts.findRange(Member.PORT_COUNT), false);
+        Path regularFile = Files.createFile(directory.resolve("file"));
+        assertThat(GatewayWarmUp.runWarmUp(
+                        member, NetworkSecurity.NONE, regularFile, PartitionSettings.createDefault()))
+                .isZero();
     }
 
     private static ServerSocketChannel bindSocket(Address address) throws IOException {
