@@ -11,9 +11,11 @@ from scans import ScanScheduler
  INVALID_SELF_TRADE_PREVENTION, INVALID_CLIENT_ORDER_ID, INVALID_PRICE, INVALID_QUANTITY, NOTIONAL_OVERFLOW,
  DUPLICATE_CLIENT_ORDER_ID, UNKNOWN_ORDER, QUANTITY_NOT_ABOVE_FILLED, ACCOUNT_ORDER_LIMIT, BOOK_FULL,
  POST_ONLY_WOULD_TRADE, ACCOUNT_MISMATCH, REQUESTED, UNFILLED, SELF_TRADE, MASS_CANCEL, DISCONNECTED,
- OPERATOR, KEY_REVOKED, PAIR_DELISTED, PRICE_BAND, PRICE_INCREMENT, QUANTITY_INCREMENT, REPORTS_PENDING) = range(1, 31)
+ OPERATOR, KEY_REVOKED, PAIR_DELISTED, PRICE_BAND, PRICE_INCREMENT, QUANTITY_INCREMENT, REPORTS_PENDING,
+ ACCOUNT_DISABLED) = range(1, 32)
 OPEN, CANCEL_ONLY, HALTED, DELISTED = range(4)
 MAX_CHECKED_ORDER_COUNT = 4096
+LAST_ENTRY_TYPES_BY_VERSION = {1: p.CANCEL_ACCOUNT, 2: p.TRADING_RULES, 3: p.ACCESS_REVISION}
 RESTING_TYPES = (p.GOOD_TILL_CANCELLED, p.POST_ONLY)
 FIELD_INDEXES = {name: index for index, name in enumerate(Outcome._fields)}
 
@@ -26,6 +28,7 @@ class SessionState:
     cancel_on_disconnect: bool = False
     chain_end: int = 0
     is_revoked: bool = False
+    is_disabled: bool = False
 
 
 @dataclass
@@ -110,7 +113,7 @@ class Matcher:
                           **order.get_fields(**overrides))
 
     def apply_control_entry(self, entry):
-        is_known = p.NEW_ORDER <= entry.entry_type <= (p.TRADING_RULES if self.rules_version >= 2 else p.CANCEL_ACCOUNT)
+        is_known = p.NEW_ORDER <= entry.entry_type <= LAST_ENTRY_TYPES_BY_VERSION[max(1, self.rules_version)]
         self.emit_outcome(entry, False, outcome_type=p.CONTROL, reason=0 if is_known else INVALID_ENTRY_TYPE)
         if entry.entry_type == p.PAIR_CONFIGURATION:
             self.rules_version = entry.side
@@ -137,6 +140,9 @@ class Matcher:
             session = self.sessions.setdefault(entry.session_id, SessionState(entry.account_id))
             session.is_revoked, session.cancel_on_disconnect = True, False
             self.cancel_session_orders(entry.session_id, KEY_REVOKED)
+        elif entry.entry_type in (p.DISABLE_SESSION, p.ENABLE_SESSION) and is_known:
+            session = self.sessions.setdefault(entry.session_id, SessionState(entry.account_id))
+            session.is_disabled = entry.entry_type == p.DISABLE_SESSION
         elif entry.entry_type == p.CONTINUE_SCANS and is_known:
             while self.status == DELISTED and self.client_orders and self.scans.remaining_step_count:
                 self.scans.remaining_step_count -= 1
@@ -176,6 +182,7 @@ class Matcher:
         else:
             try:
                 require_condition(not session.is_revoked, KEY_REVOKED)
+                require_condition(not session.is_disabled or entry.entry_type not in (p.NEW_ORDER, p.REPLACE), ACCOUNT_DISABLED)
                 self.emit_preceding_reports(entry, session.account_id)
                 self.apply_command(entry, session.account_id)
             except Rejection as rejection:

@@ -66,7 +66,8 @@ public final class FreePorts {
     private static boolean tryReserveBlock(int blockIndex) {
         return RESERVATIONS_BY_BLOCK.computeIfAbsent(blockIndex, index -> {
                     try {
-                        return new DatagramSocket(new InetSocketAddress(LOOPBACK_HOST, index * BLOCK_PORT_COUNT));
+                        return new DatagramSocket(
+                                new InetSocketAddress(InetAddress.getLoopbackAddress(), index * BLOCK_PORT_COUNT));
                     } catch (SocketException reserved) {
                         return null;
                     }

@@ -51,7 +51,7 @@ final class CommandProcessor {
     }
 
     void applyCommand(long entrySequence, Session session) {
-        if (scans.hasQueuedScans() && !session.revoked) {
+        if (scans.hasQueuedScans() && checkAccess(session) == OutcomeReason.NONE) {
             publishPrecedingReports(session.accountId, Objects.requireNonNull(limits));
         }
         OutcomeReason reason = tryCommand(entrySequence, session);
@@ -106,10 +106,19 @@ final class CommandProcessor {
         }
     }
 
-    private OutcomeReason tryCommand(long entrySequence, Session session) {
-        EntryType entryType = entry.entryType();
+    private OutcomeReason checkAccess(Session session) {
         if (session.revoked) {
             return OutcomeReason.KEY_REVOKED;
+        }
+        boolean placesOrder = entry.entryType() == EntryType.NEW_ORDER || entry.entryType() == EntryType.REPLACE;
+        return session.disabled && placesOrder ? OutcomeReason.ACCOUNT_DISABLED : OutcomeReason.NONE;
+    }
+
+    private OutcomeReason tryCommand(long entrySequence, Session session) {
+        EntryType entryType = entry.entryType();
+        OutcomeReason accessReason = checkAccess(session);
+        if (accessReason != OutcomeReason.NONE) {
+            return accessReason;
         }
         if (limits == null) {
             return OutcomeReason.PAIR_NOT_CONFIGURED;

@@ -5,6 +5,7 @@ import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.ConfigurationEntryDecoder;
 import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RulesEntryDecoder;
@@ -61,8 +62,8 @@ public final class ReferenceMatcher {
             case CANCEL_ACCOUNT -> applyCancelAccount();
             case REVOKE_SESSION -> applyRevokeSession();
             case CONTINUE_SCANS -> applyContinueScans();
-            case DISABLE_SESSION, ENABLE_SESSION, ACCESS_REVISION, SBE_UNKNOWN, NULL_VAL ->
-                publishControl(OutcomeReason.INVALID_ENTRY_TYPE);
+            case DISABLE_SESSION, ENABLE_SESSION, ACCESS_REVISION -> applyAccessEntry();
+            case SBE_UNKNOWN, NULL_VAL -> publishControl(OutcomeReason.INVALID_ENTRY_TYPE);
         }
     }
 
@@ -186,6 +187,13 @@ public final class ReferenceMatcher {
         session.revoked = true;
         session.cancelOnDisconnect = false;
         cancelSessionOrders(session, OutcomeReason.KEY_REVOKED);
+    }
+
+    private void applyAccessEntry() {
+        publishControl(rulesVersion < 3 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
+        if (rulesVersion >= 3 && entry.entryType() != EntryType.ACCESS_REVISION) {
+            getOrCreateSession().disabled = entry.entryType() == EntryType.DISABLE_SESSION;
+        }
     }
 
     private void disconnectSession(Session session) {

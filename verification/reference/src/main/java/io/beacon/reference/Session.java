@@ -11,6 +11,7 @@ final class Session {
     int gatewayId;
     boolean cancelOnDisconnect;
     boolean revoked;
+    boolean disabled;
     long chainEndSequence;
 
     @Nullable
