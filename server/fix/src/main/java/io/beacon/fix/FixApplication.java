@@ -6,7 +6,17 @@ import quickfix.UnsupportedMessageType;
 
 /** What a {@link FixSession} carries. Its durable state is in the session's log. */
 interface FixApplication {
-    /** The Logon has been answered. */
+    /** If true, the client receives nothing until the application calls {@link FixSession#releaseLogonAnswer}. */
+    default boolean delaysLogonAnswer() {
+        return false;
+    }
+
+    /** Excludes the durable state. */
+    default long getHeapBytes() {
+        return 0;
+    }
+
+    /** The Logon is valid, and the stored state is loaded. */
     void start();
 
     /** While this is false, the next application message and all input after it wait. */

@@ -105,6 +105,7 @@ final class FixConnection implements ConnectionHandler {
             }
         } catch (RuntimeException e) {
             failed = true;
+            acceptor.sessionCache.exceptionCount++;
             LOG.warn("closing a FIX connection after an exception: sessionId={}", connectedSessionId, e);
             abortConnection("UNAVAILABLE retryable=true: the gateway had an internal error");
         }

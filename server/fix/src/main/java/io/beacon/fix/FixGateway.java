@@ -86,6 +86,10 @@ public final class FixGateway {
         var unused = QuickFixSessions.getDictionary();
     }
 
+    int getExceptionCount() {
+        return acceptor.sessionCache.exceptionCount;
+    }
+
     private Backend getOrStartBackend() {
         if (backend == null) {
             Catalog catalog = context.gateway().getCatalog();

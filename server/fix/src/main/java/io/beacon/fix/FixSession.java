@@ -126,6 +126,7 @@ final class FixSession {
         return logon.getHeapBytes()
                 + connection.getHeldMessageBytes()
                 + earlyMessages.getHeapBytes()
+                + application.getHeapBytes()
                 + output.getHeapBytes();
     }
 
@@ -150,7 +151,7 @@ final class FixSession {
 
     /** Sends a Logout and closes the connection, without waiting for the client's Logout. */
     void logOut(String text) {
-        if (!logonAnswered) {
+        if (!logonAnswered || output.isSuspended()) {
             connection.abortConnection(text);
         } else if (!closing) {
             LOG.info("logging out sessionId={}: {}", sessionId, text);
@@ -181,6 +182,7 @@ final class FixSession {
     boolean canAcceptMessage(InboundMessage message) {
         return stateLoaded
                 && !closing
+                && !output.isSuspended()
                 && !(isMemoryLimited() && !areAnswersCommitted())
                 && log.getUncommittedBytes() < MAX_BACKLOG_BYTES
                 && output.getQueuedBytes() + output.getHeldBytes() < MAX_BACKLOG_BYTES
@@ -240,7 +242,11 @@ final class FixSession {
         application.onTick();
         if (!logonAnswered) {
             checkJournal();
-        } else if (closing) {
+        }
+        if (!logonAnswered || output.isSuspended()) {
+            return;
+        }
+        if (closing) {
             // Requests that precede a Logout get a tick to be submitted. Cancel-on-disconnect waits no longer for the
             // journal.
             closingMillis += FixAcceptor.TICK_MILLIS;
@@ -299,6 +305,11 @@ final class FixSession {
         if (!protocol.isLoggedOn()) {
             closeAfterOutput();
         }
+        output.setSuspended(!closing && application.delaysLogonAnswer());
+    }
+
+    void releaseLogonAnswer() {
+        output.setSuspended(false);
     }
 
     /** The stored state is current. */

@@ -21,7 +21,7 @@ final class LogEntries {
     static final int PAYLOAD_OFFSET = 10;
     private static final int MAX_PAYLOAD_LENGTH = ENTRY_LENGTH - PAYLOAD_OFFSET;
     private static final byte VERSION_1_MARKER = 0x40;
-    private static final byte MARKER = 0x42;
+    private static final byte MARKER = 0x43;
     private static final int LAST_ENTRY_FLAG = 0x80;
     private static final int CHECKPOINT_OFFSET = 2;
 
@@ -53,7 +53,7 @@ final class LogEntries {
         byte marker = entries.getByte(offset);
         if (marker > MARKER) {
             throw new IllegalStateException(
-                    "session log has another format: maxVersion=3, version=" + (marker - VERSION_1_MARKER + 1));
+                    "session log has another format: maxVersion=4, version=" + (marker - VERSION_1_MARKER + 1));
         }
         return marker >= VERSION_1_MARKER;
     }

@@ -5,9 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quickfix.MessageStore;
 import quickfix.MessageUtils;
@@ -23,14 +20,10 @@ final class LogMessageStore implements MessageStore {
 
     record EntryRange(long firstSequence, long lastSequence) {}
 
-    private static final int INDEX_INTERVAL_ENTRY_COUNT = 4096;
-    private static final int MAX_INDEX_SIZE = 4096;
-
     private final SessionLog log;
     private final Date creationTime = Date.from(Instant.now());
 
-    /** From the MsgSeqNum of an application message to the log sequence of its transaction. */
-    private final TreeMap<Integer, Long> index = new TreeMap<>();
+    private final MessageIndex index = new MessageIndex();
 
     private int nextSenderNumber = 1;
     private int nextTargetNumber = 1;
@@ -60,7 +53,7 @@ final class LogMessageStore implements MessageStore {
     void finishLoad() {
         loading = false;
         if (resetWhileLoading) {
-            index.clear();
+            index.clearIndex();
         }
     }
 
@@ -68,14 +61,9 @@ final class LogMessageStore implements MessageStore {
     boolean applyRecord(RecordType type, RecordBuffer record, long transactionSequence) {
         switch (type) {
             case SEQUENCE_NUMBERS -> {} // The numbers come from the LogTail.
-            case SEQUENCE_RESET -> index.clear();
-            case SENT_MESSAGE -> indexMessage(record.readInt(), transactionSequence);
-            case MESSAGE_INDEX_CHECKPOINT -> {
-                index.clear();
-                for (int count = record.readInt(); count > 0; count--) {
-                    index.put(record.readInt(), record.readLong());
-                }
-            }
+            case SEQUENCE_RESET -> index.clearIndex();
+            case SENT_MESSAGE -> index.addMessage(record.readInt(), transactionSequence);
+            case MESSAGE_INDEX_CHECKPOINT -> index.decodeIndex(record);
             default -> {
                 return false;
             }
@@ -97,26 +85,18 @@ final class LogMessageStore implements MessageStore {
     }
 
     long getHeapBytes() {
-        return (long) SessionCache.MAP_ENTRY_BYTES * index.size();
+        return index.getHeapBytes();
     }
 
     void writeCheckpoint() {
-        RecordBuffer record =
-                log.beginRecord(RecordType.MESSAGE_INDEX_CHECKPOINT).writeInt(index.size());
-        index.forEach((number, sequence) -> record.writeInt(number).writeLong(sequence));
+        index.encodeIndex(log.beginRecord(RecordType.MESSAGE_INDEX_CHECKPOINT));
         writeNumbers();
     }
 
     /** Returns the log entries that contain the stored messages of a range, or null if it has none. */
     @Nullable
     EntryRange findEntries(Range range) {
-        if (index.isEmpty() || range.lastNumber() < Math.max(index.firstKey(), range.firstNumber())) {
-            return null;
-        }
-        // An indexed message is the first of its transaction.
-        Map.Entry<Integer, Long> first = index.floorEntry(Math.max(index.firstKey(), range.firstNumber()));
-        Map.Entry<Integer, Long> next = index.higherEntry(range.lastNumber());
-        return new EntryRange(first.getValue(), next == null ? Long.MAX_VALUE : next.getValue() - 1);
+        return index.findEntries(range);
     }
 
     /** Returns the range of the last {@link #get}, once. */
@@ -130,7 +110,7 @@ final class LogMessageStore implements MessageStore {
     @Override
     public boolean set(int number, String message) {
         if (isStoredType(message)) {
-            indexMessage(number, log.getTransactionSequence());
+            index.addMessage(number, log.getTransactionSequence());
             log.beginRecord(RecordType.SENT_MESSAGE).writeInt(number).writeString(message);
         }
         return true;
@@ -194,7 +174,7 @@ final class LogMessageStore implements MessageStore {
         if (loading) {
             resetWhileLoading = true;
         } else {
-            index.clear();
+            index.clearIndex();
         }
         setNextSenderMsgSeqNum(1);
         setNextTargetMsgSeqNum(1);
@@ -207,18 +187,5 @@ final class LogMessageStore implements MessageStore {
     private void writeNumbers() {
         log.beginRecord(RecordType.SEQUENCE_NUMBERS).writeInt(nextSenderNumber).writeInt(nextTargetNumber);
         numbersChanged = false;
-    }
-
-    private void indexMessage(int number, long transactionSequence) {
-        if (index.isEmpty() || transactionSequence - index.lastEntry().getValue() >= INDEX_INTERVAL_ENTRY_COUNT) {
-            index.put(number, transactionSequence);
-        }
-        if (index.size() > MAX_INDEX_SIZE) {
-            // Halves the density of the older half; the first element stays.
-            List<Integer> numbers = List.copyOf(index.keySet());
-            for (int position = 1; position < MAX_INDEX_SIZE / 2; position += 2) {
-                index.remove(numbers.get(position));
-            }
-        }
     }
 }

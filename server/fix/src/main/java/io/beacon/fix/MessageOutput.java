@@ -46,6 +46,7 @@ final class MessageOutput {
 
     private int resetCount;
     private boolean resendsEnabled;
+    private boolean suspended;
 
     /** Null unless a resend is reading the log. */
     private @Nullable TransactionDecoder resendDecoder;
@@ -102,6 +103,15 @@ final class MessageOutput {
         continueOutput();
     }
 
+    void setSuspended(boolean newSuspended) {
+        suspended = newSuspended;
+        continueOutput();
+    }
+
+    boolean isSuspended() {
+        return suspended;
+    }
+
     boolean isResendActive() {
         return rangeCount > 0;
     }
@@ -113,7 +123,7 @@ final class MessageOutput {
 
     /** Runs the steps that are due, and reads the log no faster than the client reads its messages. */
     void continueOutput() {
-        while (resendDecoder == null && !heldSteps.isEmpty()) {
+        while (!suspended && resendDecoder == null && !heldSteps.isEmpty()) {
             if (heldSteps.getFirst() instanceof Action action) {
                 heldSteps.removeFirst();
                 heldMessageBytes -= action.messageBytes();
@@ -149,7 +159,7 @@ final class MessageOutput {
     }
 
     private boolean isHolding() {
-        return resendDecoder != null || !heldSteps.isEmpty();
+        return suspended || resendDecoder != null || !heldSteps.isEmpty();
     }
 
     private boolean isConnectionFull() {

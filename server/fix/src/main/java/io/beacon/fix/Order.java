@@ -22,6 +22,9 @@ final class Order {
 
     String clOrdId;
 
+    /** The fingerprint of the first ClOrdID of an open order that has been replaced, or 0. {@link RetiredIds} stores it. */
+    long firstIdFingerprint;
+
     /** Account (1) of its NewOrderSingle, or "". */
     String account = "";
 
@@ -82,6 +85,33 @@ final class Order {
         if (!account.isEmpty()) {
             record.writeString(account);
         }
+    }
+
+    /** The sessions of an account share its client order identifiers, so each FIX session has its own range. */
+    static long createClientOrderId(int sessionId, long orderNumber) {
+        return (1L << 62) | ((long) sessionId << Integer.SIZE) | (orderNumber & 0xFFFF_FFFFL);
+    }
+
+    /** Copies every field that outcomes determine. */
+    void copyState(Order source) {
+        status = source.status;
+        clientOrderId = source.clientOrderId;
+        orderId = source.orderId;
+        side = source.side;
+        orderType = source.orderType;
+        price = source.price;
+        quantity = source.quantity;
+        filledQuantity = source.filledQuantity;
+        observedNotional = source.observedNotional;
+        observedQuantity = source.observedQuantity;
+    }
+
+    boolean hasSameState(Order other) {
+        return status == other.status
+                && clientOrderId == other.clientOrderId
+                && price == other.price
+                && quantity == other.quantity
+                && filledQuantity == other.filledQuantity;
     }
 
     /** Returns the value of OrderID (37). */

@@ -23,6 +23,7 @@ final class OrderTable {
     private static final int MIN_SHRINK_ENTRY_COUNT = 256;
 
     final RetiredIds retiredIds;
+    private final int maxStoredOrderCount;
 
     private Map<Order.Key, Order> openOrders = new HashMap<>();
 
@@ -34,8 +35,20 @@ final class OrderTable {
 
     private long accountBytes;
 
-    OrderTable(int retainedIdCount) {
-        retiredIds = new RetiredIds(retainedIdCount);
+    /** An order of another protocol is stored only while fewer than maxStoredOrderCount orders are open. */
+    OrderTable(int retainedIdCount, int maxStoredOrderCount) {
+        this.maxStoredOrderCount = maxStoredOrderCount;
+        retiredIds = new RetiredIds(retainedIdCount, key -> openOrders.get(key));
+    }
+
+    /** Orders of other protocols pass no admission check, so they get at most a quarter of the memory budget. */
+    static int computeMaxStoredOrderCount(FixSettings settings) {
+        return (int) Math.min(
+                settings.maxOpenOrderCount(), settings.maxMemoryBytes() / 4 / (OPEN_ORDER_BYTES + HASH_SLOT_BYTES));
+    }
+
+    boolean canStoreForeignOrder() {
+        return openOrders.size() < maxStoredOrderCount;
     }
 
     boolean containsId(String clOrdId) {
@@ -44,7 +57,7 @@ final class OrderTable {
 
     @Nullable
     Order findById(String clOrdId) {
-        return activeIds.containsKey(clOrdId) ? activeIds.get(clOrdId) : retiredIds.findOrder(clOrdId, openOrders);
+        return activeIds.containsKey(clOrdId) ? activeIds.get(clOrdId) : retiredIds.findOrder(clOrdId);
     }
 
     void activateId(String clOrdId, @Nullable Order order) {
@@ -62,7 +75,7 @@ final class OrderTable {
     /** Gives order the ClOrdID of its accepted cancel or replace. {@link #updateOrder} must follow. */
     void renameOrder(Order order, String clOrdId) {
         if (activeIds.remove(order.clOrdId, order)) {
-            retiredIds.addId(order.clOrdId, order, false);
+            retiredIds.addReplacedId(order);
         }
         order.clOrdId = clOrdId;
         activeIds.put(clOrdId, order);
@@ -97,6 +110,7 @@ final class OrderTable {
     void updateOrder(Order order) {
         if (order.isClosed()) {
             accountBytes -= computeAccountBytes(openOrders.remove(new Order.Key(order.pairId, order.orderId)));
+            retiredIds.releaseFirstId(order);
             if (order.equals(activeIds.get(order.clOrdId))) {
                 retireId(order.clOrdId);
             }
@@ -126,7 +140,13 @@ final class OrderTable {
         for (int count = record.readInt(); count > 0; count--) {
             activeIds.put(record.readString(), orders.decodeReference(record));
         }
-        if (type == RecordType.TRADING_CHECKPOINT) {
+        if (type != RecordType.TRADING_CHECKPOINT) { // Earlier formats stored every order of another protocol.
+            openOrders
+                    .values()
+                    .removeIf(order ->
+                            openOrders.size() > maxStoredOrderCount && !order.equals(activeIds.get(order.clOrdId)));
+        }
+        if (type != RecordType.TRADING_CHECKPOINT_V1) {
             retiredIds.decodeIds(record);
             return;
         }

@@ -15,7 +15,13 @@ enum RecordType {
     REFUSAL(8),
     /** Format version 1, which stored each retired ClOrdID like an active one. */
     TRADING_CHECKPOINT_V1(9),
-    TRADING_CHECKPOINT(10);
+    /** Format versions 2 and 3, without the timestamps of cursors and the first ClOrdIDs of open orders. */
+    TRADING_CHECKPOINT_V2(10),
+    TRADING_CHECKPOINT(11),
+    /** The state of an order after its pair has lost entries. */
+    ORDER_CORRECTION(12),
+    /** Follows a pair's corrections: pairId, the sequence and timestamp of the last remaining outcome, and the last orderId. */
+    CURSOR_CORRECTION(13);
 
     private static final List<RecordType> TYPES = List.of(values());
 
@@ -27,7 +33,7 @@ enum RecordType {
 
     /** Returns whether this type is the first record of a checkpoint's transaction. */
     boolean startsCheckpoint() {
-        return this == TRADING_CHECKPOINT || this == TRADING_CHECKPOINT_V1;
+        return this == TRADING_CHECKPOINT || this == TRADING_CHECKPOINT_V2 || this == TRADING_CHECKPOINT_V1;
     }
 
     static RecordType fromCode(int code) {

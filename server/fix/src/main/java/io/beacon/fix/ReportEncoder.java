@@ -28,6 +28,7 @@ import quickfix.field.CxlRejReason;
 import quickfix.field.CxlRejResponseTo;
 import quickfix.field.ExecID;
 import quickfix.field.ExecInst;
+import quickfix.field.ExecRestatementReason;
 import quickfix.field.ExecType;
 import quickfix.field.LastLiquidityInd;
 import quickfix.field.LastPx;
@@ -123,6 +124,17 @@ final class ReportEncoder implements TradingState.Listener {
         }
         Instant time = Instant.ofEpochSecond(0, outcome.timestampNanos());
         report.setUtcTimeStamp(TransactTime.FIELD, LocalDateTime.ofInstant(time, ZoneOffset.UTC), true);
+        sendMessage(report);
+    }
+
+    /** Reports the state of an order after its pair has lost entries. */
+    void sendCorrection(Order order) {
+        String execId =
+                "L" + session.getSessionId() + "-" + session.getLog().getTransactionSequence() + "-" + order.number;
+        boolean cancelled = order.status == OrdStatus.CANCELED;
+        Message report = createOrderReport(pairs, order, cancelled ? ExecType.CANCELED : ExecType.RESTATED, execId);
+        report.setInt(ExecRestatementReason.FIELD, ExecRestatementReason.OTHER);
+        report.setString(Text.FIELD, "JOURNAL_LOSS");
         sendMessage(report);
     }
 

@@ -222,10 +222,7 @@ final class RequestParser {
             throw new InvalidRequestException(
                     Failure.MEMORY_LIMIT, "the session has its share of maxMemoryBytes=" + settings.maxMemoryBytes());
         }
-        // The sessions of an account share its client order identifiers, so each FIX session has its own range.
-        request.clientOrderId = (1L << 62)
-                | ((long) session.getSessionId() << Integer.SIZE)
-                | (state.getNextOrderNumber() & 0xFFFF_FFFFL);
+        request.clientOrderId = Order.createClientOrderId(session.getSessionId(), state.getNextOrderNumber());
     }
 
     private void parseReplace(Request request, InboundMessage message) throws InvalidRequestException {

@@ -3,6 +3,9 @@ package io.beacon.fix;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RetiredIdChunk {
     private static final int OBJECT_BYTES = 128;
+    private static final int DISCARDED_POSITION = -1;
 
     private final long[] fingerprints;
     private int idCount;
@@ -20,6 +24,9 @@ final class RetiredIdChunk {
 
     private @Nullable RecordBuffer details = new RecordBuffer();
     private int detailLength;
+
+    /** Whether only references to open orders remain. */
+    private boolean compacted;
 
     RetiredIdChunk(int capacity) {
         fingerprints = new long[capacity];
@@ -90,14 +97,39 @@ final class RetiredIdChunk {
     /** As {@link #findDetail}, for an index below {@link #getIdCount}. */
     @Nullable
     RecordBuffer findDetailAt(int index) {
-        if (details != null) {
-            details.position = detailPositions[index];
+        if (details == null || detailPositions[index] == DISCARDED_POSITION) {
+            return null;
         }
+        details.position = detailPositions[index];
         return details;
     }
 
-    /** Requires that the chunk is full. */
-    void discardDetails() {
+    /** Discards every record except the references to open orders. Requires that the chunk is full. */
+    void compactDetails(Predicate<Order.Key> isOpen) {
+        RecordBuffer references = new RecordBuffer();
+        Map<Order.Key, Integer> positionsByKey = new HashMap<>();
+        for (int index = 0; index < idCount; index++) {
+            RecordBuffer detail = findDetailAt(index);
+            Order.Key key = detail == null ? null : new Order.Key(detail.readInt(), detail.readLong());
+            if (key != null && isOpen.test(key) && positionsByKey.putIfAbsent(key, references.position) == null) {
+                references.writeInt(key.pairId()).writeLong(key.orderId()).writeByte(0);
+            }
+            detailPositions[index] = positionsByKey.getOrDefault(key, DISCARDED_POSITION);
+        }
+        compacted = true;
+        detailLength = references.position;
+        references.position = 0;
+        details = references.readCopy(detailLength);
+        if (detailLength == 0) {
+            discardDetails();
+        }
+    }
+
+    long getDiscardableBytes() {
+        return isFull() && !compacted ? getDetailBytes() : 0;
+    }
+
+    private void discardDetails() {
         details = null;
         detailPositions = new int[0];
         detailLength = 0;

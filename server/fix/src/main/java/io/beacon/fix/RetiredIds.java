@@ -1,13 +1,18 @@
 package io.beacon.fix;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +24,18 @@ import org.jspecify.annotations.Nullable;
  * int32 pairId, int64 orderId   0 for an identifier that names no order
  * uint8                         1 if the order's final state follows; otherwise it is open, or in a later record
  * </pre>
+ *
+ * <p>A reference to an open order is never discarded, and the first ClOrdID of an open order is never forgotten.
  */
 final class RetiredIds {
     private static final int CHUNK_COUNT = 32;
 
+    /** Two slots of a hash table. */
+    private static final int FIRST_ID_BYTES = 32;
+
     private final int retainedIdCount;
+    private final Function<Order.Key, @Nullable Order> openOrders;
+    private final Long2ObjectHashMap<Order> openOrdersByFirstId = new Long2ObjectHashMap<>();
     private final MessageDigest digest;
     private final RecordBuffer newDetail = new RecordBuffer();
 
@@ -35,7 +47,8 @@ final class RetiredIds {
     private long discardableBytes;
     private boolean idsForgotten;
 
-    RetiredIds(int retainedIdCount) {
+    RetiredIds(int retainedIdCount, Function<Order.Key, @Nullable Order> openOrders) {
+        this.openOrders = openOrders;
         this.retainedIdCount = retainedIdCount;
         try {
             digest = MessageDigest.getInstance("SHA-256");
@@ -46,6 +59,37 @@ final class RetiredIds {
 
     /** finalStateIncluded must be true for at least one identifier of a closed order, and for each one after that. */
     void addId(String clOrdId, @Nullable Order order, boolean finalStateIncluded) {
+        addFingerprint(computeFingerprint(clOrdId), order, finalStateIncluded);
+    }
+
+    /** Retires the current ClOrdID of an order that gets another one. */
+    void addReplacedId(Order order) {
+        long fingerprint = computeFingerprint(order.clOrdId);
+        addFingerprint(fingerprint, order, false);
+        if (order.firstIdFingerprint == 0 && !order.isClosed()) {
+            addFirstId(fingerprint, order);
+        }
+    }
+
+    /** The order has closed. Call before its last ClOrdID is added. */
+    void releaseFirstId(Order order) {
+        if (openOrdersByFirstId.remove(order.firstIdFingerprint) == null) {
+            return;
+        }
+        if (findChunkIndex(order.firstIdFingerprint) < 0) {
+            addFingerprint(order.firstIdFingerprint, order, false);
+        }
+        if (openOrdersByFirstId.size() < openOrdersByFirstId.capacity() / 16) {
+            openOrdersByFirstId.compact();
+        }
+    }
+
+    private void addFirstId(long fingerprint, Order order) {
+        order.firstIdFingerprint = fingerprint;
+        openOrdersByFirstId.put(fingerprint, order);
+    }
+
+    private void addFingerprint(long fingerprint, @Nullable Order order, boolean finalStateIncluded) {
         newDetail.position = 0;
         newDetail.writeInt(order == null ? 0 : order.pairId).writeLong(order == null ? 0 : order.orderId);
         if (order != null && finalStateIncluded) {
@@ -59,7 +103,7 @@ final class RetiredIds {
             chunks.add(chunk);
         }
         idCount -= chunk.getIdCount();
-        chunk.addId(computeFingerprint(clOrdId), newDetail);
+        chunk.addId(fingerprint, newDetail);
         idCount += chunk.getIdCount();
         if (chunk.isFull()) {
             while (idCount - chunks.get(0).getIdCount() >= retainedIdCount) {
@@ -71,7 +115,8 @@ final class RetiredIds {
     }
 
     boolean containsId(String clOrdId) {
-        return findChunkIndex(computeFingerprint(clOrdId)) >= 0;
+        long fingerprint = computeFingerprint(clOrdId);
+        return openOrdersByFirstId.containsKey(fingerprint) || findChunkIndex(fingerprint) >= 0;
     }
 
     /** Returns whether an unknown ClOrdID may nevertheless have been used. */
@@ -81,34 +126,35 @@ final class RetiredIds {
 
     /** Returns whether clOrdId is retained without its detail record. */
     boolean isDetailDiscarded(String clOrdId) {
-        int chunkIndex = findChunkIndex(computeFingerprint(clOrdId));
-        return chunkIndex >= 0 && chunks.get(chunkIndex).getDetailBytes() == 0;
+        long fingerprint = computeFingerprint(clOrdId);
+        int chunkIndex = findChunkIndex(fingerprint);
+        return chunkIndex >= 0 && chunks.get(chunkIndex).findDetail(fingerprint) == null;
     }
 
-    /** Returns an element of openOrders, a copy of a closed order, or null. */
+    /** Returns an open order, a copy of a closed order, or null. */
     @Nullable
-    Order findOrder(String clOrdId, Map<Order.Key, Order> openOrders) {
+    Order findOrder(String clOrdId) {
         long fingerprint = computeFingerprint(clOrdId);
         int chunkIndex = findChunkIndex(fingerprint);
         RecordBuffer detail = chunkIndex < 0 ? null : chunks.get(chunkIndex).findDetail(fingerprint);
         if (detail == null) {
-            return null;
+            return openOrdersByFirstId.get(fingerprint);
         }
         Order.Key key = new Order.Key(detail.readInt(), detail.readLong());
         if (detail.readByte() != 0) {
             return Order.decodeOrder(detail);
         }
-        Order openOrder = openOrders.get(key);
+        Order openOrder = openOrders.apply(key);
         return openOrder != null || key.orderId() == 0 ? openOrder : findFinalState(key, chunkIndex);
     }
 
     /** Requires that {@link #getDiscardableBytes} is positive. */
     void discardOldestDetails() {
         chunks.stream()
-                .filter(chunk -> chunk.getDetailBytes() > 0)
+                .filter(chunk -> chunk.getDiscardableBytes() > 0)
                 .findFirst()
                 .orElseThrow()
-                .discardDetails();
+                .compactDetails(key -> openOrders.apply(key) != null);
         updateTotals();
     }
 
@@ -118,7 +164,9 @@ final class RetiredIds {
 
     long getHeapBytes() {
         RetiredIdChunk openChunk = findOpenChunk();
-        return fullChunkBytes + (openChunk == null ? 0 : openChunk.getHeapBytes());
+        return fullChunkBytes
+                + (long) FIRST_ID_BYTES * openOrdersByFirstId.size()
+                + (openChunk == null ? 0 : openChunk.getHeapBytes());
     }
 
     void encodeIds(RecordBuffer record) {
@@ -129,6 +177,7 @@ final class RetiredIds {
     void clearIds(boolean earlierIdsForgotten) {
         idsForgotten = earlierIdsForgotten;
         chunks.clear();
+        openOrdersByFirstId.clear();
         updateTotals();
     }
 
@@ -138,6 +187,53 @@ final class RetiredIds {
             chunks.add(RetiredIdChunk.decodeChunk(record));
         }
         updateTotals();
+    }
+
+    void encodeFirstIds(CheckpointOrders orders, RecordBuffer record) {
+        record.writeInt(openOrdersByFirstId.size());
+        openOrdersByFirstId.forEachLong(
+                (fingerprint, order) -> orders.encodeReference(order, record.writeLong(fingerprint)));
+    }
+
+    void decodeFirstIds(CheckpointOrders orders, RecordBuffer record) {
+        for (int count = record.readInt(); count > 0; count--) {
+            addFirstId(record.readLong(), requireNonNull(orders.decodeReference(record)));
+        }
+    }
+
+    /** Returns copies of a pair's remembered closed orders, by orderId. */
+    Map<Long, Order> listFinalStates(int pairId) {
+        Map<Long, Order> ordersById = new HashMap<>();
+        visitDetails(pairId, (key, detail) -> {
+            if (detail.readByte() != 0) {
+                ordersById.put(key.orderId(), Order.decodeOrder(detail));
+            }
+        });
+        return ordersById;
+    }
+
+    /** The pair has lost the orders above lastOrderId, whose orderIds it will reuse, and the end of those that are open again. */
+    void removeLostDetails(int pairId, long lastOrderId) {
+        visitDetails(pairId, (key, detail) -> {
+            if (key.orderId() > lastOrderId) {
+                detail.position -= Long.BYTES;
+                detail.writeLong(0).writeByte(0);
+            } else if (openOrders.apply(key) != null) {
+                detail.writeByte(0);
+            }
+        });
+    }
+
+    /** Passes each record of a pair, positioned after its key. */
+    private void visitDetails(int pairId, BiConsumer<Order.Key, RecordBuffer> visitor) {
+        for (RetiredIdChunk chunk : chunks) {
+            for (int index = 0; index < chunk.getIdCount(); index++) {
+                RecordBuffer detail = chunk.findDetailAt(index);
+                if (detail != null && detail.readInt() == pairId) {
+                    visitor.accept(new Order.Key(pairId, detail.readLong()), detail);
+                }
+            }
+        }
     }
 
     private @Nullable Order findFinalState(Order.Key key, int firstChunkIndex) {
@@ -176,7 +272,7 @@ final class RetiredIds {
             idCount += chunk.getIdCount();
             if (chunk.isFull()) {
                 fullChunkBytes += chunk.getHeapBytes();
-                discardableBytes += chunk.getDetailBytes();
+                discardableBytes += chunk.getDiscardableBytes();
             }
         }
     }

@@ -28,6 +28,9 @@ final class SessionCache {
     /** The direct memory of uncommitted checkpoints, above which further ones wait. */
     private static final long MAX_CHECKPOINT_BYTES = 16 << 20;
 
+    /** The connections and loads that an exception has ended. Tests require 0, because a reconnect hides it. */
+    int exceptionCount;
+
     private final FixSettings settings;
 
     /** In the order of their last Logon. */

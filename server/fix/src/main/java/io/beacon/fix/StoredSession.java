@@ -55,7 +55,7 @@ final class StoredSession implements SessionLog.Owner {
         this.sessionId = sessionId;
         log = new SessionLog(journal, sessionId, settings.checkpointEntryCount(), this);
         store = new LogMessageStore(log);
-        state = new TradingState(settings.retainedIdCount());
+        state = new TradingState(settings.retainedIdCount(), OrderTable.computeMaxStoredOrderCount(settings));
     }
 
     /** Returns false if the state includes entries that a takeover might not adopt. */
@@ -117,12 +117,12 @@ final class StoredSession implements SessionLog.Owner {
         return session == null && phase == Phase.WRITING;
     }
 
-    /** Returns for how long the state has been neither used nor loading. */
+    /** Returns for how long the state has been neither used nor advanced by a load. */
     int advanceIdleTime(int elapsedMillis) {
         if (isLoggedOff() && isReusable()) {
             log.closeWriter();
         }
-        idleMillis = session != null || phase == Phase.LOADING ? 0 : idleMillis + elapsedMillis;
+        idleMillis = session != null ? 0 : idleMillis + elapsedMillis;
         return idleMillis;
     }
 
@@ -176,6 +176,7 @@ final class StoredSession implements SessionLog.Owner {
         SessionLog.EntryHandler handler = (sequence, entries, offset) -> {
             decoder.onEntry(sequence, entries, offset);
             nextSequence = sequence + 1;
+            idleMillis = 0;
             if (session != null) {
                 session.getConnection().recordProgress();
             }
@@ -193,6 +194,7 @@ final class StoredSession implements SessionLog.Owner {
                 callback.run();
                 updateCharge();
             } catch (RuntimeException e) {
+                cache.exceptionCount++;
                 LOG.warn("cannot load a FIX session: sessionId={}", sessionId, e);
                 discardState("UNAVAILABLE retryable=true: the gateway cannot load the session's log");
             }

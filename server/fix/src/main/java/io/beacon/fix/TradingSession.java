@@ -16,8 +16,11 @@ import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalReason;
 import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedList;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.Password;
@@ -30,6 +33,15 @@ import quickfix.field.Password;
 final class TradingSession implements FixApplication, SessionTransport {
     private record NumberedCommand(long requestSequence, Request request) {}
 
+    /** The log bytes that a session at its memory limit may have in flight. */
+    private static final int LIMITED_WINDOW_BYTES = 4 << 10;
+
+    /** A waiting event with its copy of an outcome. */
+    private static final int EVENT_BYTES = 256;
+
+    /** A feed that regenerates old outcomes delivers none meanwhile, but a gateway that reaches no feed never will. */
+    private static final int RESUME_TIMEOUT_MILLIS = 60_000;
+
     private final FixSession session;
     private final GatewayShard node;
     private final String apiKey;
@@ -41,7 +53,15 @@ final class TradingSession implements FixApplication, SessionTransport {
     private final CommandFields fields = new CommandFields();
     private final OutcomeDecoder outcome = new OutcomeDecoder();
     private final ArrayDeque<NumberedCommand> durableCommands = new ArrayDeque<>();
+    private final CursorCheck cursorCheck;
+
+    /** Events of the core that wait for the memory of their messages. They are charged to the core's buffer budget. */
+    @SuppressWarnings("JdkObsolete") // An ArrayDeque would keep the capacity of the largest burst.
+    private final Deque<Runnable> waitingEvents = new LinkedList<>();
+
     private @Nullable Session core;
+    private boolean resuming;
+    private int resumeSilenceMillis;
 
     /** 0 until the core has accepted the login. */
     private int maxUnresolvedCount;
@@ -61,6 +81,7 @@ final class TradingSession implements FixApplication, SessionTransport {
         apiKey = logon.getValue(Password.FIELD);
         cancelOnDisconnect = logon.getValue(CustomTags.CANCEL_ON_DISCONNECT).equals("Y");
         state = session.getTradingState();
+        cursorCheck = new CursorCheck(session.getSessionId(), state, this::applyRebuild);
         parser = new RequestParser(session, accountId, pairs, settings, state);
         lists = new ListResponses(session, pairs, state);
         reports = new ReportEncoder(
@@ -72,7 +93,15 @@ final class TradingSession implements FixApplication, SessionTransport {
     }
 
     @Override
+    public boolean delaysLogonAnswer() {
+        return cancelOnDisconnect;
+    }
+
+    @Override
     public void start() {
+        cursorCheck.startLogin();
+        waitingEvents.clear();
+        resuming = false;
         core = node.openSession(this);
         core.startLogin(state.createLoginRequest(apiKey, cancelOnDisconnect));
     }
@@ -99,6 +128,13 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public boolean poll() {
+        if (cursorCheck.isLoginInvalid()) {
+            close();
+            session.runUnlessClosing(this::start);
+        }
+        while (!waitingEvents.isEmpty() && hasMemoryForEvent()) {
+            session.runUnlessClosing(waitingEvents.removeFirst());
+        }
         if (lists.isSending()) {
             session.runUnlessClosing(lists::sendMessages);
         }
@@ -107,7 +143,7 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public boolean isSending() {
-        return lists.isSending();
+        return lists.isSending() || !waitingEvents.isEmpty() || resuming;
     }
 
     /** FIX heartbeats detect a dead client, so the core's idle timeout does not apply. */
@@ -116,6 +152,19 @@ final class TradingSession implements FixApplication, SessionTransport {
         if (core != null) {
             core.recordInput();
         }
+        if (resuming) {
+            requireNonNull(core).recordLoginProgress();
+            resumeSilenceMillis += FixAcceptor.TICK_MILLIS;
+            if (resumeSilenceMillis > RESUME_TIMEOUT_MILLIS) {
+                core.disconnect(
+                        DisconnectReason.LOGIN_TIMEOUT, "no missed report for timeoutMillis=" + RESUME_TIMEOUT_MILLIS);
+            }
+        }
+    }
+
+    @Override
+    public long getHeapBytes() {
+        return cursorCheck.getHeapBytes();
     }
 
     @Override
@@ -126,8 +175,22 @@ final class TradingSession implements FixApplication, SessionTransport {
     }
 
     @Override
+    public long selectCursor(int pairId, long requestedCursor, long chainEnd) {
+        return cursorCheck.selectCursor(pairId, requestedCursor, chainEnd);
+    }
+
+    @Override
+    public void onPairsFenced() {
+        resuming = true;
+        resumeSilenceMillis = 0;
+        session.runUnlessClosing(session::releaseLogonAnswer);
+    }
+
+    @Override
     public void sendLoginAccepted(Session accepted, List<PairCursor> cursors) {
-        session.runUnlessClosing(() -> {
+        resuming = false;
+        session.runUnlessClosing(cursorCheck::finishRebuilds);
+        addEvent(() -> {
             RecordBuffer record =
                     session.getLog().beginRecord(RecordType.CORE_LOGIN).writeInt(cursors.size());
             cursors.forEach(cursor -> record.writeInt(cursor.pairId()).writeLong(cursor.sequence()));
@@ -138,17 +201,20 @@ final class TradingSession implements FixApplication, SessionTransport {
     }
 
     @Override
-    public void sendReport(int pairId, int partitionId, long epoch, DirectBuffer buffer, int offset) {
-        session.runUnlessClosing(() -> {
-            session.getLog()
-                    .beginRecord(RecordType.OUTCOME)
-                    .writeInt(pairId)
-                    .writeBytes(buffer, offset, OUTCOME_LENGTH);
-            OutcomeType type = outcome.wrap(buffer, offset).outcomeType();
+    public void sendReport(int pairId, int partitionId, long epoch, DirectBuffer source, int offset) {
+        resumeSilenceMillis = 0;
+        if (!cursorCheck.checkOutcome(pairId, outcome.wrap(source, offset))) {
+            return;
+        }
+        UnsafeBuffer buffer = new UnsafeBuffer(new byte[OUTCOME_LENGTH]);
+        buffer.putBytes(0, source, offset, OUTCOME_LENGTH);
+        addEvent(() -> {
+            session.getLog().beginRecord(RecordType.OUTCOME).writeInt(pairId).writeBytes(buffer, 0, OUTCOME_LENGTH);
+            OutcomeType type = outcome.wrap(buffer, 0).outcomeType();
             if (type == OutcomeType.ACCEPTED || type == OutcomeType.REJECTED) {
                 recordResult();
             }
-            reports.setOutcome(pairId, partitionId, epoch, buffer, offset);
+            reports.setOutcome(pairId, partitionId, epoch, buffer, 0);
             state.applyOutcome(pairId, outcome, reports);
             reports.clearSource();
         });
@@ -156,7 +222,7 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public void sendRefusal(long requestSequence, RefusalReason reason, boolean retryable) {
-        session.runUnlessClosing(() -> {
+        addEvent(() -> {
             session.getLog().beginRecord(RecordType.REFUSAL).writeLong(requestSequence);
             recordResult();
             reports.setRefusal(requestSequence);
@@ -172,7 +238,45 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public long getQueuedBytes() {
-        return session.getQueuedBytes();
+        return session.getQueuedBytes() + (long) EVENT_BYTES * waitingEvents.size();
+    }
+
+    /** One order of another account can cause a report for each open order, which together may exceed the memory budget. */
+    private void addEvent(Runnable event) {
+        if (cursorCheck.isLoginInvalid()) {
+            return;
+        }
+        if (waitingEvents.isEmpty() && hasMemoryForEvent()) {
+            session.runUnlessClosing(event);
+        } else {
+            waitingEvents.addLast(event);
+            session.getConnection().schedulePoll();
+        }
+    }
+
+    private boolean hasMemoryForEvent() {
+        return session.getLog().getUncommittedBytes() < LIMITED_WINDOW_BYTES || !session.isMemoryLimited();
+    }
+
+    /** The cursor changes last, so the next logon repeats an interrupted correction. */
+    private void applyRebuild(PairRebuild rebuild) {
+        for (Order order : rebuild.listCorrections()) {
+            addEvent(() -> {
+                order.encodeOrder(session.getLog().beginRecord(RecordType.ORDER_CORRECTION));
+                state.correctOrder(order);
+                reports.sendCorrection(order);
+            });
+        }
+        addEvent(() -> {
+            session.getLog()
+                    .beginRecord(RecordType.CURSOR_CORRECTION)
+                    .writeInt(rebuild.pairId)
+                    .writeLong(rebuild.lastSequence)
+                    .writeLong(rebuild.lastTimestampNanos)
+                    .writeLong(rebuild.lastEntrySequence);
+            state.correctCursor(
+                    rebuild.pairId, rebuild.lastSequence, rebuild.lastTimestampNanos, rebuild.lastEntrySequence);
+        });
     }
 
     /** The results before the login is accepted answer commands of earlier logins. */

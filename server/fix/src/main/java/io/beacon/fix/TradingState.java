@@ -7,6 +7,7 @@ import io.beacon.gateway.PairCursor;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.OrdStatus;
 
@@ -53,6 +55,10 @@ final class TradingState {
     private final Deque<Request> requests = new LinkedList<>();
 
     private final Map<Integer, Long> cursorsByPairId = new TreeMap<>();
+
+    /** The time of the outcome at each cursor, if the session has applied it. */
+    private final Long2LongHashMap timestampsByPairId = new Long2LongHashMap(0);
+
     private int generation;
     private long nextRequestSequence;
     private int unresolvedCount;
@@ -60,8 +66,13 @@ final class TradingState {
     private long orderCount;
     private long answerCount;
 
-    TradingState(int retainedIdCount) {
-        orders = new OrderTable(retainedIdCount);
+    TradingState(int retainedIdCount, int maxStoredOrderCount) {
+        orders = new OrderTable(retainedIdCount, maxStoredOrderCount);
+    }
+
+    /** Returns 0 if it is unknown. */
+    long getCursorTimestampNanos(int pairId) {
+        return timestampsByPairId.get(pairId);
     }
 
     long getNextRequestSequence() {
@@ -98,7 +109,10 @@ final class TradingState {
     /** Applies a logged record, without any other effect. */
     void applyRecord(RecordType type, RecordBuffer record) {
         switch (type) {
-            case TRADING_CHECKPOINT, TRADING_CHECKPOINT_V1 -> decodeState(type, record);
+            case TRADING_CHECKPOINT, TRADING_CHECKPOINT_V2, TRADING_CHECKPOINT_V1 -> decodeState(type, record);
+            case ORDER_CORRECTION -> correctOrder(Order.decodeOrder(record));
+            case CURSOR_CORRECTION ->
+                correctCursor(record.readInt(), record.readLong(), record.readLong(), record.readLong());
             case REQUEST -> applyRequest(Request.decodeRequest(record), RECOVERY_LISTENER);
             case OUTCOME ->
                 applyOutcome(
@@ -169,13 +183,20 @@ final class TradingState {
     }
 
     void applyOutcome(int pairId, OutcomeDecoder outcome, Listener listener) {
-        cursorsByPairId.put(pairId, outcome.sequence());
+        setCursor(pairId, outcome.sequence(), outcome.timestampNanos());
         OutcomeType type = outcome.outcomeType();
         boolean ack = type == OutcomeType.ACCEPTED || type == OutcomeType.REJECTED;
         // Any other ack answers a client that used the same key through another protocol.
         Request request = ack && isOldestCommand(outcome.requestSequence()) ? removeOldestRequest() : null;
         if (request != null && type == OutcomeType.REJECTED) {
-            failRequest(request, new Failure(outcome.reason().name(), false, ""), listener);
+            failRequest(request, createFailure(request, outcome.reason()), listener);
+        } else if (request != null
+                && request.order != null
+                && request.order.orderId != 0
+                && request.order.orderId != outcome.orderId()) {
+            // Another session gave the order's client order identifier to another order.
+            failRequest(request, createFailure(request, OutcomeReason.UNKNOWN_ORDER), listener);
+            updateOrder(pairId, null, outcome, listener);
         } else if (request != null && request.type == Request.MASS_CANCEL) {
             orders.retireId(request.clOrdId);
             listener.onMassCancel(request);
@@ -183,6 +204,22 @@ final class TradingState {
             updateOrder(pairId, request, outcome, listener);
         }
         answerLocalRequests(listener);
+    }
+
+    void correctOrder(Order correction) {
+        Order order = orders.findOpenOrder(correction.pairId, correction.orderId);
+        if (order == null) {
+            order = correction;
+            orderCount = Math.max(orderCount, order.number);
+            orders.activateId(order.clOrdId, order);
+        }
+        order.copyState(correction);
+        orders.updateOrder(order);
+    }
+
+    void correctCursor(int pairId, long sequence, long timestampNanos, long lastOrderId) {
+        setCursor(pairId, sequence, timestampNanos);
+        orders.retiredIds.removeLostDetails(pairId, lastOrderId);
     }
 
     void encodeState(RecordBuffer record) {
@@ -199,6 +236,8 @@ final class TradingState {
             request.encodeRequest(record);
             references.encodeReference(request.order, record);
         }
+        cursorsByPairId.keySet().forEach(pairId -> record.writeLong(getCursorTimestampNanos(pairId)));
+        orders.retiredIds.encodeFirstIds(references, record);
     }
 
     private void decodeState(RecordType type, RecordBuffer record) {
@@ -220,13 +259,41 @@ final class TradingState {
             request.order = references.decodeReference(record);
             requests.addLast(request);
         }
+        timestampsByPairId.clear();
+        if (type == RecordType.TRADING_CHECKPOINT) {
+            cursorsByPairId.keySet().forEach(pairId -> setTimestamp(pairId, record.readLong()));
+            orders.retiredIds.decodeFirstIds(references, record);
+        }
+    }
+
+    private void setCursor(int pairId, long sequence, long timestampNanos) {
+        cursorsByPairId.put(pairId, sequence);
+        setTimestamp(pairId, timestampNanos);
+    }
+
+    private void setTimestamp(int pairId, long timestampNanos) {
+        if (timestampNanos == 0) {
+            timestampsByPairId.remove(pairId);
+        } else {
+            timestampsByPairId.put(pairId, timestampNanos);
+        }
+    }
+
+    private static Failure createFailure(Request request, OutcomeReason reason) {
+        Order order = request.order;
+        return reason == OutcomeReason.UNKNOWN_ORDER
+                        && order != null
+                        && !order.isClosed()
+                        && order.clientOrderId != request.clientOrderId
+                ? new Failure("ORDER_CHANGED", true, "another session replaced the order meanwhile")
+                : new Failure(reason.name(), false, "");
     }
 
     private static boolean createsOrder(Request request) {
         return request.type == Request.NEW_ORDER && request.reservesClOrdId;
     }
 
-    private static boolean changesOrder(OutcomeDecoder outcome) {
+    static boolean changesOrder(OutcomeDecoder outcome) {
         return switch (outcome.outcomeType()) {
             case ACCEPTED ->
                 outcome.entryType() != EntryType.MASS_CANCEL && outcome.entryType() != EntryType.LIST_ORDERS;
@@ -236,6 +303,8 @@ final class TradingState {
     }
 
     private Order createOrder(Request request) {
+        // The gateway that logged the request may have counted other orders, and no identifier may be repeated.
+        orderCount = Math.max(orderCount, (request.clientOrderId & 0xFFFF_FFFFL) - 1);
         Order order = new Order(++orderCount, request.isCommand() ? request.pairId : 0, request.clOrdId);
         order.account = request.account;
         order.clientOrderId = request.clientOrderId;
@@ -250,6 +319,11 @@ final class TradingState {
         Order order = request != null && request.order != null
                 ? request.order
                 : orders.findOpenOrder(pairId, outcome.orderId());
+        // The ack of a replace may name an order of another session, which receives all of its later reports.
+        boolean stored = order != null
+                || (orders.canStoreForeignOrder()
+                        && (outcome.outcomeType() != OutcomeType.ACCEPTED
+                                || outcome.entryType() == EntryType.NEW_ORDER));
         if (order == null) {
             // The key placed the order through another protocol.
             order = new Order(++orderCount, pairId, Long.toString(outcome.clientOrderId()));
@@ -258,7 +332,9 @@ final class TradingState {
         if (request != null && request.type != Request.NEW_ORDER) {
             orders.renameOrder(order, request.clOrdId);
         }
-        orders.updateOrder(order);
+        if (stored) {
+            orders.updateOrder(order);
+        }
         listener.onOrderEvent(order, request, outcome);
     }
 

@@ -170,6 +170,54 @@ class FailoverTest extends VenueTest {
     }
 
     @Test
+    void shouldRememberTheFirstIdentifierOfAnOpenOrder() {
+        RawClient first = logOn(1);
+        placeOrder(first, "first", BUY + "|44=1|38=1");
+        first.sendMessage("G", "11=second|41=first|40=2|44=2|38=1|" + BUY);
+        first.expectMessage("150=5");
+        sendClosedOrders(first, 0, 10 * SETTINGS.retainedIdCount());
+        RawClient second = sendLogon(1, apiKey, first.nextNumber, "");
+        second.expectMessage("35=A");
+        second.sendMessage("F", "11=cancel|41=first|" + BUY);
+        second.expectMessage("150=4|44=2.00");
+        second.sendMessage("H", "11=first|55=BTC-USD|54=1");
+        second.expectMessage("150=I|39=4");
+    }
+
+    @Test
+    void shouldCancelOrdersAfterALogonThatEndsAtItsAnswer() {
+        placeOrder(logOn(1), "bid", BUY + "|44=99|38=1");
+        venue.world.getNetwork().setLatencyNanos(5_000_000, 5_100_000);
+        RawClient second = sendLogon(1, apiKey, 3, "|8013=Y");
+        second.expectMessage("35=A");
+        second.disconnect();
+        venue.runForMillis(500);
+        placeOrder(seller, "hit", SELL + "|44=99|38=1|59=3");
+        seller.expectMessage("150=4|58=UNFILLED");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldWaitOneMinuteForAFeed(boolean feedContinues) {
+        RawClient first = logOn(1);
+        placeOrder(first, "bid", BUY + "|44=99|38=1");
+        first.disconnect();
+        placeOrder(seller, "hit", SELL + "|44=99|38=1");
+        Member feed = venue.catalog.findMember(Role.FEED, 0);
+        venue.getProcess(feed).pause();
+        RawClient second = connectClient(1);
+        second.nextNumber = 3;
+        second.sendMessage("A", "98=0|108=300|554=" + apiKey);
+        second.expectMessage("35=A");
+        venue.runForMillis(45_000);
+        second.expectNoMessage();
+        if (feedContinues) {
+            venue.getProcess(feed).resume();
+        }
+        second.expectMessage(feedContinues ? "150=F" : "35=5|58=LOGIN_TIMEOUT retryable=true...");
+    }
+
+    @Test
     void shouldRefuseLogonOnAGatewayThatReachesNoJournalQuorum() {
         venue.world.getNetwork().cut("gateway-1", "journal-0");
         venue.world.getNetwork().cut("gateway-1", "journal-1");

@@ -37,6 +37,24 @@ class SessionMemoryTest extends VenueTest {
     }
 
     @Test
+    void shouldKeepTheEarlierIdentifiersOfAnOpenOrderWhenStatusesAreDiscarded() {
+        RawClient client = logOn(1);
+        placeOrder(client, "0", BUY + "|44=1|38=1");
+        for (int index = 1; index <= 2; index++) {
+            client.sendMessage("G", "11=" + index + "|41=" + (index - 1) + "|40=2|44=1|38=1|" + BUY);
+            client.expectMessage("150=5");
+        }
+        sendClosedOrders(client, 0, RETAINED_ID_COUNT - 10);
+        for (int sessionId = 2; sessionId <= 6; sessionId++) {
+            sendClosedOrders(logOn(sessionId), 0, RETAINED_ID_COUNT);
+        }
+        client.sendMessage("H", "55=BTC-USD|54=1|11=" + formatUuid(0));
+        client.expectMessage("58=STATUS_DISCARDED...");
+        client.sendMessage("F", "11=cancel|41=1|" + BUY);
+        client.expectMessage("150=4");
+    }
+
+    @Test
     void shouldRejectNewOrdersOfLargeSessionsAndServeTheirCancelsAndOtherSessions() {
         List<RawClient> clients = List.of(logOn(1), logOn(2));
         clients.forEach(SessionMemoryTest::placeOrdersUntilLimit);

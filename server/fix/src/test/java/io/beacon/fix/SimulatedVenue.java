@@ -49,19 +49,26 @@ final class SimulatedVenue implements AutoCloseable {
     final Catalog catalog;
     final ApiKeys apiKeys = new ApiKeys("test cluster secret".getBytes(ISO_8859_1));
     final SimulatedProcess clientProcess;
+    final Map<Member, GatewayShard> shards = new HashMap<>();
     private final Map<Member, SimulatedProcess> processes = new HashMap<>();
     private final InMemoryEnsemble ensemble = new InMemoryEnsemble();
+    private final List<FixGateway> fixGateways = new ArrayList<>();
     private final FixSettings settings;
     private CoordinatorNode coordinator;
 
     SimulatedVenue(long seed, FixSettings settings) {
+        this(seed, settings, 1);
+    }
+
+    /** The trading pairs are on the last journal group. */
+    SimulatedVenue(long seed, FixSettings settings, int groupCount) {
         this.settings = settings;
         world = new SimulatedWorld(seed);
         List<Member> members = new ArrayList<>();
         for (Role role : List.of(Role.COORDINATOR, Role.JOURNAL, Role.FEED, Role.PARTITION, Role.GATEWAY)) {
             int count =
                     switch (role) {
-                        case JOURNAL -> 3;
+                        case JOURNAL -> 3 * groupCount;
                         case PARTITION, GATEWAY -> 2;
                         default -> 1;
                     };
@@ -71,8 +78,8 @@ final class SimulatedVenue implements AutoCloseable {
         }
         List<PairDefinition> pairs = List.of(
                 PairDefinition.createSessionRegistry(0),
-                PairDefinition.createDefault(1, "BTC-USD", 0, 0),
-                PairDefinition.createDefault(2, "ETH-USD", 0, 1));
+                PairDefinition.createDefault(1, "BTC-USD", groupCount - 1, 0),
+                PairDefinition.createDefault(2, "ETH-USD", groupCount - 1, 1));
         catalog = new Catalog(0, members, pairs, 1, List.of(), List.of());
         clientProcess = world.startProcess("client", environment -> {});
         long epochOffsetNanos = clientProcess.getEnvironment().getEpochNanos() - world.getMonotonicNanos();
@@ -95,7 +102,11 @@ final class SimulatedVenue implements AutoCloseable {
     }
 
     static SimulatedVenue startCluster(long seed, FixSettings settings) {
-        SimulatedVenue venue = new SimulatedVenue(seed, settings);
+        return startCluster(seed, settings, 1);
+    }
+
+    static SimulatedVenue startCluster(long seed, FixSettings settings, int groupCount) {
+        SimulatedVenue venue = new SimulatedVenue(seed, settings, groupCount);
         venue.catalog.members().forEach(venue::startMember);
         venue.waitUntil(() -> venue.callAdmin(
                 admin -> admin.getLeadership().leader() && admin.getStatus().ready()));
@@ -155,6 +166,9 @@ final class SimulatedVenue implements AutoCloseable {
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException("cannot clear QuickFIX/J's session registry", e);
         }
+        assertThat(fixGateways.stream().mapToInt(FixGateway::getExceptionCount).sum())
+                .as("caught exceptions")
+                .isZero();
     }
 
     private void startNode(Environment environment, Member member) {
@@ -179,11 +193,13 @@ final class SimulatedVenue implements AutoCloseable {
                 Gateway gateway = new Gateway(environment, catalog, member, GatewaySettings.createDefault());
                 GatewayShard shard = new GatewayShard(environment, catalog, gateway, apiKeys, 0);
                 shard.start();
-                new FixGateway(
-                                environment,
-                                new FixGateway.Context(gateway, shard::findConfirmedAccessLists, apiKeys, settings),
-                                0)
-                        .start();
+                shards.put(member, shard);
+                FixGateway fixGateway = new FixGateway(
+                        environment,
+                        new FixGateway.Context(gateway, shard::findConfirmedAccessLists, apiKeys, settings),
+                        0);
+                fixGateway.start();
+                fixGateways.add(fixGateway);
             }
         }
     }

@@ -40,6 +40,31 @@ class TenfoldLoadTest extends VenueTest {
     }
 
     @Test
+    void shouldReportAFillOfEveryOrderAndServeACancelOnAFullThread() {
+        List<RawClient> clients =
+                IntStream.rangeClosed(1, 5).mapToObj(this::logOn).toList();
+        RawClient largestClient = clients.get(0);
+        String otherBid = "55=ETH-USD|54=1|60=<TIME>";
+        placeOrder(largestClient, "other", otherBid + "|44=1|38=1");
+        int orderCount = clients.stream()
+                .map(client -> offerOrders(client, BUDGET_ORDER_COUNT / 2))
+                .toList()
+                .get(0);
+        RawClient seller = sendLogon(1, venue.createKey(9, 9), 1, "");
+        seller.expectMessage("35=A");
+        placeOrder(seller, "ask", SELL + "|44=1|38=" + orderCount);
+        largestClient.sendMessage("F", "11=cancel|41=other|" + otherBid);
+        for (int index = 0; index < orderCount; index++) {
+            assertThat(readReport(largestClient)).contains("|150=F|", "|11=" + index + "|");
+            if (index == orderCount / 2) { // Fills the other bid if its cancel still waits behind the fills.
+                seller.sendMessage("D", "11=probe|40=2|59=3|44=1|38=1|55=ETH-USD|54=2|60=<TIME>");
+            }
+        }
+        largestClient.expectMessage("150=4|11=cancel");
+        assertThat(clients).noneMatch(RawClient::isClosed);
+    }
+
+    @Test
     void shouldReloadTheDiscardedStateOfDisconnectedSessions() {
         int orderCount = BUDGET_ORDER_COUNT / 4;
         for (int sessionId = 1; sessionId <= 40; sessionId++) {

@@ -22,7 +22,7 @@ class TradingCheckpointTest {
     void shouldConvertAVersion1Checkpoint(int retainedIdCount) {
         RecordBuffer record = new RecordBuffer();
         record.bytes.putBytes(0, Base64.getMimeDecoder().decode(VERSION_1_CHECKPOINT));
-        TradingState state = new TradingState(retainedIdCount);
+        TradingState state = new TradingState(retainedIdCount, 100);
         state.applyRecord(RecordType.TRADING_CHECKPOINT_V1, record);
 
         OrderTable orders = copyState(state, retainedIdCount).orders;
@@ -39,7 +39,7 @@ class TradingCheckpointTest {
 
     @Test
     void shouldRetainTheLastIdentifiersAcrossCheckpointsWithoutTheirDetails() {
-        TradingState state = new TradingState(10_000);
+        TradingState state = new TradingState(10_000, 100);
         for (int index = 0; index < 100_000; index++) {
             state.orders.activateId("id-" + index, null);
             state.orders.retireId("id-" + index);
@@ -62,7 +62,7 @@ class TradingCheckpointTest {
         RecordBuffer record = new RecordBuffer();
         state.encodeState(record);
         record.position = 0;
-        TradingState copy = new TradingState(retainedIdCount);
+        TradingState copy = new TradingState(retainedIdCount, 100);
         copy.applyRecord(RecordType.TRADING_CHECKPOINT, record);
         return copy;
     }

@@ -16,7 +16,11 @@ abstract class VenueTest {
     }
 
     VenueTest(FixSettings settings) {
-        venue = SimulatedVenue.startCluster(1, settings);
+        this(settings, 1);
+    }
+
+    VenueTest(FixSettings settings, int groupCount) {
+        venue = SimulatedVenue.startCluster(1, settings, groupCount);
     }
 
     @AfterEach

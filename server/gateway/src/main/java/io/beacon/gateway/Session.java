@@ -274,7 +274,8 @@ public final class Session {
         }
     }
 
-    void recordLoginProgress() {
+    /** Restarts the login timeout. */
+    public void recordLoginProgress() {
         idleTickCount = 0;
     }
 

@@ -105,6 +105,9 @@ final class SessionLogin {
     void onFenceOutcome(SessionPair sessionPair, long chainEnd) {
         int pairId = sessionPair.channel.getPairId();
         long cursor = cursorsByPairId.get(pairId);
+        if (cursor > 0) {
+            cursor = session.getTransport().selectCursor(pairId, cursor, chainEnd);
+        }
         if (cursor > chainEnd) {
             session.disconnect(
                     DisconnectReason.PROTOCOL_ERROR,
@@ -175,6 +178,7 @@ final class SessionLogin {
     }
 
     private void startReplay() {
+        session.getTransport().onPairsFenced();
         LoginScheduler scheduler = manager.getLoginScheduler();
         replay = new ResumeReplay(resources, session, request, missedRanges, () -> scheduler.scheduleReplay(this));
         scheduler.scheduleReplay(this);

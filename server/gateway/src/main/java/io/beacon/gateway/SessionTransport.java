@@ -15,6 +15,14 @@ public interface SessionTransport {
         return true;
     }
 
+    /** Returns the sequence after which a pair's replay starts. A result above chainEnd ends the login. */
+    default long selectCursor(int pairId, long requestedCursor, long chainEnd) {
+        return requestedCursor;
+    }
+
+    /** The login's fences are committed, so its cancel-on-disconnect flag is in effect. The replay follows. */
+    default void onPairsFenced() {}
+
     /** cursors are the chain ends of the pairs that the login request did not name. */
     void sendLoginAccepted(Session session, List<PairCursor> cursors);
 

@@ -1,0 +1,104 @@
+package io.beacon.fix;
+
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import quickfix.field.OrdStatus;
+
+/** Recomputes a session's orders on a pair that has lost entries, from the reported outcomes that remain in its chain. */
+final class PairRebuild {
+    private static final int ORDER_BYTES = 288;
+
+    final int pairId;
+
+    // Of the outcomes so far.
+    long lastSequence;
+    long lastTimestampNanos;
+    long lastEntrySequence;
+
+    private final int sessionId;
+    private final TradingState state;
+    private final long lostCursor;
+
+    /** The open orders, and the closed ones that state has as open. */
+    private final Map<Long, Order> ordersById = new TreeMap<>();
+
+    PairRebuild(int sessionId, TradingState state, int pairId, long lostCursor) {
+        this.sessionId = sessionId;
+        this.state = state;
+        this.pairId = pairId;
+        this.lostCursor = lostCursor;
+    }
+
+    /** Returns false, with no effect, for an outcome that followed the loss and has not been reported. */
+    boolean tryApplyOutcome(OutcomeDecoder outcome) {
+        long lostTimestampNanos = state.getCursorTimestampNanos(pairId);
+        if (outcome.sequence() >= lostCursor
+                || (lostTimestampNanos != 0 && outcome.timestampNanos() > lostTimestampNanos)) {
+            return false;
+        }
+        lastSequence = outcome.sequence();
+        lastTimestampNanos = outcome.timestampNanos();
+        lastEntrySequence = outcome.entrySequence();
+        if (TradingState.changesOrder(outcome)) {
+            updateOrder(outcome);
+        }
+        return true;
+    }
+
+    /** Returns the orders whose state differs from the session's. An order that the pair has lost is cancelled. */
+    List<Order> listCorrections() {
+        List<Order> corrections = new ArrayList<>();
+        for (Order known : state.orders.listOpenOrders(order -> order.pairId == pairId)) {
+            Order actual = ordersById.remove(known.orderId);
+            if (actual == null) {
+                Order lost = createCorrection(known, known);
+                lost.status = OrdStatus.CANCELED;
+                lost.filledQuantity = 0;
+                lost.observedQuantity = 0;
+                lost.observedNotional = BigInteger.ZERO;
+                corrections.add(lost);
+            } else if (!actual.hasSameState(known)) {
+                corrections.add(createCorrection(known, actual));
+            }
+        }
+        Map<Long, Order> closedOrders = state.orders.retiredIds.listFinalStates(pairId);
+        ordersById.forEach((orderId, actual) ->
+                corrections.add(createCorrection(closedOrders.getOrDefault(orderId, actual), actual)));
+        return corrections;
+    }
+
+    long getHeapBytes() {
+        return (long) ORDER_BYTES * ordersById.size();
+    }
+
+    private static Order createCorrection(Order identity, Order actual) {
+        Order correction = new Order(identity.number, identity.pairId, identity.clOrdId);
+        correction.account = identity.account;
+        correction.copyState(actual);
+        return correction;
+    }
+
+    private void updateOrder(OutcomeDecoder outcome) {
+        long clientOrderId = outcome.clientOrderId();
+        boolean known = state.orders.findOpenOrder(pairId, outcome.orderId()) != null;
+        if (outcome.outcomeType() == OutcomeType.ACCEPTED
+                && outcome.entryType() == EntryType.NEW_ORDER
+                && (known || clientOrderId == Order.createClientOrderId(sessionId, clientOrderId))) {
+            ordersById.put(
+                    outcome.orderId(), new Order(clientOrderId & 0xFFFF_FFFFL, pairId, Long.toString(clientOrderId)));
+        }
+        Order order = ordersById.get(outcome.orderId());
+        if (order != null) {
+            order.applyOutcome(outcome);
+            if (order.isClosed() && !known) {
+                ordersById.remove(order.orderId);
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package io.beacon.fix;
+
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.simulatedruntime.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The pairs' journal group is restored from an old copy, while the session's log on group 0 is current. */
+class JournalLossTest extends VenueTest {
+    private final RawClient first = logOn(1);
+    private final List<Member> restoredMembers = venue.catalog.members().stream()
+            .filter(member -> member.role() != Role.JOURNAL || member.index() >= 3)
+            .toList();
+    private final List<SimulatedDisk.Image> images;
+
+    JournalLossTest() {
+        super(SETTINGS, 2);
+        placeOrder(first, "filled", BUY + "|44=3|38=20");
+        placeOrder(first, "cancelled", BUY + "|44=2|38=1");
+        placeOrder(first, "unchanged", BUY + "|44=1|38=1");
+        venue.runForMillis(1000);
+        images = restoredMembers.stream()
+                .map(member -> getDisk(member).copyImage())
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 10})
+    void shouldCorrectOrdersAndReportEveryLaterFill(int fillCount) {
+        placeOrder(logOn(2), "ask", SELL + "|44=3|38=5");
+        first.expectMessage("150=F");
+        first.sendMessage("F", "11=cancel|41=cancelled|" + BUY);
+        first.expectMessage("150=4");
+        placeOrder(first, "lost", BUY + "|44=1|38=1");
+        restoreMembers();
+        RawClient seller = logOn(3);
+        for (int index = 0; index < fillCount; index++) {
+            placeOrder(seller, "ask-" + index, SELL + "|44=3|38=1");
+            seller.expectMessage("150=F");
+        }
+
+        RawClient client = logOnAgain(0, first);
+        client.expectMessage("11=filled|150=D|39=0|14=0|58=JOURNAL_LOSS");
+        client.expectMessage("11=lost|150=4|39=4|58=JOURNAL_LOSS");
+        client.expectMessage("11=cancel|150=D|39=0|58=JOURNAL_LOSS");
+        for (int count = 1; count <= fillCount; count++) {
+            client.expectMessage("11=filled|150=F|6=3|14=" + count + ".00000000");
+        }
+        placeOrder(client, "new", BUY + "|44=1|38=1");
+        client.disconnect();
+
+        client = logOnAgain(1, client);
+        client.sendMessage("F", "11=second-cancel|41=cancelled|" + BUY);
+        client.expectMessage("150=4|44=2.00");
+        client.sendMessage("AF", "584=all|585=7");
+        for (String clOrdId : List.of("filled", "unchanged", "new")) {
+            client.expectMessage("911=3|11=" + clOrdId);
+        }
+    }
+
+    @Test
+    void shouldDetectAnotherOutcomeAtTheCursor() {
+        placeOrder(fillOrderAtLostCursor(), "later", SELL + "|44=3|38=1");
+        RawClient client = logOnAgain(0, first);
+        client.expectMessage("150=D|14=0");
+        client.expectMessage("150=F|14=1.00000000");
+        client.expectMessage("150=F|14=2.00000000");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a cursor that equals the end of the chain is not verified",
+            withExceptions = IllegalStateException.class)
+    void shouldDetectAnotherOutcomeAtTheCursorIfNoneFollows() {
+        fillOrderAtLostCursor();
+        RawClient client = logOnAgain(0, first);
+        venue.runForMillis(5000);
+        if (!client.hasMessage("58=JOURNAL_LOSS")) {
+            throw new IllegalStateException("the lost fill was not corrected");
+        }
+    }
+
+    /** Replaces a lost fill of 5 by a fill of 1 with the same outcome sequence, and returns the seller. */
+    private RawClient fillOrderAtLostCursor() {
+        RawClient seller = logOn(2);
+        advanceSequence(seller, 40);
+        placeOrder(seller, "ask", SELL + "|44=3|38=5");
+        first.expectMessage("150=F|17=1-42");
+        restoreMembers();
+        seller = logOn(3);
+        advanceSequence(seller, 40);
+        placeOrder(seller, "ask", SELL + "|44=3|38=1");
+        seller.expectMessage("150=F|17=1-43");
+        return seller;
+    }
+
+    private static void advanceSequence(RawClient seller, int outcomeSequence) {
+        String report = "";
+        for (int index = 0; index < outcomeSequence && !report.contains("|17=1-" + outcomeSequence + "|"); index++) {
+            seller.sendMessage("D", "11=" + index + "|40=2|44=9|38=1|" + SELL);
+            report = seller.expectMessage("150=0");
+        }
+    }
+
+    private RawClient logOnAgain(int gatewayIndex, RawClient previous) {
+        RawClient client = sendLogon(gatewayIndex, venue.createKey(1, 1), previous.nextNumber, "");
+        client.expectMessage("35=A");
+        return client;
+    }
+
+    private SimulatedDisk getDisk(Member member) {
+        return venue.world.getHost(member.host()).getDisk();
+    }
+
+    private void restoreMembers() {
+        restoredMembers.forEach(member -> venue.getProcess(member).kill());
+        for (int index = 0; index < images.size(); index++) {
+            getDisk(restoredMembers.get(index)).restoreImage(images.get(index));
+        }
+        restoredMembers.forEach(venue::startMember);
+        venue.waitUntil(() -> venue.callAdmin(
+                admin -> admin.getLeadership().leader() && admin.getStatus().ready()));
+    }
+}
