@@ -6,14 +6,9 @@ import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.NetworkSecurity;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -34,7 +29,7 @@ public final class BeaconClient implements AutoCloseable {
     private final ClientOptions options;
     private final CommandQueue queue;
     private final SessionDriver driver;
-    private final Set<Integer> pairIds = ConcurrentHashMap.newKeySet();
+    private final KnownPairs knownPairs;
     private volatile List<Pair> pairs = List.of();
 
     @SuppressWarnings("FutureReturnValueIgnored") // failRemainingCommands reports through the driver's futures.
@@ -50,6 +45,7 @@ public final class BeaconClient implements AutoCloseable {
         environment.setSecurity(new NetworkSecurity(null, null, options.tls(), false));
         // Any task makes the environment run its pollers.
         queue = new CommandQueue(options, () -> environment.execute(() -> {}));
+        knownPairs = new KnownPairs(queue);
         driver = new SessionDriver(environment, gateways, apiKey, options, queue, listener);
         environment.getTermination().whenComplete((unused, failure) -> driver.failRemainingCommands(failure));
         environment.execute(() -> driver.start(replaySinceNanos));
@@ -143,7 +139,7 @@ public final class BeaconClient implements AutoCloseable {
         if (!result.isDone()) {
             throw new ClientException("the client is closed");
         }
-        result.join().forEach(pair -> pairIds.add(pair.pairId()));
+        knownPairs.addPairs(result.join());
         pairs = result.join();
     }
 
@@ -207,32 +203,16 @@ public final class BeaconClient implements AutoCloseable {
         environment.close();
     }
 
-    /** The known pairs keep their position among the calls. Those that were added since follow the gateway's pair list. */
     private CompletableFuture<List<Report>> submitForEveryPair(ObjIntConsumer<ClientSession> sender) {
-        Map<Integer, CompletableFuture<Report>> acksByPairId = new LinkedHashMap<>();
-        Consumer<Pair> submit = pair -> {
-            var unused = acksByPairId.computeIfAbsent(
-                    pair.pairId(), pairId -> queue.addCommand(session -> sender.accept(session, pairId)));
-        };
-        pairs.forEach(submit);
         CompletableFuture<List<Pair>> currentPairs = new CompletableFuture<>();
+        CompletableFuture<List<Report>> acks = knownPairs.submitForEveryPair(sender, currentPairs);
         environment.execute(() -> driver.requestPairs(currentPairs));
-        return collectAcks(acksByPairId.values())
-                .thenCompose(knownAcks -> currentPairs)
-                .thenCompose(list -> {
-                    list.forEach(submit);
-                    return collectAcks(acksByPairId.values());
-                });
-    }
-
-    private static CompletableFuture<List<Report>> collectAcks(Collection<CompletableFuture<Report>> acks) {
-        return CompletableFuture.allOf(acks.toArray(CompletableFuture<?>[]::new))
-                .thenApply(unused -> acks.stream().map(CompletableFuture::join).toList());
+        return acks;
     }
 
     /** A gateway cannot resume a session that has an unresolved command on an unknown pair, so none is sent. */
     private CompletableFuture<Report> submitCommand(Pair pair, Consumer<ClientSession> sender) {
-        if (!pairIds.contains(pair.pairId())) {
+        if (!knownPairs.containsPair(pair.pairId())) {
             throw new IllegalArgumentException("unknown pair: pairId=" + pair.pairId());
         }
         return queue.addCommand(sender);

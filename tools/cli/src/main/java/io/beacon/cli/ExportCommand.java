@@ -52,7 +52,7 @@ final class ExportCommand {
         private void exportPairs(List<String> pairNames, List<String> columns, PairExport export) throws IOException {
             requireUsage(timeoutSeconds >= 1, "--timeout-seconds must be at least 1: timeoutSeconds=" + timeoutSeconds);
             ClusterFile file = cluster.readFile();
-            Catalog catalog = PairLookup.readCatalog(file);
+            Catalog catalog = PairLookup.readCatalog(file, pairNames, timeoutSeconds);
             List<PairDefinition> pairs = pairNames.isEmpty()
                     ? catalog.pairs().stream()
                             .filter(PairDefinition::isTradingPair)

@@ -4,11 +4,11 @@ import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.PairDefinition;
-import io.beacon.coordinator.admin.AdminException;
 import io.beacon.feed.ReplayCheck;
 import io.beacon.feed.ReplayResult;
 import io.beacon.runtime.NettyEnvironment;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -49,25 +49,12 @@ final class ReplayCommand implements Callable<Integer> {
                     "--timeout-seconds must be at least 1: timeoutSeconds=" + timeoutSeconds);
         }
         ClusterFile file = cluster.readFile();
-        Catalog catalog = readCatalog(file);
+        Catalog catalog = PairLookup.readCatalog(file, List.of(pairName), timeoutSeconds);
         PairDefinition pair = PairLookup.getPair(catalog, pairName);
         String apiKey = new ApiKeys(file.readSecret()).createKey(REPLAY_IDENTITY);
         ReplayResult result = runCheck(file, catalog, pair, apiKey);
         json.printResult(result, value -> formatResult(pair, value));
         return result.failure() == null ? ExitCode.OK : ExitCode.SOFTWARE;
-    }
-
-    /** The cluster file may give a symbol another pair's identifier, so only a numeric pairName works without a catalog. */
-    private Catalog readCatalog(ClusterFile file) throws IOException {
-        try {
-            return PairLookup.readCatalog(file);
-        } catch (AdminException e) {
-            if (pairName.matches("\\d+")) {
-                return file.getCatalog();
-            }
-            throw new IllegalStateException(
-                    "cannot resolve symbol=" + pairName + "; pass the pair's identifier instead: " + e.getMessage(), e);
-        }
     }
 
     private ReplayResult runCheck(ClusterFile file, Catalog catalog, PairDefinition pair, String apiKey) {

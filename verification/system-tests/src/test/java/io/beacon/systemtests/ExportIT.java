@@ -4,13 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.beacon.client.BeaconClient;
 import io.beacon.client.Order;
 import io.beacon.client.Pair;
 import io.beacon.client.Report;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Json;
+import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.cluster.YamlFiles;
 import io.beacon.protocol.codec.Side;
+import io.beacon.runtime.FreePorts;
 import io.beacon.systemtests.TestCommands.CommandResult;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -89,6 +97,27 @@ class ExportIT {
         assertThat(trade.required("quantity").textValue()).isEqualTo("0.003");
         assertThat(trade.required("maker_client_order_id").textValue()).isEqualTo(Long.toString(LARGE_ID));
         assertThat(exportLines("trades", "--from", "2200-01-01T00:00")).hasSize(1);
+    }
+
+    @Test
+    void shouldExportEveryPairWithoutACoordinatorOnAMachineWithAnOldCatalog(@TempDir Path directory) throws Exception {
+        ObjectNode content = YamlFiles.readTree(cluster.file.getPath());
+        content.put("data_directory", directory.toString())
+                .put("secret_file", cluster.file.getSecretFile().toString());
+        content.putArray("coordinators").add(FreePorts.LOOPBACK_HOST + ":" + FreePorts.findRange(Member.PORT_COUNT));
+        YamlFiles.writeFile(directory.resolve("cluster.yaml"), content);
+        Catalog current = cluster.admin.getCatalog();
+        Catalog old = current.withPairs(current.pairs().subList(0, 2)).withVersion(Catalog.MIN_COMMITTED_VERSION);
+        Files.writeString(
+                Files.createDirectory(directory.resolve("gateway-0")).resolve(".catalog"),
+                "beacon-catalog 2\n" + Json.formatJson(old));
+
+        var result =
+                TestCommands.runCommand(ClusterFile.readFile(directory.resolve("cluster.yaml")), "export", "trades");
+
+        assertThat(result.exitCode()).isZero();
+        assertThat(result.output().lines().filter(line -> line.contains(",BTC-USD,")))
+                .hasSize(2);
     }
 
     @Test

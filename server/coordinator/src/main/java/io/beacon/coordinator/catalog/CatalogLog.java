@@ -30,7 +30,7 @@ public final class CatalogLog implements RecordStore {
 
     /** Exactly one component is present. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
-    private record Document(
+    record Document(
             @Nullable CatalogChange change,
             @Nullable IssuedKey key,
             @Nullable Map<String, String> records) {}

@@ -12,6 +12,7 @@ import io.beacon.replay.LogReader;
 import io.beacon.runtime.Environment;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +105,7 @@ final class DocumentLog implements LogWriter.Listener {
             @Override
             public void onEntries(long firstSequence, DirectBuffer entries, int offset, int entryCount) {
                 for (int index = 0; index < entryCount && firstSequence + index < epochStartSequence; index++) {
-                    replayEntry(entries, offset + index * ENTRY_LENGTH, document);
+                    decodeEntry(logId, entries, offset + index * ENTRY_LENGTH, document, listener::onDocument);
                 }
                 lastReadSequence = firstSequence + entryCount - 1;
                 if (!replayed && lastReadSequence >= epochStartSequence) {
@@ -134,7 +135,9 @@ final class DocumentLog implements LogWriter.Listener {
         listener.onFenced();
     }
 
-    private void replayEntry(DirectBuffer entries, int offset, ByteArrayOutputStream document) {
+    /** Appends the payload of the entry to document, and passes that on after its last entry. */
+    static void decodeEntry(
+            int logId, DirectBuffer entries, int offset, ByteArrayOutputStream document, Consumer<String> onDocument) {
         int marker = Byte.toUnsignedInt(entries.getByte(offset));
         if (marker > MARKER) {
             throw new IllegalStateException("unsupported format of a log: logId=" + logId
@@ -149,7 +152,7 @@ final class DocumentLog implements LogWriter.Listener {
         entries.getBytes(offset + PAYLOAD_OFFSET, payload);
         document.writeBytes(payload);
         if ((lengthAndFlag & LAST_ENTRY_FLAG) != 0) {
-            listener.onDocument(document.toString(UTF_8));
+            onDocument.accept(document.toString(UTF_8));
             document.reset();
         }
     }
