@@ -11,7 +11,6 @@ import io.beacon.protocol.codec.MigrationPhase;
 import io.beacon.runtime.CoordinatorStore;
 import io.beacon.runtime.RunClock;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -25,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class MigrationDriver {
     private static final Logger LOG = LoggerFactory.getLogger(MigrationDriver.class);
-    private static final String KEY = "migrations";
+
     /** A running source reports each of its migrations with every heartbeat. */
     private static final long REPORT_TIMEOUT_MILLIS = 2_000;
 
@@ -37,7 +36,7 @@ final class MigrationDriver {
     private final MigrationLog log;
     private final MigrationPolicy policy;
     private final DutyCycle policyCycle;
-    private final StoredRecord record;
+    private final MigrationHistoryStore history;
     /** For each migration whose end this leader has not handled yet, when its source was last sent a message. */
     private final TreeMap<Long, Long> sentNanos = new TreeMap<>();
 
@@ -60,9 +59,8 @@ final class MigrationDriver {
         log = context.migrations;
         policy = new MigrationPolicy(context.settings.policy());
         policyCycle = new DutyCycle(context.clock);
-        record = new StoredRecord(store, KEY, () -> new MigrationRecord.History(log.getRecords()));
-        MigrationRecord.History stored = StoredRecord.parseRecord(records, KEY, MigrationRecord.History.class);
-        for (MigrationRecord migration : stored == null ? List.<MigrationRecord>of() : stored.migrations()) {
+        history = new MigrationHistoryStore(store, records);
+        for (MigrationRecord migration : history.listMigrations()) {
             log.mergeStoredRecord(migration);
             if (!migration.isFinished()) {
                 sentNanos.put(migration.migrationId(), RunClock.NEVER);
@@ -80,8 +78,7 @@ final class MigrationDriver {
             policyCycle.runIfDue(this::applyPolicy);
         }
         if (storedChangeCount != log.getChangeCount()) {
-            storedChangeCount = log.getChangeCount();
-            record.writeDocument();
+            storeHistory();
         }
     }
 
@@ -112,8 +109,7 @@ final class MigrationDriver {
         sentNanos.put(migration.migrationId(), context.clock.getNanos());
         context.instructions.sendMigrate(owner.partition, migration);
         standbys.retainSourceIfNeeded(owner, targetPartitionId);
-        storedChangeCount = log.getChangeCount();
-        record.writeDocument();
+        storeHistory();
         LOG.info(
                 "ordering a migration: pairId={}, epoch={}, migrationId={}, source={}, target={}, trigger={}; {}",
                 migration.pairId(),
@@ -219,6 +215,11 @@ final class MigrationDriver {
             placements.recordOperatorMove(pair, context.view.findPartition(migration.targetPartitionId()));
         }
         return true;
+    }
+
+    private void storeHistory() {
+        storedChangeCount = log.getChangeCount();
+        history.writeMigrations(log.getRecords());
     }
 
     private void applyPolicy() {

@@ -13,7 +13,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The recent failures of one pair's copies, and the partitions that may still receive it. A killed process looks like one
  * that the pair has crashed, so only several losses in a row count, with no stable copy between them. A quarantined pair is
- * retried with a growing delay, and only on partitions that it has already stopped. See journal/quarantine.md.
+ * retried with a growing delay, and only on partitions that it has already stopped or that own nothing. See
+ * journal/quarantine.md.
  */
 final class PairQuarantine {
     private static final Logger LOG = LoggerFactory.getLogger(PairQuarantine.class);
@@ -57,6 +58,9 @@ final class PairQuarantine {
     /** Whether a network cut, and not the pair, keeps the stopped partitions from serving it. */
     private boolean stoppedPartitionsCutOff;
 
+    /** While the pair is quarantined and has no owner: the ready partitions whose loss would stop no other pair. */
+    private List<Integer> emptyPartitionIds = List.of();
+
     PairQuarantine(int pairId, RunClock clock) {
         this.pairId = pairId;
         this.clock = clock;
@@ -91,7 +95,7 @@ final class PairQuarantine {
     }
 
     /** Call in each round. Forgets the losses of processes that were only paused or cut off, and disproved failures. */
-    void updateFailures(PairView pair, FailureDetector detector) {
+    void updateFailures(PairView pair, List<PartitionView> partitions, FailureDetector detector) {
         if (failures.isEmpty()) {
             return;
         }
@@ -118,6 +122,7 @@ final class PairQuarantine {
                 && restarted.stream()
                         .noneMatch(partition -> detector.isReady(partition) && partition.canServePair(pair));
         updateRetryCount();
+        emptyPartitionIds = retryCount < 0 || hasOwner ? List.of() : listEmptyPartitionIds(partitions, detector);
     }
 
     /** Returns whether the pair's takeover should be kept apart from other pairs, to show whether it causes the failures. */
@@ -144,6 +149,7 @@ final class PairQuarantine {
         return clock.hasElapsed(getLastFailure().failedNanos(), getRetryDelayMillis())
                 && (getLastFailure().exception() != null
                         || stoppedPartitionsCutOff
+                        || emptyPartitionIds.contains(partitionId)
                         || stoppedPartitions.stream().anyMatch(partition -> partition.getId() == partitionId));
     }
 
@@ -161,7 +167,18 @@ final class PairQuarantine {
                         + getStoppedPartitions().stream()
                                 .map(partition -> partition.member.getName())
                                 .collect(Collectors.joining(", "))
-                        + " stopped in turn while loading or serving it; it is retried when one of them has restarted";
+                        + " stopped in turn while loading or serving it; it is retried on one of them, or on a partition that owns no pair";
+    }
+
+    /** Never returns the last ready partition, which the other pairs need. */
+    private static List<Integer> listEmptyPartitionIds(List<PartitionView> partitions, FailureDetector detector) {
+        List<PartitionView> readyPartitions =
+                partitions.stream().filter(detector::isReady).toList();
+        return readyPartitions.stream()
+                .filter(partition ->
+                        readyPartitions.size() > 1 && partition.copies.stream().allMatch(PairCopy::isStandby))
+                .map(PartitionView::getId)
+                .toList();
     }
 
     private List<PartitionView> getStoppedPartitions() {

@@ -16,7 +16,7 @@ final class PartitionLosses {
                 recordLoss(partition, partition.verdict);
             }
         }
-        view.pairs.forEach(pair -> pair.quarantine.updateFailures(pair, failures));
+        view.pairs.forEach(pair -> pair.quarantine.updateFailures(pair, view.partitions, failures));
     }
 
     /** Call when a partition has restarted. */

@@ -131,6 +131,16 @@ class CoordinatorServerTest {
                 .startsWith("400");
         assertThat(sendRequest("POST", "/v1/accounts/1/enable", token, "{\"pair_id\":1}"))
                 .startsWith("400");
+        client.createKey(1, false);
+        for (String path :
+                List.of("/v1/keys/0/revoke-after", "/v1/keys/revoke-unregistered", "/v1/journal/accept-loss")) {
+            assertThat(sendRequest("POST", path, token, "{\"account_id\":2}"))
+                    .as(path)
+                    .startsWith("400");
+        }
+        assertThat(client.listKeys(key -> key.revoked()).keys()).isEmpty();
+        assertThat(sendRequest("GET", "/v1/keys?account_id=2", token, "")).startsWith("400");
+        assertThat(sendRequest("GET", "/v1/keys", token, "{\"account_id\":2}")).startsWith("400");
         assertThat(sendRequest("POST", "/v1/pairs/0/migrate", token, "")).startsWith("409");
         assertThat(client.getStatus().policyEnabled()).isTrue();
         assertThatExceptionOfType(AdminException.class)

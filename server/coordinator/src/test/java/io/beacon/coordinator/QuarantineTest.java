@@ -3,8 +3,11 @@ package io.beacon.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import io.beacon.protocol.codec.PairRole;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,20 +21,23 @@ class QuarantineTest {
     private static final int[] HEALTHY_PAIR_IDS = {0, 2, 3, 4, 5, 6, 7, 8, 9};
 
     private final ScriptedCluster cluster = ScriptedCluster.startCluster(31);
+    private final Map<ScriptedPartition, Boolean> emptyByStoppedPartition = new LinkedHashMap<>();
 
     @ParameterizedTest
     @ValueSource(longs = {0, 200_000_000})
     void shouldStopAPairThatCrashesEachPartitionThatReplaysIt(long sizeBytes) {
         cluster.getLog(1).sizeBytes = sizeBytes;
         cluster.runMillis(3_000);
-
-        cluster.getLog(1).onApply = ScriptedPartition::crashProcess;
+        cluster.getLog(1).onApply = partition -> {
+            recordStop(partition);
+            partition.crashProcess();
+        };
         cluster.runMillis(1_000);
         assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).doesNotContain(-1);
         cluster.getProcess(cluster.findLeaderName()).kill();
         cluster.runMillis(120_000);
 
-        assertThat(listStoppedPartitionIds()).hasSize(3);
+        assertThat(listStoppedPartitionIds()).hasSize(3 + countEmptyPartitionsStoppedLater());
         assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).doesNotContain(-1);
         assertThat(cluster.getStatus().problems())
                 .anyMatch(problem -> problem.startsWith("PAIR-1: quarantined: partition-")
@@ -152,6 +158,7 @@ class QuarantineTest {
         cluster.getLog(1).onApply = partition -> IntStream.range(0, 5)
                 .filter(partitionId -> cluster.getPartition(partitionId) == partition)
                 .forEach(partitionId -> {
+                    recordStop(partition);
                     hungIds.add(partitionId);
                     partition.takeoversStall = true;
                     cluster.getProcess("partition-" + partitionId).pause();
@@ -159,7 +166,7 @@ class QuarantineTest {
 
         cluster.runMillis(30_000);
 
-        assertThat(hungIds).hasSize(3);
+        assertThat(hungIds).hasSize(3 + countEmptyPartitionsStoppedLater());
         assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).doesNotContain(-1).doesNotContainAnyElementsOf(hungIds);
     }
 
@@ -198,6 +205,40 @@ class QuarantineTest {
         cluster.runMillis(1_000);
 
         assertThat(cluster.getOwnerId(1)).isNotNegative().isNotIn(stoppedIds);
+    }
+
+    @Test
+    void shouldRetryAHealthyPairOnAnEmptyPartitionAfterThreeKills() {
+        AtomicInteger killCount = new AtomicInteger();
+        cluster.getLog(1).onApply = partition -> {
+            if (killCount.incrementAndGet() <= 3) {
+                partition.crashProcess();
+            }
+        };
+        cluster.runMillis(1_000);
+        assertThat(listStoppedPartitionIds()).hasSize(3);
+
+        cluster.startMember(cluster.completeRequest(
+                admin -> admin.addPartition(new AddPartitionRequest("partition-5", 9_000, true))));
+        cluster.runMillis(1_000);
+
+        assertThat(cluster.getStatus().findPair(1).unavailableReason()).isNull();
+    }
+
+    private void recordStop(ScriptedPartition partition) {
+        emptyByStoppedPartition.putIfAbsent(
+                partition,
+                IntStream.of(HEALTHY_PAIR_IDS)
+                        .mapToObj(partition::getRole)
+                        .allMatch(role -> role == null || role == PairRole.STANDBY));
+    }
+
+    /** The quarantine begins with the third stopped partition. */
+    private int countEmptyPartitionsStoppedLater() {
+        return (int) emptyByStoppedPartition.values().stream()
+                .skip(3)
+                .filter(empty -> empty)
+                .count();
     }
 
     private List<Integer> listStoppedPartitionIds() {
