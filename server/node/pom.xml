@@ -26,5 +26,10 @@
       <groupId>io.beacon</groupId>
       <artifactId>beacon-websocket</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-simulated-runtime</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

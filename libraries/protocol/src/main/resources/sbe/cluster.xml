@@ -83,6 +83,7 @@
     <field name="streamId" id="1" type="int64"/>
     <field name="port" id="2" type="int32"/>
     <data name="host" id="3" type="varString"/>
+    <data name="memberName" id="4" type="varString"/>
   </sbe:message>
 
   <!-- The following frames belong to this stream. -->
@@ -233,6 +234,7 @@
     <field name="catalogVersion" id="4" type="int64"/>
     <field name="ready" id="5" type="BooleanType"/>
     <data name="detail" id="6" type="varString"/>
+    <data name="address" id="7" type="varString"/>
   </sbe:message>
 
   <!-- Gateway or partition to each coordinator, periodically and at each change: the peers that are not RESPONSIVE. A

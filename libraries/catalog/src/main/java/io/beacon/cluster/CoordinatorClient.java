@@ -1,5 +1,7 @@
 package io.beacon.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
@@ -47,6 +49,7 @@ public final class CoordinatorClient {
     private static final byte[] NO_DETAIL = {};
 
     private final Member self;
+    private final byte[] ownAddress;
     private final long incarnation;
     private final Listener listener;
     private final Catalog fileCatalog;
@@ -59,6 +62,7 @@ public final class CoordinatorClient {
     public CoordinatorClient(
             Environment environment, Catalog catalog, Member self, long incarnation, Listener listener) {
         this.self = self;
+        ownAddress = self.getInternalAddress().toString().getBytes(UTF_8);
         this.incarnation = incarnation;
         this.listener = listener;
         this.catalog = catalog;
@@ -102,6 +106,7 @@ public final class CoordinatorClient {
         } else {
             heartbeat.detail(detail);
         }
+        heartbeat.putAddress(ownAddress, 0, ownAddress.length);
         broadcast(message.getBuffer(), message.getLength());
         listener.onHeartbeat();
     }

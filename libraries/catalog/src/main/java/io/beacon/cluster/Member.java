@@ -48,7 +48,7 @@ public record Member(Role role, int index, String host, int port, boolean spare)
 
     /** Returns the address for other nodes. */
     public Address getInternalAddress() {
-        return new Address(host, port);
+        return new Address(host, port, getName());
     }
 
     /** Returns the address of a gateway or feed for clients of the binary protocol. */
@@ -78,6 +78,6 @@ public record Member(Role role, int index, String host, int port, boolean spare)
 
     /** Returns the address of a journal member's checkpoint server. */
     public Address getCheckpointAddress() {
-        return new Address(host, port + 3);
+        return new Address(host, port + 3, getName());
     }
 }

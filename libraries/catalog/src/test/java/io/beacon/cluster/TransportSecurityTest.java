@@ -44,12 +44,12 @@ class TransportSecurityTest {
     private static final NetworkSecurity PLAINTEXT_NODE = new NetworkSecurity(LINK_KEY, null, null, false);
     private static final List<String> LOOPBACK = List.of(FreePorts.LOOPBACK_HOST);
     private static final Duration VALID = Duration.ofDays(1);
-    private static final int HELLO_LENGTH = 40;
+    private static final int HELLO_LENGTH = 64;
     private static final int PROOF_LENGTH = 32;
 
     private final NettyEnvironment server = NettyEnvironment.start("server");
     private final NettyEnvironment client = NettyEnvironment.start("client");
-    private final Address address = new Address(FreePorts.LOOPBACK_HOST, FreePorts.findRange(1));
+    private final Address address = new Address(FreePorts.LOOPBACK_HOST, FreePorts.findRange(1), "journal-1");
     private final AtomicInteger serverHandlerCount = new AtomicInteger();
 
     @TempDir
@@ -133,6 +133,20 @@ class TransportSecurityTest {
 
         assertRefused(
                 ConnectionKind.INTERNAL, new NetworkSecurity(otherKey, null, null, false), "different cluster secret");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"journal-0", "journal-10", "partition-1"})
+    void shouldRefuseAnotherMemberAtTheAddress(String expectedName) {
+        startEchoServer(ConnectionKind.INTERNAL, PLAINTEXT_NODE);
+
+        Recorder recorder = connectClient(
+                new Address(address.host(), address.port(), expectedName), ConnectionKind.INTERNAL, PLAINTEXT_NODE);
+
+        assertThat(CompletableFuture.anyOf(recorder.opened, recorder.failure).join())
+                .asString()
+                .endsWith("expectedMember=" + expectedName + ", actualMember=journal-1");
+        assertThat(serverHandlerCount).hasValue(0);
     }
 
     @Test

@@ -10,8 +10,8 @@ import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /**
- * One end of the mutual authentication of an internal connection. Each end sends MAGIC, its protocol version, a nonce
- * and a proof. The listener sends its proof only after it has verified the connector's, and zeros if that was invalid.
+ * One end of the mutual authentication of an internal connection. Each end sends MAGIC, its protocol version, a nonce,
+ * the listening member's name and a proof. The listener sends its proof only after it has verified the connector's, and zeros if that was invalid.
  */
 final class LinkHandshake {
     /**
@@ -23,13 +23,15 @@ final class LinkHandshake {
     private static final byte[] MAGIC = "BEACON-".getBytes(US_ASCII);
     private static final int NONCE_OFFSET = MAGIC.length + 1;
     private static final int NONCE_LENGTH = 32;
-    private static final int HELLO_LENGTH = NONCE_OFFSET + NONCE_LENGTH;
+    private static final int NAME_OFFSET = NONCE_OFFSET + NONCE_LENGTH;
+    private static final int NAME_LENGTH = 24;
+    private static final int HELLO_LENGTH = NAME_OFFSET + NAME_LENGTH;
 
     private final LinkKey key;
     private final Address listenAddress;
     private final boolean connector;
     private final Consumer<byte[]> output;
-    private final byte[] ownNonce;
+    private final byte[] ownHello;
     private final byte[] received = new byte[HELLO_LENGTH + Hmac.LENGTH];
     private int receivedLength;
     private boolean complete;
@@ -39,14 +41,16 @@ final class LinkHandshake {
         this.listenAddress = listenAddress;
         this.connector = connector;
         this.output = output;
-        ownNonce = key.createNonce(NONCE_LENGTH);
+        ownHello = ByteBuffer.allocate(HELLO_LENGTH)
+                .put(MAGIC)
+                .put((byte) ('0' + PROTOCOL_VERSION))
+                .put(key.createNonce(NONCE_LENGTH))
+                .put(listenAddress.memberName().getBytes(US_ASCII))
+                .array();
     }
 
     void sendHello() {
-        byte[] hello = Arrays.copyOf(MAGIC, HELLO_LENGTH);
-        hello[MAGIC.length] = '0' + PROTOCOL_VERSION;
-        System.arraycopy(ownNonce, 0, hello, NONCE_OFFSET, NONCE_LENGTH);
-        output.accept(hello);
+        output.accept(ownHello.clone());
     }
 
     boolean isComplete() {
@@ -96,6 +100,16 @@ final class LinkHandshake {
             throw new GeneralSecurityException("link authentication failed: the peer has a different cluster secret,"
                     + " or its cluster file has a different address for " + listenAddress);
         }
+        verifyMemberName();
+    }
+
+    private void verifyMemberName() throws GeneralSecurityException {
+        String ownName = listenAddress.memberName();
+        String peerName = new String(received, NAME_OFFSET, NAME_LENGTH, US_ASCII).trim();
+        if (!peerName.equals(ownName)) {
+            throw new GeneralSecurityException("another member listens at " + listenAddress + ": expectedMember="
+                    + (connector ? ownName : peerName) + ", actualMember=" + (connector ? peerName : ownName));
+        }
     }
 
     /**
@@ -103,12 +117,12 @@ final class LinkHandshake {
      * of a stopped node.
      */
     private byte[] createTranscript(boolean byConnector) {
-        byte[] peerNonce = Arrays.copyOfRange(received, NONCE_OFFSET, HELLO_LENGTH);
+        byte[] peerHello = Arrays.copyOf(received, HELLO_LENGTH);
         byte[] address = listenAddress.toString().getBytes(UTF_8);
-        return ByteBuffer.allocate(1 + 2 * NONCE_LENGTH + address.length)
+        return ByteBuffer.allocate(1 + 2 * HELLO_LENGTH + address.length)
                 .put((byte) (byConnector ? 'C' : 'L'))
-                .put(connector ? ownNonce : peerNonce)
-                .put(connector ? peerNonce : ownNonce)
+                .put(connector ? ownHello : peerHello)
+                .put(connector ? peerHello : ownHello)
                 .put(address)
                 .array();
     }

@@ -227,15 +227,12 @@ final class NodeConnections {
                 }
                 return;
             }
+            // A replaced process has its successor's index.
+            if (!message.address().equals(sender.member.getInternalAddress().toString())
+                    && context.view.getCatalog().memberChanges().added().contains(sender.member)) {
+                return;
+            }
             if (sender != node) {
-                // A replaced process has its successor's index until it exits. One that outlasts the grace is the
-                // successor.
-                if (node != null
-                        && context.view.isRemoved(node)
-                        && node.heartbeats.getSilenceNanos() / 1_000_000 < context.settings.reconnectGraceMillis()) {
-                    return;
-                }
-
                 node = sender;
                 memberHandlers.add(this);
             }

@@ -9,6 +9,7 @@ import io.beacon.cluster.Role;
 import io.beacon.journal.SimulatedClient.Writer;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,5 +42,24 @@ class ReplicaMoveTest {
         assertThat(staleWriter.getUncommittedCount()).isOne();
         group.world.getNetwork().healAll();
         staleWriter.waitUntilCommitted();
+    }
+
+    @Test
+    void shouldNotCountAReplicaTwiceIfACatalogListsItsAddressTwice() {
+        List<Member> members = group.catalog.members();
+        Member alias = new Member(
+                Role.JOURNAL, 0, members.get(1).host(), members.get(1).port(), false);
+        Catalog catalog = group.catalog.withMembers(List.of(alias, members.get(1), members.get(2)));
+        Writer writer = new SimulatedClient(group, 0, catalog).takeOver(1);
+        writer.commitEntries(10);
+
+        group.getProcess(0).pause();
+        group.getProcess(2).pause();
+        writer.appendEntries(1);
+        group.world.runFor(5 * SECOND);
+
+        assertThat(writer.getUncommittedCount()).isOne();
+        group.getProcess(2).resume();
+        writer.waitUntilCommitted();
     }
 }

@@ -3,6 +3,7 @@ package io.beacon.journal;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.EntryEncoder;
@@ -29,12 +30,16 @@ final class SimulatedClient {
     private int pauseCount;
 
     SimulatedClient(SimulatedGroup group, int partitionId) {
+        this(group, partitionId, group.catalog);
+    }
+
+    SimulatedClient(SimulatedGroup group, int partitionId, Catalog catalog) {
         this.group = group;
         this.partitionId = partitionId;
         hostName = "partition-" + partitionId;
         incarnation = group.createEntryId();
         process = group.world.startProcess(hostName, environment -> {});
-        client = new JournalClient(process.getEnvironment(), group.catalog, 0, JournalClientSettings.createSmall());
+        client = new JournalClient(process.getEnvironment(), catalog, 0, JournalClientSettings.createSmall());
     }
 
     boolean isRunning() {

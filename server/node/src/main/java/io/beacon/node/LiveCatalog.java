@@ -2,8 +2,6 @@ package io.beacon.node;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
-import io.beacon.cluster.Json;
-import io.beacon.cluster.LegacyCatalog;
 import io.beacon.cluster.Member;
 import io.beacon.runtime.Disk;
 import io.beacon.runtime.Environment;
@@ -11,6 +9,7 @@ import io.beacon.runtime.Worker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,24 +21,29 @@ import org.slf4j.LoggerFactory;
  */
 public final class LiveCatalog {
     private static final Logger LOG = LoggerFactory.getLogger(LiveCatalog.class);
-    private static final String FILE_NAME = ".catalog";
-    private static final String HEADER = "beacon-catalog 2\n";
-    private static final String VERSION_1_HEADER = "beacon-catalog 1\n";
+    private static final long WRITE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private final Consumer<Catalog> onStored;
+    private final Consumer<Catalog> checkMembership;
     private volatile Catalog catalog;
 
-    /** Used only on the writer's thread. */
-    private long storedVersion;
+    // Used only on the thread of the writer's environment.
+    private Catalog storedCatalog;
+    private boolean writing;
+    private Catalog previousIntervalCatalog;
 
-    /** Without a stored copy, the catalog is not committed. */
-    LiveCatalog(Path directory, Catalog fileCatalog, Consumer<Catalog> onStored) throws IOException {
-        this.onStored = onStored;
-        Path file = directory.resolve(FILE_NAME);
+    /**
+     * Without a stored copy, the catalog is not committed.
+     *
+     * @param checkMembership receives each later catalog once it is stored, or after a failing or stalled write
+     */
+    LiveCatalog(Path directory, Catalog fileCatalog, Consumer<Catalog> checkMembership) throws IOException {
+        this.checkMembership = checkMembership;
+        Path file = directory.resolve(CatalogFile.FILE_NAME);
         catalog = Files.exists(file)
-                ? readFile(file).withMembersOf(fileCatalog)
+                ? CatalogFile.readFile(file).withMembersOf(fileCatalog)
                 : DataLayout.applyRecordedPairs(directory, fileCatalog);
-        storedVersion = catalog.version();
+        storedCatalog = catalog;
+        previousIntervalCatalog = catalog;
     }
 
     /** Returns the newest committed catalog in the data directories of this machine, or null. */
@@ -54,8 +58,8 @@ public final class LiveCatalog {
 
     /** Returns {@link Catalog#EMPTY} if directory has no readable copy. */
     static Catalog readStoredCopy(Path directory) throws IOException {
-        Path file = directory.resolve(FILE_NAME);
-        return Files.isReadable(file) ? readFile(file) : Catalog.EMPTY;
+        Path file = directory.resolve(CatalogFile.FILE_NAME);
+        return Files.isReadable(file) ? CatalogFile.readFile(file) : Catalog.EMPTY;
     }
 
     Catalog getCatalog() {
@@ -72,44 +76,38 @@ public final class LiveCatalog {
     Consumer<Catalog> createWriter(Environment environment) {
         Worker worker = environment.createWorker("catalog");
         Disk disk = environment.getDisk();
-        Consumer<Catalog> writer = received -> {
+        environment.scheduleRepeating(WRITE_CHECK_INTERVAL_NANOS, () -> checkUnstoredCatalog(worker, disk));
+        submitWrite(worker, disk);
+        return received -> {
             adoptCatalog(received);
-            worker.submit(() -> writeFile(disk), failure -> {
-                if (failure != null) {
-                    LOG.error("cannot store the catalog: version={}", catalog.version(), failure);
-                }
-            });
+            submitWrite(worker, disk);
         };
-        writer.accept(catalog);
-        return writer;
     }
 
-    private void writeFile(Disk disk) throws IOException {
+    private void checkUnstoredCatalog(Worker worker, Disk disk) {
+        if (previousIntervalCatalog.version() > storedCatalog.version()) {
+            checkMembership.accept(catalog);
+            submitWrite(worker, disk);
+        }
+        previousIntervalCatalog = catalog;
+    }
+
+    private void submitWrite(Worker worker, Disk disk) {
         Catalog newest = catalog;
-        if (newest.version() > storedVersion) {
-            DataLayout.replaceFile(disk, FILE_NAME, HEADER + Json.formatJson(newest));
-            storedVersion = newest.version();
-            LOG.info("stored the catalog: version={}", storedVersion);
-            onStored.accept(newest);
+        if (writing || newest.version() <= storedCatalog.version()) {
+            return;
         }
-    }
-
-    private static Catalog readFile(Path file) throws IOException {
-        try {
-            String text = Files.readString(file);
-            if (text.startsWith(VERSION_1_HEADER)) {
-                return Json.parseJson(text.substring(VERSION_1_HEADER.length()), LegacyCatalog.class)
-                        .convertToCatalog();
+        writing = true;
+        worker.submit(() -> CatalogFile.writeFile(disk, newest), failure -> {
+            writing = false;
+            if (failure != null) {
+                LOG.error("cannot store the catalog: version={}, cause={}", newest.version(), failure.toString());
+                return;
             }
-            if (!text.startsWith(HEADER)) {
-                throw new IllegalArgumentException("expectedHeader=" + HEADER.strip());
-            }
-            return Json.parseJson(text.substring(HEADER.length()), Catalog.class);
-        } catch (IOException | IllegalArgumentException e) {
-            throw new IOException(
-                    "cannot read the stored catalog, which lists the revoked keys: path=" + file + ", cause="
-                            + e.getMessage() + "; delete it and start the node while a coordinator is reachable",
-                    e);
-        }
+            storedCatalog = newest;
+            LOG.info("stored the catalog: version={}", newest.version());
+            checkMembership.accept(newest);
+            submitWrite(worker, disk);
+        });
     }
 }

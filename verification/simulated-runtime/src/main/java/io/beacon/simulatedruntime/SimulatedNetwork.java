@@ -19,7 +19,10 @@ import java.util.function.Supplier;
 /** The connections between simulated processes, and the faults that affect them. */
 public final class SimulatedNetwork {
     private record Listener(
-            SimulatedEnvironment environment, ConnectionKind kind, Supplier<ConnectionHandler> handlerFactory) {}
+            SimulatedEnvironment environment,
+            String memberName,
+            ConnectionKind kind,
+            Supplier<ConnectionHandler> handlerFactory) {}
 
     final EventQueue events;
     final SplittableRandom random;
@@ -29,7 +32,8 @@ public final class SimulatedNetwork {
     final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
 
     private final Map<String, SimulatedHost> hosts;
-    private final Map<Address, List<Listener>> listeners = new LinkedHashMap<>();
+    /** By host and port. */
+    private final Map<String, List<Listener>> listeners = new LinkedHashMap<>();
     /** The ends, open or closed, whose frames a cut has stalled. */
     private final Set<SimulatedConnection> stalledConnections = new LinkedHashSet<>();
 
@@ -151,11 +155,11 @@ public final class SimulatedNetwork {
         if (!environment.process.isAlive()) {
             return;
         }
-        List<Listener> shares = listeners.computeIfAbsent(address, key -> new ArrayList<>());
+        List<Listener> shares = listeners.computeIfAbsent(address.toString(), key -> new ArrayList<>());
         if (!shares.isEmpty() && shares.get(0).environment().process != environment.process) {
             throw new UncheckedIOException(new BindException("address already in use: address=" + address));
         }
-        shares.add(new Listener(environment, kind, handlerFactory));
+        shares.add(new Listener(environment, address.memberName(), kind, handlerFactory));
     }
 
     void connect(SimulatedEnvironment environment, Address address, ConnectionKind kind, ConnectionHandler handler) {
@@ -190,7 +194,7 @@ public final class SimulatedNetwork {
         if (!client.process.isAlive()) {
             return;
         }
-        List<Listener> shares = listeners.get(address);
+        List<Listener> shares = listeners.get(address.toString());
         SimulatedHost source = client.process.getHost();
         SimulatedHost destination = shares == null
                 ? hosts.get(address.host())
@@ -198,7 +202,7 @@ public final class SimulatedNetwork {
         if (destination != null
                 && (!destination.isPowered() || isCut(source, destination) || isCut(destination, source))) {
             client.dispatchLater(TransportTimeouts.CONNECT_TIMEOUT_NANOS, handler::onConnectFailed);
-        } else if (shares == null) {
+        } else if (shares == null || !shares.get(0).memberName().equals(address.memberName())) {
             client.dispatchLater(drawLatencyNanos(), handler::onConnectFailed);
         } else {
             Listener listener = shares.remove(0);

@@ -57,7 +57,8 @@ final class StreamFraming {
         control.beginMessage(new LinkStreamOpenEncoder())
                 .streamId(streamId)
                 .port(address.port())
-                .host(address.host());
+                .host(address.host())
+                .memberName(address.memberName());
         sendControlMessage();
     }
 
@@ -73,7 +74,8 @@ final class StreamFraming {
                         Messages.wrapMessage(selectDecoder, buffer, offset).streamId();
             case LinkStreamOpenDecoder.TEMPLATE_ID -> {
                 LinkStreamOpenDecoder request = Messages.wrapMessage(new LinkStreamOpenDecoder(), buffer, offset);
-                listener.onStreamOpen(request.streamId(), new Address(request.host(), request.port()));
+                listener.onStreamOpen(
+                        request.streamId(), new Address(request.host(), request.port(), request.memberName()));
             }
             case LinkStreamCloseDecoder.TEMPLATE_ID ->
                 listener.onStreamClose(Messages.wrapMessage(new LinkStreamCloseDecoder(), buffer, offset)

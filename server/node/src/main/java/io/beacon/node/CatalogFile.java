@@ -1,0 +1,58 @@
+package io.beacon.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Json;
+import io.beacon.cluster.LegacyCatalog;
+import io.beacon.runtime.Disk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.zip.CRC32C;
+
+/** The format of a member's copy of the catalog: a header line with the version and a checksum, and then JSON. */
+final class CatalogFile {
+    static final String FILE_NAME = ".catalog";
+
+    private static final String VERSION_1_HEADER = "beacon-catalog 1\n";
+    private static final String VERSION_2_HEADER = "beacon-catalog 2\n";
+
+    private CatalogFile() {}
+
+    static void writeFile(Disk disk, Catalog catalog) throws IOException {
+        String json = Json.formatJson(catalog);
+        DataLayout.replaceFile(disk, FILE_NAME, formatHeader(json) + json);
+    }
+
+    static Catalog readFile(Path file) throws IOException {
+        try {
+            return parseText(Files.readString(file));
+        } catch (IOException | IllegalArgumentException e) {
+            throw new IOException(
+                    "cannot read the stored catalog, which lists the revoked keys: path=" + file + ", cause="
+                            + e.getMessage() + "; delete it and start the node while a coordinator is reachable",
+                    e);
+        }
+    }
+
+    private static Catalog parseText(String text) {
+        String header = text.substring(0, text.indexOf('\n') + 1);
+        String json = text.substring(header.length());
+        if (header.equals(VERSION_1_HEADER)) {
+            return Json.parseJson(json, LegacyCatalog.class).convertToCatalog();
+        }
+        if (!header.equals(VERSION_2_HEADER) && !header.equals(formatHeader(json))) {
+            throw new IllegalArgumentException("the file is damaged or has another format version: expectedHeader="
+                    + formatHeader(json).strip());
+        }
+        return Json.parseJson(json, Catalog.class);
+    }
+
+    private static String formatHeader(String json) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(json.getBytes(UTF_8));
+        return "beacon-catalog 3 crc32c=" + HexFormat.of().toHexDigits((int) checksum.getValue()) + "\n";
+    }
+}
