@@ -50,7 +50,7 @@ final class SecretCommand {
             byte[] staged = secrets.get(0);
             Duration timeout = Duration.ofSeconds(timeoutSeconds);
             new AdminClient(file.getCatalog(), staged, file.getTls().createClientTls(), timeout)
-                    .waitUntilSecretAccepted(staged, timeout);
+                    .waitUntilSecretAccepted(staged, file.getTls(), timeout);
             try {
                 SecretFiles.commitSecret(file.getSecretFile());
             } catch (IOException e) {

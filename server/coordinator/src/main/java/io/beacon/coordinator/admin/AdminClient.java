@@ -2,6 +2,7 @@ package io.beacon.coordinator.admin;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.ClusterTls;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
@@ -224,10 +225,10 @@ public final class AdminClient {
     }
 
     /** Polls until every member accepts secret, and has the catalog that keeps the keys valid without the older one. */
-    public void waitUntilSecretAccepted(byte[] secret, Duration timeout) {
+    public void waitUntilSecretAccepted(byte[] secret, ClusterTls tls, Duration timeout) {
         var unused = pollUntil(
                 timeout,
-                () -> listMembersWithout(secret),
+                () -> listMembersWithout(secret, tls),
                 names -> names.isEmpty()
                         ? null
                         : "these members do not have the staged secret yet: " + String.join(", ", names));
@@ -270,14 +271,19 @@ public final class AdminClient {
         return transport.callLeader("POST", path, null, Acknowledgement.class);
     }
 
-    private List<String> listMembersWithout(byte[] secret) {
+    /** Returns the names of those of members that are unreachable, or refuse the monitoring token of secret. */
+    List<String> listRefusingMembers(List<Member> members, byte[] secret, ClusterTls tls) {
         String token = ReadAccess.createToken(secret);
-        Function<List<Member>, List<String>> listRefusing = members -> members.parallelStream()
-                .filter(member -> !transport.acceptsMonitoringToken(member.getHttpAddress(), token))
+        return members.parallelStream()
+                .filter(member ->
+                        !transport.acceptsMonitoringToken(member.formatHttpOrigin(tls.isUsedBy(member.role())), token))
                 .map(Member::getName)
                 .toList();
-        List<String> names = listRefusing.apply(coordinators);
-        names = names.isEmpty() ? listRefusing.apply(getCatalog().members()) : names;
+    }
+
+    private List<String> listMembersWithout(byte[] secret, ClusterTls tls) {
+        List<String> names = listRefusingMembers(coordinators, secret, tls);
+        names = names.isEmpty() ? listRefusingMembers(getCatalog().members(), secret, tls) : names;
         if (!names.isEmpty()) {
             return names;
         }

@@ -77,10 +77,10 @@ final class AdminTransport {
         return sendRequest(findCoordinator(true), "GET", path, null, responseType);
     }
 
-    boolean acceptsMonitoringToken(Address address, String monitoringToken) {
-        HttpRequest request = HttpRequest.newBuilder(
-                        createRequest(address, "GET", "/metrics", null, READ_TIMEOUT), (name, value) -> true)
-                .setHeader("Authorization", "Bearer " + monitoringToken)
+    boolean acceptsMonitoringToken(String origin, String monitoringToken) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(origin + "/metrics"))
+                .timeout(READ_TIMEOUT)
+                .header("Authorization", "Bearer " + monitoringToken)
                 .build();
         try {
             return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
