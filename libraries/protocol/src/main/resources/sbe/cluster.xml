@@ -134,6 +134,8 @@
     <field name="entrySequence" id="70" type="int64"/>
     <field name="entryTimestampNanos" id="71" type="int64"/>
     <field name="gatewayId" id="5" type="int32"/>
+    <!-- The subscriber's limit. The owner keeps the book small enough for a feed to replay it. -->
+    <field name="directMemoryBytes" id="6" type="int64"/>
   </sbe:message>
 
   <!-- Gateway to partition; the payload is entries. Commands are numbered from 0 in each subscription, and may
@@ -285,6 +287,8 @@
     <field name="busyNanos" id="4" type="int64"/>
     <!-- The part of the memory budget that is not charged to a copy. -->
     <field name="availableBytes" id="31" type="int64"/>
+    <!-- The same after dropping all standbys, which yield to an incoming owner. -->
+    <field name="ownerAvailableBytes" id="90" type="int64"/>
     <group name="pairs" id="5">
       <field name="pairId" id="6" type="int32"/>
       <field name="role" id="7" type="PairRole"/>
@@ -305,6 +309,8 @@
       <field name="entryTimestampNanos" id="71" type="int64"/>
       <!-- The availableBytes that another partition needs for a copy of this pair. -->
       <field name="requiredBytes" id="32" type="int64"/>
+      <!-- 1 if the owner refuses new orders because the book has reached its share of memory. -->
+      <field name="outOfMemory" id="91" type="uint8"/>
       <!-- Cumulative: the matching work that busyNanos was spent on. -->
       <field name="workUnitCount" id="33" type="int64"/>
       <!-- Cumulative: the commands that arrived at the gateways, including queued and refused ones. -->

@@ -171,7 +171,8 @@ public final class PartitionLinks {
                 .cursor(cursor)
                 .entrySequence(cursorEntry.sequence())
                 .entryTimestampNanos(cursorEntry.timestampNanos())
-                .gatewayId(gatewayId);
+                .gatewayId(gatewayId)
+                .directMemoryBytes(environment.getDirectMemoryLimitBytes());
         connection.send(message.getBuffer(), message.getLength());
         return lastSubscriptionId;
     }

@@ -120,7 +120,7 @@ final class BookSide {
     private int searchTreeOutOfLine(long key) {
         int levelCount = tree.getLevelCount();
         if (cache.length < Math.min((long) CACHE_SLOTS_PER_LEVEL * levelCount, MAX_CACHED_LEVEL_COUNT)) {
-            cache = new int[2 * cache.length];
+            cache = segments.store.growCache(cache);
         }
         int index = tree.findOrAddLevel(side, key);
         emptyLevelCount += tree.getLevelCount() - levelCount;

@@ -43,6 +43,12 @@ final class HashIndex extends PageTable {
     /** The bits that findSlots can return. */
     private static final long ALL_SLOTS = 0x8080808088888888L;
 
+    // Scratch space for the split of one page. Arrays of its own would cost each index 36 KiB of heap.
+    private static final ThreadLocal<int[]> SPLIT_RECORDS =
+            ThreadLocal.withInitial(() -> new int[BUCKET_COUNT * SLOT_COUNT]);
+    private static final ThreadLocal<long[]> SPLIT_HASHES =
+            ThreadLocal.withInitial(() -> new long[BUCKET_COUNT * SLOT_COUNT]);
+
     private final RecordPool records;
     private final int intKeyOffset;
     private final int longKeyOffset;
@@ -63,8 +69,6 @@ final class HashIndex extends PageTable {
     private int directoryDepth;
     private int[] directory = new int[1];
     private int[] keyCounts = new int[1];
-    private int[] splitRecords = new int[0];
-    private long[] splitHashes = new long[0];
 
     HashIndex(PageStore store, RecordPool records, int intKeyOffset, int longKeyOffset, long seed) {
         this(store, records, intKeyOffset, longKeyOffset, seed, null);
@@ -332,7 +336,9 @@ final class HashIndex extends PageTable {
     private void splitPageOutOfLine(int pageNumber) {
         long page = getPageAddress(pageNumber);
         foundIndex = NO_RECORD;
-        int keyCount = collectKeys(page);
+        int[] splitRecords = SPLIT_RECORDS.get();
+        long[] splitHashes = SPLIT_HASHES.get();
+        int keyCount = collectKeys(page, splitRecords, splitHashes);
         int depth = getInt(page + PAGE_DEPTH) + 1;
         int prefix = getInt(page + PAGE_PREFIX) << 1;
         prepareRangeWrite(page + PAGE_DEPTH, PAGE_LENGTH - PAGE_DEPTH);
@@ -345,11 +351,7 @@ final class HashIndex extends PageTable {
     }
 
     /** Fills splitRecords and splitHashes from page, and returns their length. */
-    private int collectKeys(long page) {
-        if (splitRecords.length == 0) {
-            splitRecords = new int[BUCKET_COUNT * SLOT_COUNT];
-            splitHashes = new long[BUCKET_COUNT * SLOT_COUNT];
-        }
+    private int collectKeys(long page, int[] splitRecords, long[] splitHashes) {
         int keyCount = 0;
         for (long bucket = page + PAGE_BUCKETS; bucket < page + PAGE_LENGTH; bucket += LINE_LENGTH) {
             for (long slots = findSlots(bucket, 0) ^ ALL_SLOTS; slots != 0; slots &= slots - 1) {

@@ -27,7 +27,7 @@ final class OrderBook extends RecordPool {
     final SessionTable sessions;
     final LevelSegments segments;
     final ScanQueue scanQueue;
-    private final PageStore store;
+
     private final TreeNodes treeNodes;
     private final HashIndex ordersByClientId;
     /** Bids, then asks. An array lookup avoids an unpredictable branch on the side. */
@@ -40,7 +40,7 @@ final class OrderBook extends RecordPool {
 
     OrderBook(PageStore store, SessionTable sessions, long hashSeed) {
         super(store, OrderRecord.LENGTH, OrderRecord.PADDING);
-        this.store = store;
+
         this.sessions = sessions;
         treeNodes = new TreeNodes(store);
         ordersByClientId =

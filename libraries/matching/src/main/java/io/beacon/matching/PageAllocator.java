@@ -30,6 +30,10 @@ public final class PageAllocator {
 
     private static final int MAX_SLAB_PAGE_COUNT = 2048;
     private static final int MALLOC_OVERHEAD_BYTES = 1024;
+    private static final long MAX_CACHE_BYTES = 32 << 20;
+
+    /** One cache may grow by this part of the free budget, so large caches stop growing first. */
+    private static final int CACHE_GROWTH_DIVISOR = 64;
 
     /** Keeps the memory reachable. */
     private final List<ByteBuffer> slabs = new ArrayList<>();
@@ -38,6 +42,7 @@ public final class PageAllocator {
     private long[] freePages = new long[0];
     private int freePageCount;
     private int totalPageCount;
+    private long cacheBytes;
     /** Written under the lock, and read without it for each group of entries. */
     private volatile int usedPageCount;
 
@@ -77,6 +82,17 @@ public final class PageAllocator {
 
     public long getUsedBytes() {
         return (long) usedPageCount * PAGE_LENGTH;
+    }
+
+    /** Charges heap memory for a cache, which affects only speed. Returns false if the cache must keep its size. */
+    synchronized boolean tryReserveCacheBytes(long byteCount) {
+        boolean fits = byteCount <= (MAX_CACHE_BYTES - cacheBytes) / CACHE_GROWTH_DIVISOR;
+        cacheBytes += fits ? byteCount : 0;
+        return fits;
+    }
+
+    synchronized void releaseCacheBytes(long byteCount) {
+        cacheBytes -= byteCount;
     }
 
     long getHashSeed() {

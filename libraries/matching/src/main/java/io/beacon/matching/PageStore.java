@@ -11,6 +11,7 @@ final class PageStore {
     private final PageAllocator allocator;
     private final List<PageTable> tables = new ArrayList<>();
     private @Nullable UndoLog undoLog;
+    private long cacheBytes;
     private boolean closed;
 
     PageStore(PageAllocator allocator) {
@@ -32,6 +33,16 @@ final class PageStore {
 
     long getSizeBytes() {
         return (long) getPageCount() * PAGE_LENGTH;
+    }
+
+    /** Returns an empty cache of twice the length, or cache itself if the allocator's budget for caches is used up. */
+    int[] growCache(int[] cache) {
+        long addedBytes = (long) cache.length * Integer.BYTES;
+        if (!allocator.tryReserveCacheBytes(addedBytes)) {
+            return cache;
+        }
+        cacheBytes += addedBytes;
+        return new int[2 * cache.length];
     }
 
     boolean hasOpenSnapshot() {
@@ -72,6 +83,8 @@ final class PageStore {
     /** Returns the pages to the allocator, at the end of the open snapshot if there is one. */
     void close() {
         closed = true;
+        allocator.releaseCacheBytes(cacheBytes);
+        cacheBytes = 0;
         releaseUnreferencedPages();
     }
 

@@ -25,6 +25,7 @@ class PageTable {
     private static final int HEADER_PAGE_NUMBER = PAGE_HEADER_LENGTH - Integer.BYTES;
 
     private final int paddingOffset;
+    final PageStore store;
     private final PageAllocator allocator;
     private long[] addresses = new long[0];
     private int pageCount;
@@ -39,6 +40,7 @@ class PageTable {
 
     /** paddingOffset is that of a byte which is 0 in every line, or NO_PADDING. */
     PageTable(PageStore store, int paddingOffset) {
+        this.store = store;
         this.paddingOffset = paddingOffset;
         allocator = store.getAllocator();
         store.addTable(this);

@@ -122,6 +122,11 @@ public final class PairState implements AutoCloseable {
         return book.getOrderCount();
     }
 
+    /** Returns about how many orders fit in the records that have been allocated. */
+    public long getOrderCapacity() {
+        return (long) book.getEndIndex() * PageAllocator.LINE_LENGTH / OrderRecord.LENGTH;
+    }
+
     /** Returns the size of the state's pages. Freed records are reused, so it follows the largest size of the book. */
     public long getSizeBytes() {
         return store.getSizeBytes();

@@ -242,7 +242,7 @@ final class SessionTable extends RecordPool {
     /** Does what findOrAddSession does for a session that is not cached. */
     private int searchIndexOutOfLine(int sessionId, int accountId) {
         if (cache.length < Math.min(2L * getEndIndex(), MAX_CACHE_LENGTH)) {
-            cache = new int[2 * cache.length];
+            cache = store.growCache(cache);
         }
         int index = sessionsById.findRecord(sessionsById.locateKey(sessionId, 0), sessionId, 0);
         if (index == NO_RECORD) {

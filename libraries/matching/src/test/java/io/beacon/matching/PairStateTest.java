@@ -12,6 +12,7 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.Side;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
@@ -40,6 +41,26 @@ class PairStateTest {
             }
         }
         assertThat(state.getRestingOrderCount()).isEqualTo(500_000);
+    }
+
+    @Test
+    void shouldBoundTheHeapOfManyDeepBooks() {
+        List<PairState> states = new ArrayList<>();
+        long initialBytes = measureLiveHeapBytes();
+        for (int index = 0; index < 400; index++) {
+            PairState state = createConfiguredState();
+            states.add(state);
+            RecordQueue outcomes = Journals.createOutcomeQueue(state);
+            EntryEncoder order = createOrder(1);
+            for (int number = 1; number <= 8_300; number++) {
+                order.requestSequence(number).clientOrderId(number).price(number);
+                state.applyEntries(order.buffer(), 0, 1, Integer.MAX_VALUE, outcomes);
+                outcomes.removeBefore(outcomes.getNextSequence());
+            }
+        }
+
+        assertThat(measureLiveHeapBytes() - initialBytes).isLessThan(64 << 20);
+        assertThat(states).allMatch(state -> state.getRestingOrderCount() == 8_300);
     }
 
     @Test
@@ -151,5 +172,10 @@ class PairStateTest {
         RecordQueue outcomes = Journals.createOutcomeQueue(state);
         state.applyEntries(entry.buffer(), 0, 1, Integer.MAX_VALUE, outcomes);
         outcomes.reset(1);
+    }
+
+    private static long measureLiveHeapBytes() {
+        System.gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }
 }

@@ -9,6 +9,11 @@ public interface LogReader {
         /** The buffer is valid only during the call. Never called after {@link LogReader#close}. */
         void onEntries(long firstSequence, DirectBuffer entries, int offset, int entryCount);
 
+        /** Returns how many entries the next read may request. Two reads may arrive before a pause takes effect. */
+        default long getMaxReadCount() {
+            return Long.MAX_VALUE;
+        }
+
         /** The log holds the entry that the reader was opened after. */
         default void onPredecessorFound() {}
 

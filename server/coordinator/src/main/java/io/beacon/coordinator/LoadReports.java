@@ -45,6 +45,7 @@ final class LoadReports {
         }
         partition.incarnation = report.incarnation();
         partition.availableBytes = Math.max(0, report.availableBytes());
+        partition.ownerAvailableBytes = Math.max(0, report.ownerAvailableBytes());
         partition.reportConnectionNumber = partition.connectionNumber;
         long monotonicNanos = report.monotonicNanos();
         long busyNanos = report.busyNanos();
@@ -112,6 +113,7 @@ final class LoadReports {
         copy.workUnitCount = row.workUnitCount();
         copy.replayWorkCount = row.replayWorkCount();
         copy.requiredBytes = row.requiredBytes();
+        copy.outOfMemory = row.outOfMemory() == 1;
         copy.busyNanos = row.busyNanos();
         copy.pendingQueueDelayNanos = Math.max(copy.pendingQueueDelayNanos, row.queueDelayNanos());
         copy.commitStallNanos = row.commitStallNanos();

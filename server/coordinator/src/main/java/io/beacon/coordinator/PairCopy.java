@@ -18,6 +18,7 @@ final class PairCopy {
     long workUnitCount;
     long replayWorkCount;
     long requiredBytes;
+    boolean outOfMemory;
     long busyNanos;
     long commitStallNanos;
     long restingOrderCount;

@@ -68,10 +68,10 @@ final class PairView {
     /** Returns null if the partition has a copy of the pair, or the memory for one. */
     @Nullable
     String describeMissingMemory(PartitionView partition) {
-        return findCopy(partition) != null || getRequiredBytes() <= partition.availableBytes
+        return findCopy(partition) != null || getRequiredBytes() <= partition.ownerAvailableBytes
                 ? null
                 : "it lacks memory: requiredBytes=" + getRequiredBytes() + ", availableBytes="
-                        + partition.availableBytes;
+                        + partition.ownerAvailableBytes;
     }
 
     /** Returns why no partition is ordered to take the pair over, or null if neither failures nor memory prevent it. */

@@ -26,6 +26,7 @@ final class PartitionView extends NodeView {
     long readyNanos;
     long queueDelayNanos;
     long availableBytes;
+    long ownerAvailableBytes;
     /** The part of the last sample's work that was not a replay. */
     double ownedWorkFraction;
     /** When it last ran but could not serve or load a pair, and for how long it then receives none. */

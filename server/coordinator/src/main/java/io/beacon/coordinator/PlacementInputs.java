@@ -67,6 +67,7 @@ final class PlacementInputs {
                 ready ? nowNanos - partition.readyNanos : -1,
                 partition.getRemainingSuspicionNanos(nowNanos),
                 partition.availableBytes,
+                partition.ownerAvailableBytes,
                 partition.overload.getThroughput());
     }
 
@@ -87,6 +88,8 @@ final class PlacementInputs {
                 Math.max(pair.surge.getExpectedDemand(), minDemand),
                 pair.surge.getThresholdRate(),
                 pair.getRequiredBytes(),
+                pair.lastOwner == null ? 0 : pair.lastOwner.sizeBytes,
+                owner != null && owner.outOfMemory,
                 pair.lastOwner == null ? 0 : StandbyPlanner.estimateLoadMillis(pair.lastOwner, context),
                 pair.surge.getCoolNanos());
     }

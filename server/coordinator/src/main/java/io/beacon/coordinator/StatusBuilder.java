@@ -135,6 +135,13 @@ final class StatusBuilder {
                 problems.add(node.name() + ": " + node.unavailableReason());
             }
         }
+        for (PairView pair : context.view.pairs) {
+            PairCopy owner = failures.findOwner(pair);
+            if (owner != null && owner.outOfMemory) {
+                problems.add(pair.definition.symbol()
+                        + " refuses new orders: its book has reached its share of direct_memory_mebibytes");
+            }
+        }
         Map<String, List<String>> symbolsByReason = new LinkedHashMap<>();
         for (PairStatus pair : pairs) {
             if (pair.unavailableReason() != null) {

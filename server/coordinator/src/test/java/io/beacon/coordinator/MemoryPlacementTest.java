@@ -66,6 +66,60 @@ class MemoryPlacementTest {
         assertThat(cluster.getStatus().findPair(1).standbyPartitionId()).isEqualTo(4);
     }
 
+    @Test
+    void shouldTakeAPairOverOnMemoryThatStandbysOccupy() {
+        int hostId = cluster.getStatus().findPair(4).standbyPartitionId();
+        int ownerId = hostId == 0 ? 2 : 0;
+        int pairId = 3 * ownerId + 1;
+        cluster.getLog(4).sizeBytes = 60 * MEGABYTE;
+        cluster.getLog(pairId).sizeBytes = 75 * MEGABYTE;
+        for (int partitionId = 0; partitionId < 5; partitionId++) {
+            cluster.getPartition(partitionId).budgetBytes = partitionId == hostId ? 130 * MEGABYTE : 0;
+            if (partitionId != ownerId) {
+                cluster.getPartition(partitionId).copies.remove(pairId);
+            }
+        }
+        cluster.runMillis(1_000);
+        assertThat(cluster.getStatus().findPair(4).standbyPartitionId()).isEqualTo(hostId);
+        assertThat(cluster.getStatus().findPair(pairId).standbyPartitionId()).isEqualTo(-1);
+
+        cluster.getPartition(ownerId).crashProcess();
+        cluster.runMillis(5_000);
+
+        assertThat(cluster.getOwnerId(pairId)).isEqualTo(hostId);
+    }
+
+    @Test
+    void shouldNotReturnAPairToAPartitionWhereItWouldRefuseOrders() {
+        setBudgets(300, 0, 1, 2, 3, 4);
+        cluster.getLog(1).commandsPerSecond = 200_000;
+        cluster.runMillis(1_000);
+        int spareId = cluster.getOwnerId(1);
+        setSizes(110, 1, 2, 4, 7);
+
+        cluster.getLog(1).commandsPerSecond = 1_000;
+        cluster.runMillis(60_000);
+
+        assertThat(cluster.getOwnerId(1)).isEqualTo(spareId).isIn(3, 4);
+    }
+
+    @Test
+    void shouldMoveOneOfTwoPairsThatRefuseOrdersForLackOfMemory() {
+        setBudgets(300, 0);
+        setBudgets(200, 1, 2, 3, 4);
+        cluster.getLog(1).growing = true;
+        cluster.getLog(2).growing = true;
+        setSizes(110, 1, 2);
+        assertThat(cluster.getStatus().problems()).anyMatch(problem -> problem.startsWith("PAIR-1 refuses new orders"));
+        assertThat(cluster.getOwnerIds(1, 2)).containsOnly(0);
+
+        setBudgets(300, 3, 4);
+        cluster.runMillis(60_000);
+
+        assertThat(cluster.getOwnerIds(1, 2)).containsOnlyOnce(0);
+        assertThat(cluster.getStatus().problems()).isEmpty();
+    }
+
     private void setSizes(long megabytes, int... pairIds) {
         IntStream.of(pairIds).forEach(pairId -> cluster.getLog(pairId).sizeBytes = megabytes * MEGABYTE);
         cluster.runMillis(1_000);

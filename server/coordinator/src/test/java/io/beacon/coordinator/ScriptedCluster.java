@@ -52,6 +52,7 @@ final class ScriptedCluster {
         double commandsPerSecond;
         double workPerCommand = 1;
         long sizeBytes;
+        boolean growing;
         long replayWorkCount;
         /** Runs on each partition that has just replayed or matched the pair's entries. */
         Consumer<ScriptedPartition> onApply = partition -> {};

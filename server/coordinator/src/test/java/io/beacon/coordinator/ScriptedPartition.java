@@ -174,6 +174,7 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
                 .monotonicNanos(nowNanos)
                 .busyNanos(busyNanos)
                 .availableBytes(getAvailableBytes())
+                .ownerAvailableBytes(getOwnerAvailableBytes())
                 .pairsCount(copies.size());
         for (var entry : copies.entrySet()) {
             ScriptedCluster.PairLog log = cluster.getLog(entry.getKey());
@@ -192,6 +193,10 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
                     .commitStallNanos(copy.role == PairRole.OWNER ? nowNanos - copy.stallStartNanos : 0)
                     .restingOrderCount(0)
                     .sizeBytes(log.sizeBytes)
+                    .outOfMemory((short)
+                            (copy.role == PairRole.OWNER && log.growing && log.sizeBytes > getOwnerAvailableBytes()
+                                    ? 1
+                                    : 0))
                     .requiredBytes(copy.role == PairRole.TAKING_OVER && loadsCheckpoints ? nowNanos : log.sizeBytes)
                     .workUnitCount((long) copy.workUnitCount)
                     .offeredCommandCount((long) copy.offeredCommandCount)
@@ -207,6 +212,14 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
         return budgetBytes
                 - copies.keySet().stream()
                         .mapToLong(pairId -> cluster.getLog(pairId).sizeBytes)
+                        .sum();
+    }
+
+    long getOwnerAvailableBytes() {
+        return budgetBytes
+                - copies.entrySet().stream()
+                        .filter(entry -> entry.getValue().role != PairRole.STANDBY)
+                        .mapToLong(entry -> cluster.getLog(entry.getKey()).sizeBytes)
                         .sum();
     }
 

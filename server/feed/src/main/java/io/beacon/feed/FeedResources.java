@@ -16,8 +16,8 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** The journal links and the replays of one thread of a feed process. */
 public final class FeedResources {
-    /** The outcome streams and market data each replay books, and sockets need direct memory too. */
-    private static final int REPLAY_MEMORY_PERCENT = 25;
+    /** Above the 11/32 to which an owner limits a book. The outcome streams and market data each get this share, and sockets the rest. */
+    private static final int REPLAY_MEMORY_PERCENT = 40;
 
     final LossReporter losses;
     final ReplayResources replays;

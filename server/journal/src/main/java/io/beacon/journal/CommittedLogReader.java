@@ -262,8 +262,9 @@ final class CommittedLogReader implements LogReader {
             requestCount = requestCount % Integer.MAX_VALUE + 1;
             outstandingRequestNumber = requestCount;
             waitedTicks = 0;
+            int entryCount = (int) Math.min(maxEntryCount, listener.getMaxReadCount());
             channel.sendRead(
-                    replicaIndex, readerId, outstandingRequestNumber, pairId, getRequestSequence(), maxEntryCount);
+                    replicaIndex, readerId, outstandingRequestNumber, pairId, getRequestSequence(), entryCount);
         }
     }
 

@@ -51,6 +51,7 @@ final class LoadReporter {
                 .monotonicNanos(context.getNanos())
                 .busyNanos(updateBusyNanos())
                 .availableBytes(Math.max(0, pages.getAvailableBytes()))
+                .ownerAvailableBytes(Math.max(0, pages.getOwnerAvailableBytes()))
                 .pairsCount(pairs.getPairs().length);
         for (PairLifecycle lifecycle : pairs.getPairs()) {
             HostedPair pair = lifecycle.getState();
@@ -73,6 +74,7 @@ final class LoadReporter {
                     .restingOrderCount(replica == null ? 0 : replica.getRestingOrderCount())
                     .sizeBytes(replica == null ? 0 : replica.getSizeBytes())
                     .requiredBytes(MemoryBudget.computeRequiredBytes(pair.getChargedBytes()))
+                    .outOfMemory((short) (owned != null && owned.isOutOfMemory() ? 1 : 0))
                     .workUnitCount(replica == null ? 0 : replica.getWorkUnitCount())
                     .offeredCommandCount(owned == null ? 0 : owned.getOfferedCommandCount())
                     .replayWorkCount(lifecycle.getReplayWorkCount())

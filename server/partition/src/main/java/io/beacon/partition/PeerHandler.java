@@ -136,7 +136,7 @@ final class PeerHandler implements ConnectionHandler {
                     "refused a pair that does not fit: pairId={}, sizeBytes={}, availableBytes={}",
                     offer.pairId(),
                     offer.sizeBytes(),
-                    pages.getAvailableBytes());
+                    pages.getOwnerAvailableBytes());
             connection.close();
             return;
         }

@@ -88,7 +88,8 @@ class MemoryShareTest {
                 MessageBuffer message = new MessageBuffer();
                 message.beginMessage(new SubscribeEncoder())
                         .pairId(ScriptedCoordinator.PAIR_ID)
-                        .epoch(coordinator.getEpoch(OWNER_ID));
+                        .epoch(coordinator.getEpoch(OWNER_ID))
+                        .directMemoryBytes(LIMIT_BYTES);
                 connection.send(message.getBuffer(), message.getLength());
                 connection.setReadPaused(true);
             }

@@ -9,14 +9,16 @@ import io.beacon.protocol.codec.MigrationPhase;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
+import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands that visit a whole book. The sweep takes about 3 s, longer than a migration's progress timeout. */
 class LargeCommandTest {
-    private final ScriptedRun run = new ScriptedRun(1);
+    private ScriptedRun run = new ScriptedRun(1);
 
     @Test
     void shouldWaitForALargeCommandBeforeTheSnapshot() {
@@ -60,6 +62,22 @@ class LargeCommandTest {
 
         assertThat(run.trader.getOpenOrderReportCount() - previousReportCount).isBetween(10_000L, 10_150L);
         setRoundDelayNanos(0);
+        run.verifyRecovery();
+    }
+
+    @Test
+    void shouldPublishEveryOutcomeOfASweepThatExceedsTheRetention() {
+        run = new ScriptedRun(
+                1,
+                TestPlans.createPlan(
+                        "partition: {max_retained_outcome_count: 1000, slice_work_units: 256, round_work_units: 32768}"));
+        fillBook();
+        AtomicInteger rejectionCount = run.countSends(run.source, SubscriptionRejectedDecoder.TEMPLATE_ID);
+
+        sendSweep();
+        run.world.runFor(1_000 * MILLISECOND);
+
+        assertThat(rejectionCount).hasValue(0);
         run.verifyRecovery();
     }
 

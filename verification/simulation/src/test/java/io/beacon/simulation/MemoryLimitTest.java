@@ -70,6 +70,38 @@ class MemoryLimitTest {
         run.verifyRecovery();
     }
 
+    @Test
+    void shouldAcceptOrdersOfAnEmptiedBookThatGrowsAgain() {
+        restartWithLimit(run.cluster.catalog.getMembers(Role.PARTITION), LIMIT_BYTES);
+        fillBook();
+        run.trader.sendCommand(Trader.Command.createWithoutOrder(PAIR_ID, EntryType.MASS_CANCEL, Side.NONE, 0));
+        run.world.runFor(SECOND);
+
+        // Each order has a price level of its own, and the levels need new pages.
+        for (int index = 0; index < 1_000; index++) {
+            Trader.Command order = new Trader.Command(
+                    PAIR_ID,
+                    EntryType.NEW_ORDER,
+                    Side.SELL,
+                    OrderType.GOOD_TILL_CANCELLED,
+                    SelfTradePrevention.CANCEL_TAKER,
+                    5_000_000 + index,
+                    1_000 + index,
+                    1,
+                    0);
+            assertThat(isAcknowledged(order)).as("index=%d", index).isTrue();
+        }
+    }
+
+    @Test
+    void shouldLimitABookToWhatItsFeedCanReplay() {
+        restartWithLimit(run.cluster.catalog.getMembers(Role.FEED), LIMIT_BYTES);
+
+        fillBook();
+
+        assertThat(run.trader.getRefusalCount()).isBetween(5_000L, 20_000L);
+    }
+
     private void restartWithLimit(List<Member> partitions, long limitBytes) {
         for (Member partition : partitions) {
             run.world.getHost(partition.host()).setDirectMemoryLimitBytes(limitBytes);

@@ -15,6 +15,9 @@ final class Explanations {
     }
 
     private String describeCause(PairLoad pair, Trigger trigger, PlannedPartition source) {
+        if (trigger == Trigger.OVERLOAD && source.lacksMemoryFor(pair)) {
+            return "The pair refuses orders for lack of memory.";
+        }
         return switch (trigger) {
             case SURGE ->
                 "The pair is hot: its demand is " + formatRate(pair.demand()) + ", and its threshold "

@@ -57,7 +57,8 @@ final class MigrationRound {
             if (trigger == Trigger.OVERLOAD && isSaturationEnding(getSource(pair))) {
                 continue;
             }
-            boolean urgent = trigger == Trigger.SURGE || trigger == Trigger.OVERLOAD;
+            boolean urgent = (trigger == Trigger.SURGE || trigger == Trigger.OVERLOAD)
+                    && !getSource(pair).lacksMemoryFor(pair);
             if ((!urgent && getSource(pair).leavingCount > 0) || !isMovable(pair)) {
                 continue;
             }
@@ -83,6 +84,9 @@ final class MigrationRound {
         }
         if (!automatic || pair.pinned()) {
             return null;
+        }
+        if (source.lacksMemoryFor(pair)) {
+            return Trigger.OVERLOAD;
         }
         if (pair.state() == State.SURGING) {
             return Trigger.SURGE;
@@ -116,9 +120,13 @@ final class MigrationRound {
         if (trigger == Trigger.DRAIN) {
             return filter;
         }
+        if (source.lacksMemoryFor(pair)) {
+            return filter.and(target -> target.computeGrowthBytes(pair.sizeBytes()) > 0);
+        }
+        long minGrowthBytes = Math.min(0, source.computeGrowthBytes(0));
         double sourceCost = plan.computeCost(pair, role, source);
-
-        return filter.and(target -> (trigger != Trigger.RETURN || hasRecovered(target.reported))
+        return filter.and(target -> target.computeGrowthBytes(pair.sizeBytes()) >= minGrowthBytes
+                && (trigger != Trigger.RETURN || hasRecovered(target.reported))
                 && (source.getThroughput().saturated() || !history.isReversal(target.getId(), nowNanos))
                 && !isAwaitedByLargerPair(target, pair)
                 && !(trigger == Trigger.OVERLOAD && isReservedForStandby(target))

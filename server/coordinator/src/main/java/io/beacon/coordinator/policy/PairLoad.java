@@ -13,6 +13,7 @@ import java.util.function.IntPredicate;
  * @param pinned whether an operator put the pair on its owner, where it must stay
  * @param expectedDemand see {@link SurgeDetector#getExpectedDemand}
  * @param requiredBytes the available memory that a partition needs for a copy
+ * @param outOfMemory whether the owner refuses new orders for lack of memory
  * @param loadMillis the estimated time to load a copy of the book
  */
 public record PairLoad(
@@ -28,6 +29,8 @@ public record PairLoad(
         long expectedDemand,
         double thresholdPerSecond,
         long requiredBytes,
+        long sizeBytes,
+        boolean outOfMemory,
         long loadMillis,
         long coolNanos) {
 

@@ -12,6 +12,8 @@ final class PlannedPartition {
     long demand;
     long expectedDemand;
     long availableBytes;
+    private long ownerAvailableBytes;
+    private long largestPairBytes;
     long standbyDemand;
     int standbyCount;
     int largeStandbyCount;
@@ -24,6 +26,7 @@ final class PlannedPartition {
     PlannedPartition(PartitionLoad reported) {
         this.reported = reported;
         availableBytes = reported.availableBytes();
+        ownerAvailableBytes = reported.ownerAvailableBytes();
     }
 
     int getId() {
@@ -36,6 +39,7 @@ final class PlannedPartition {
 
     void addPair(PairLoad pair) {
         pairs.add(pair);
+        largestPairBytes = Math.max(largestPairBytes, pair.sizeBytes());
         demand += pair.demand();
         expectedDemand += pair.expectedDemand();
     }
@@ -43,6 +47,9 @@ final class PlannedPartition {
     void addArrivingPair(PairLoad pair) {
         addPair(pair);
         arrivingCount++;
+        if (pair.getCopyState(this) != PairLoad.CopyState.HANDOFF) {
+            ownerAvailableBytes -= pair.requiredBytes();
+        }
         reserveMemory(pair);
     }
 
@@ -70,7 +77,17 @@ final class PlannedPartition {
                 && (pair.getCopyState(this).isLoaded()
                         || pair.allowedPartitionIds().test(getId()))
                 && (pair.getCopyState(this) != PairLoad.CopyState.NONE
-                        || pair.requiredBytes() <= Math.max(availableBytes, 0));
+                        || pair.requiredBytes() <= Math.max(ownerAvailableBytes, 0));
+    }
+
+    /** Returns how much memory remains until the largest pair here reaches its share and refuses orders, after the arrival of a pair of addedPairBytes. */
+    long computeGrowthBytes(long addedPairBytes) {
+        return ownerAvailableBytes - addedPairBytes - Math.max(largestPairBytes, addedPairBytes);
+    }
+
+    /** Returns whether pair, which this partition owns, refuses orders for lack of this partition's memory. */
+    boolean lacksMemoryFor(PairLoad pair) {
+        return pair.outOfMemory() && computeGrowthBytes(0) < 0;
     }
 
     /** The report may not include all of a copy that is still loading. */

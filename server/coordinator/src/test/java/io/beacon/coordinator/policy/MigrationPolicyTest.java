@@ -50,6 +50,8 @@ class MigrationPolicyTest {
                     Math.round(expectedLoad * CAPACITY),
                     1e4,
                     0,
+                    0,
+                    false,
                     loadMillis,
                     coolNanos);
         }
@@ -383,6 +385,7 @@ class MigrationPolicyTest {
                 false,
                 LONG_AGO_NANOS,
                 0,
+                Long.MAX_VALUE,
                 Long.MAX_VALUE,
                 new PartitionLoad.Throughput(
                         CAPACITY,

@@ -26,6 +26,7 @@ public final class CheckpointSchedule {
 
     private final PartitionContext context;
     private final FinalCheckpoints finalCheckpoints;
+    private final CheckpointPermits permits;
     private Environment.@Nullable Cancellable runningStore;
     private long newestSequence;
     private long loadedSequence;
@@ -39,7 +40,8 @@ public final class CheckpointSchedule {
     /** Random, so that pairs with equal rates do not all store their checkpoints at once. */
     private double intervalFactor;
 
-    public CheckpointSchedule(PartitionContext context, FinalCheckpoints finalCheckpoints) {
+    public CheckpointSchedule(PartitionContext context, FinalCheckpoints finalCheckpoints, CheckpointPermits permits) {
+        this.permits = permits;
         this.context = context;
         this.finalCheckpoints = finalCheckpoints;
         earliestStartNanos = context.getNanos();
@@ -104,7 +106,7 @@ public final class CheckpointSchedule {
      * serves orders there. Returns the checkpoint sequence from which the target counts its interval.
      */
     public long planFinalStore(PairReplica replica) {
-        finalStorePlanned = isDue(replica, MAX_INTERVAL_FACTOR) && !finalCheckpoints.isStoring(replica.getPairId());
+        finalStorePlanned = isDue(replica, MAX_INTERVAL_FACTOR) && finalCheckpoints.canStartStore(replica.getPairId());
         return finalStorePlanned ? replica.getAppliedSequence() : newestSequence;
     }
 
@@ -118,7 +120,7 @@ public final class CheckpointSchedule {
     public void cancelStore() {
         if (runningStore != null) {
             runningStore.cancel();
-            runningStore = null;
+            endStore();
         }
     }
 
@@ -132,7 +134,15 @@ public final class CheckpointSchedule {
         return runningStore == null && context.getNanos() - earliestStartNanos >= 0 && !replica.hasOpenSnapshot();
     }
 
+    private void endStore() {
+        runningStore = null;
+        permits.releasePermit(this);
+    }
+
     private void storeCheckpoint(PairReplica replica, Runnable onFrozen) {
+        if (!permits.tryAcquirePermit(this)) {
+            return;
+        }
         runningStore = () -> {};
         replica.requestSnapshot(snapshot -> {
             if (runningStore == null) {
@@ -148,7 +158,7 @@ public final class CheckpointSchedule {
         long sequence = snapshot.getAppliedSequence();
         runningStore = context.getCheckpoints()
                 .storeCheckpoint(replica.getDefinition(), snapshot, replica::closeSnapshot, stored -> {
-                    runningStore = null;
+                    endStore();
                     if (stored) {
                         recordCheckpoint(sequence);
                         chooseIntervalFactor();

@@ -17,19 +17,25 @@ public final class FinalCheckpoints {
         this.client = client;
     }
 
-    boolean isStoring(int pairId) {
-        return storesByPairId.containsKey(pairId);
+    boolean canStartStore(int pairId) {
+        return !storesByPairId.containsKey(pairId) && storesByPairId.size() < CheckpointPermits.MAX_STORE_COUNT;
     }
 
     void startStore(PairReplica replica) {
         int pairId = replica.getPairId();
-        replica.requestSnapshot(snapshot -> storesByPairId.put(
-                pairId,
-                client.storeCheckpoint(
-                        replica.getDefinition(),
-                        snapshot,
-                        replica::closeSnapshot,
-                        stored -> storesByPairId.remove(pairId))));
+        replica.requestSnapshot(snapshot -> {
+            if (!canStartStore(pairId)) {
+                replica.closeSnapshot(snapshot);
+                return;
+            }
+            storesByPairId.put(
+                    pairId,
+                    client.storeCheckpoint(
+                            replica.getDefinition(),
+                            snapshot,
+                            replica::closeSnapshot,
+                            stored -> storesByPairId.remove(pairId)));
+        });
     }
 
     /** A pair that stayed here as a standby may return, and migrate again, before its final store has ended. */

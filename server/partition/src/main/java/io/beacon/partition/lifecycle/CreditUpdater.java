@@ -3,6 +3,7 @@ package io.beacon.partition.lifecycle;
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.partition.memory.GrowthLimit;
+import io.beacon.partition.memory.MemoryBudget;
 
 /** Feeds an owned pair's commit latency and size to its admission controller, which derives the gateways' credits. */
 final class CreditUpdater {
@@ -12,6 +13,7 @@ final class CreditUpdater {
     private final GrowthLimit growthLimit;
 
     private long sizeLimitBytes = Long.MAX_VALUE;
+    private long feedLimitBytes = Long.MAX_VALUE;
 
     CreditUpdater(PairAdmission admission, PairReplica replica) {
         this.admission = admission;
@@ -24,10 +26,24 @@ final class CreditUpdater {
         sizeLimitBytes = limitBytes;
     }
 
+    /** The pair's feed must be able to replay the book, to regenerate outcomes that it has missed. */
+    void setFeedMemoryBytes(long directMemoryBytes) {
+        feedLimitBytes = MemoryBudget.computeConsumerLimit(
+                MemoryBudget.divideLimit(directMemoryBytes).pageBytes(), 0, 0);
+    }
+
+    boolean isOutOfMemory() {
+        return growthLimit.isReached();
+    }
+
     /** Call in each round. Returns true if the gateways must be sent their credits without waiting for an outcome. */
     boolean updateCredits(long commitLatencyNanos) {
         admission.setCommitLatencyNanos(commitLatencyNanos);
-        growthLimit.recordSize(replica.getSizeBytes(), replica.getRestingOrderCount(), sizeLimitBytes);
+        growthLimit.recordSize(
+                replica.getSizeBytes(),
+                replica.getRestingOrderCount(),
+                replica.getOrderCapacity(),
+                Math.min(sizeLimitBytes, feedLimitBytes));
         return admission.setRefusingOrders(growthLimit.isReached());
     }
 }

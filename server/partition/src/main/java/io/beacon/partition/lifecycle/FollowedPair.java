@@ -227,6 +227,16 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
         current.advanceCommittedSequence(firstSequence + entryCount - 1);
     }
 
+    /** Two reads of every pair fill at most half of the share for entries. */
+    @Override
+    public long getMaxReadCount() {
+        return Math.max(
+                1,
+                context.getBudget().entryCount()
+                        / 4
+                        / Math.max(1, services.pairCount().getAsInt()));
+    }
+
     @Override
     public boolean finishRound() {
         PairReplica current = replica;

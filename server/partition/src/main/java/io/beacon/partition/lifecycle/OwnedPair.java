@@ -14,6 +14,7 @@ import io.beacon.partition.sequencer.Sequencer;
 import io.beacon.partition.sequencer.SettingsReconciler;
 import io.beacon.partition.sequencer.WriterEvents;
 import io.beacon.protocol.Epochs;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.PairRole;
@@ -135,6 +136,9 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         if (rejection == null) {
             regeneration.removeRequest(connection);
         }
+        if (request.gatewayId() == Records.NO_GATEWAY_ID) {
+            credits.setFeedMemoryBytes(request.directMemoryBytes());
+        }
         return rejection;
     }
 
@@ -179,6 +183,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         }
         latencies.recordApplied(replica.getAppliedSequence());
         boolean hasWork = active && publisher.publishOutcomes(false);
+        replica.recordPublishedSequence(publisher.getPublishedOutcomeSequence());
         latencies.recordPublished(publisher.getPublishedEntrySequence(replica.getAppliedSequence()));
         hasWork |= !sealed && regeneration.advance();
         replica.getEntries()
@@ -291,6 +296,10 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         credits.setSizeLimitBytes(limitBytes);
     }
 
+    public boolean isOutOfMemory() {
+        return credits.isOutOfMemory();
+    }
+
     public long getOfferedCommandCount() {
         return admission.getOfferedCommandCount();
     }
@@ -319,5 +328,6 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         regeneration.close();
         ingress.close();
         publisher.rejectAllSubscriptions();
+        replica.stopPublishing();
     }
 }

@@ -24,11 +24,22 @@ public final class PageAccounting {
 
     /** Returns what remains after all copies and the headroom of the largest. It is negative during a shortage. */
     public long getAvailableBytes() {
+        return computeAvailableBytes(true) - pairs.getRegenerationBytes();
+    }
+
+    /** Returns what an incoming owner may use. Standbys and regenerations yield to it. */
+    public long getOwnerAvailableBytes() {
+        return computeAvailableBytes(false);
+    }
+
+    private long computeAvailableBytes(boolean chargesStandbys) {
         long totalBytes = 0;
         long largestBytes = 0;
         for (PairLifecycle pair : pairs.getPairs()) {
-            totalBytes += pair.getChargedBytes();
-            largestBytes = Math.max(largestBytes, pair.getChargedBytes());
+            if (chargesStandbys || !pair.isStandby()) {
+                totalBytes += pair.getChargedBytes();
+                largestBytes = Math.max(largestBytes, pair.getChargedBytes());
+            }
         }
         return budgetBytes - totalBytes - MemoryBudget.computeHeadroomBytes(largestBytes);
     }
@@ -37,7 +48,8 @@ public final class PageAccounting {
     public boolean canHostPair(int pairId, long sizeBytes) {
         PairLifecycle pair = pairs.findPair(pairId);
         long addedBytes = sizeBytes - (pair == null ? 0 : pair.getChargedBytes());
-        return MemoryBudget.computeRequiredBytes(addedBytes) <= getAvailableBytes();
+        long standbyBytes = pair != null && pair.isStandby() ? pair.getChargedBytes() : 0;
+        return standbyBytes + MemoryBudget.computeRequiredBytes(addedBytes) <= getOwnerAvailableBytes();
     }
 
     public void enforceBudgetIfUsageChanged() {

@@ -46,7 +46,8 @@ public final class PairLifecycle {
         this.services = services;
         this.listener = listener;
         this.definition = definition;
-        checkpoints = new CheckpointSchedule(services.context(), services.finalCheckpoints());
+        checkpoints =
+                new CheckpointSchedule(services.context(), services.finalCheckpoints(), services.checkpointPermits());
         admission = services.admission().addPair();
         state = new FollowedPair(services, transitions, checkpoints, definition);
     }

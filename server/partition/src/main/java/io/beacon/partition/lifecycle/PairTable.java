@@ -2,6 +2,7 @@ package io.beacon.partition.lifecycle;
 
 import io.beacon.cluster.PairDefinition;
 import io.beacon.partition.admission.PartitionAdmission;
+import io.beacon.partition.checkpoint.CheckpointPermits;
 import io.beacon.partition.checkpoint.FinalCheckpoints;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.MatcherStage;
@@ -40,8 +41,10 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
                         context.getNanos(), context.getEnvironment().getBusyNanos()),
                 new PublisherResources(context, routes),
                 new FinalCheckpoints(context.getCheckpoints()),
+                new CheckpointPermits(),
                 memory,
-                context.getEnvironment().createWorker("migration-snapshot"));
+                context.getEnvironment().createWorker("migration-snapshot"),
+                pairsById::size);
     }
 
     public PairLifecycle[] getPairs() {
@@ -115,6 +118,7 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
     }
 
     public void onTick() {
+        services.checkpointPermits().onTick();
         for (PairLifecycle pair : pairs) {
             pair.getState().onTick();
         }
@@ -137,6 +141,10 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
     @Override
     public boolean isIdle() {
         return Arrays.stream(pairs).allMatch(PairLifecycle::isStandby);
+    }
+
+    long getRegenerationBytes() {
+        return services.publishing().getRegenerationBytes();
     }
 
     void releaseTransientMemory() {

@@ -51,6 +51,7 @@ final class MatchedPair {
     private final ArrayDeque<Consumer<TurnResult>> responses = new ArrayDeque<>();
     private final HashHistory hashHistory = new HashHistory();
     private long probeSequence = NO_PROBE;
+    private long maxOutcomeSequence = Long.MAX_VALUE;
     private @Nullable ObjLongConsumer<Snapshot> snapshotHandler;
     private boolean stopped;
 
@@ -98,8 +99,13 @@ final class MatchedPair {
         responses.add(result -> onClosed.run());
     }
 
+    /** The pair starts no slice once it has yielded the outcome with this sequence. */
+    void setMaxOutcomeSequence(long sequence) {
+        maxOutcomeSequence = sequence;
+    }
+
     boolean hasEntries() {
-        return !stopped && !ranges.isEmpty();
+        return !stopped && !ranges.isEmpty() && state.getOutcomeSequence() < maxOutcomeSequence;
     }
 
     boolean needsTurn() {

@@ -16,6 +16,7 @@ final class PairProgress {
     int rulesRevision;
     TradingStatus tradingStatus = TradingStatus.NULL_VAL;
     long restingOrderCount;
+    long orderCapacity;
     long sizeBytes;
     boolean hasQueuedScans;
 
@@ -29,6 +30,7 @@ final class PairProgress {
         rulesRevision = state.getRulesRevision();
         tradingStatus = state.getTradingStatus();
         restingOrderCount = state.getRestingOrderCount();
+        orderCapacity = state.getOrderCapacity();
         hasQueuedScans = state.hasQueuedScans();
         sizeBytes = state.getSizeBytes();
         cancelOnDisconnectGatewayIds.clear();

@@ -25,6 +25,9 @@ public final class PairReplica {
     /** The same in an entry and in an outcome. */
     public static final int TIMESTAMP_OFFSET = EntryDecoder.timestampNanosEncodingOffset();
 
+    /** About what the matcher can yield in one round of the event loop. */
+    private static final long MAX_UNPUBLISHED_OUTCOME_COUNT = 1 << 16;
+
     private final PartitionContext context;
     private final MatcherStage matcher;
     private final PairDefinition definition;
@@ -38,6 +41,8 @@ public final class PairReplica {
     private PairProgress progress = new PairProgress();
     private long committedSequence;
     private long submittedSequence;
+    private long firstUnpublishedSequence = Long.MAX_VALUE;
+    private long maxOutcomeSequence = Long.MAX_VALUE;
     private long busyNanos;
     private long workUnitCount;
     private long longestSliceNanos;
@@ -69,6 +74,21 @@ public final class PairReplica {
             matcher.submitEntries(matchedPair, entries.getBuffer(sequence), entries.getOffset(sequence), entryCount);
             submittedSequence += entryCount;
         }
+    }
+
+    /** Retains the outcomes after sequence, and lets the matcher run only a bounded distance beyond it. */
+    public void recordPublishedSequence(long sequence) {
+        firstUnpublishedSequence = sequence + 1;
+        long windowCount = Math.max(1, Math.min(getMaxOutcomeCount(), MAX_UNPUBLISHED_OUTCOME_COUNT));
+        if (Math.abs(sequence + windowCount - maxOutcomeSequence) > windowCount / 2) {
+            limitMatcher(sequence + windowCount);
+        }
+    }
+
+    /** Undoes {@link #recordPublishedSequence}. */
+    public void stopPublishing() {
+        firstUnpublishedSequence = Long.MAX_VALUE;
+        limitMatcher(Long.MAX_VALUE);
     }
 
     /** Records the state hash when entry sequence has been applied. Has no effect if the matcher is past it. */
@@ -180,6 +200,10 @@ public final class PairReplica {
         return progress.restingOrderCount;
     }
 
+    public long getOrderCapacity() {
+        return progress.orderCapacity;
+    }
+
     public long getSizeBytes() {
         return progress.sizeBytes;
     }
@@ -248,12 +272,12 @@ public final class PairReplica {
     }
 
     /**
-     * Drops outcomes beyond the count bound, and those below requiredSequence that are older than the retention time.
+     * Drops published outcomes beyond the count bound, and those below requiredSequence that are older than the retention time.
      * Age is relative to the newest outcome, so that it means the same during replay.
      */
     public void trimOutcomes(long requiredSequence) {
         long newestSequence = outcomes.getNextSequence() - 1;
-        outcomes.removeBefore(newestSequence + 1 - getMaxOutcomeCount());
+        outcomes.removeBefore(Math.min(newestSequence + 1 - getMaxOutcomeCount(), firstUnpublishedSequence));
         long retentionNanos =
                 TimeUnit.MILLISECONDS.toNanos(context.getSettings().outcomeRetentionMillis());
         while (outcomes.getRecordCount() > 0) {
@@ -297,6 +321,11 @@ public final class PairReplica {
     /** Returns the free memory that copy-on-write may need for the next snapshot. */
     public long getSnapshotReserveBytes() {
         return hasOpenSnapshot() ? 0 : getSizeBytes();
+    }
+
+    private void limitMatcher(long sequence) {
+        maxOutcomeSequence = sequence;
+        matcher.submitRequest(matchedPair, pair -> pair.setMaxOutcomeSequence(sequence));
     }
 
     private final class MatcherEvents implements MatchedPair.Listener {

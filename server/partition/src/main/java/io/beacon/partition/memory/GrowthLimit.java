@@ -21,7 +21,7 @@ public final class GrowthLimit {
         previousSizeBytes = sizeBytes;
     }
 
-    public void recordSize(long sizeBytes, long restingOrderCount, long limitBytes) {
+    public void recordSize(long sizeBytes, long restingOrderCount, long orderCapacity, long limitBytes) {
         if (sizeBytes <= limitBytes) {
             maxOrderCount = NO_LIMIT;
         } else if (sizeBytes > previousSizeBytes) {
@@ -33,7 +33,9 @@ public final class GrowthLimit {
                         limitBytes,
                         restingOrderCount);
             }
-            maxOrderCount = Math.min(maxOrderCount, (long) ((double) restingOrderCount * limitBytes / sizeBytes));
+            // Price levels can grow within the capacity. At twice its limit, the book would take all free memory.
+            double usableFraction = Math.max(0, 2 - (double) sizeBytes / limitBytes);
+            maxOrderCount = Math.min(maxOrderCount, (long) (usableFraction * orderCapacity));
         }
         previousSizeBytes = sizeBytes;
         reached = restingOrderCount > maxOrderCount;

@@ -163,6 +163,15 @@ public final class Publisher {
         return cursor + 1;
     }
 
+    /** Returns the last outcome that every subscriber that is not blocked has been given. */
+    public long getPublishedOutcomeSequence() {
+        long sequence = outcomes.getNextSequence() - 1;
+        for (int index = 0; index < groups.size(); index++) {
+            sequence = Math.min(sequence, groups.get(index).getCursor());
+        }
+        return sequence;
+    }
+
     /** Returns the last entry, up to appliedSequence, whose outcomes every subscriber that is not blocked has been given. */
     public long getPublishedEntrySequence(long appliedSequence) {
         long entrySequence = appliedSequence;

@@ -38,6 +38,10 @@ public final class PublisherResources {
         return routes;
     }
 
+    public long getRegenerationBytes() {
+        return replays.getUsedBytes();
+    }
+
     ReplayResources getReplays() {
         return replays;
     }
