@@ -22,6 +22,8 @@
       <type name="length" primitiveType="uint32" maxValue="16777216"/>
       <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
     </composite>
+    <!-- For each replica of the group, the generation below which its disks hold a discarded history. -->
+    <type name="GenerationArray" primitiveType="int64" length="3"/>
     <enum name="BooleanType" encodingType="uint8">
       <validValue name="FALSE">0</validValue>
       <validValue name="TRUE">1</validValue>
@@ -43,6 +45,7 @@
     <field name="lastSequence" id="2" type="int64"/>
     <field name="lastEpoch" id="3" type="int64"/>
     <field name="incarnationVector" id="4" type="int64"/>
+    <field name="maxDiskGeneration" id="5" type="int64"/>
   </sbe:message>
 
   <!-- Writer to replica; the payload is the compact entries after previousSequence. An append without entries is a probe: a
@@ -126,6 +129,7 @@
     <field name="firstEpoch" id="6" type="int64"/>
     <field name="epochCommittedSequence" id="7" type="int64"/>
         <field name="lastSequence" id="8" type="int64"/>
+    <field name="diskGenerations" id="20" type="GenerationArray"/>
   </sbe:message>
 
   <!-- Learner to peer: merge incarnationVector, sync, and answer with a page of logs from firstPairId on. -->
@@ -133,6 +137,7 @@
     <field name="incarnationVector" id="1" type="int64"/>
     <field name="firstPairId" id="2" type="int32"/>
     <field name="configurationId" id="3" type="int64"/>
+    <field name="diskGenerations" id="20" type="GenerationArray"/>
   </sbe:message>
 
   <!-- Peer to learner. requestVector and firstPairId repeat the request. The page has every log up to lastPairId.
@@ -145,6 +150,7 @@
         <field name="archiveIntact" id="11" type="BooleanType"/>
     <field name="firstPairId" id="12" type="int32"/>
     <field name="lastPairId" id="13" type="int32"/>
+    <field name="diskGenerations" id="20" type="GenerationArray"/>
     <group name="pairs" id="3" dimensionType="largeGroupSizeEncoding">
       <field name="pairId" id="4" type="int32"/>
       <field name="partitionId" id="5" type="int32"/>
@@ -169,6 +175,7 @@
     <field name="maxLogCount" id="2" type="int32"/>
     <field name="reachedByThirdReplica" id="3" type="BooleanType"/>
     <field name="slowResponseMillis" id="4" type="int32"/>
+    <field name="diskGenerations" id="20" type="GenerationArray"/>
   </sbe:message>
 
   <!-- Peer to replica, after a sync: its connected writers, and the logs that changed since it last listed them on this connection.

@@ -53,13 +53,15 @@ final class Acceptor {
         } else if (canVote()) {
             promiseEpoch(log, fence.epoch(), ownerId, fence.partitionId(), connection);
             LogPosition end = log.getEnd();
+            long generation = storage.getState().getDiskGenerations().getMaxGeneration();
             long vector = storage.getState().getIncarnationVector();
             replies.runWhenDurable(() -> {
                 message.beginMessage(new JournalFenceGrantedEncoder())
                         .ownerId(ownerId)
                         .lastSequence(end.sequence())
                         .lastEpoch(end.epoch())
-                        .incarnationVector(vector);
+                        .incarnationVector(vector)
+                        .maxDiskGeneration(generation);
                 connection.send(message.getBuffer(), message.getLength());
             });
         }

@@ -21,7 +21,7 @@ final class ArchiveIndex {
     /** "BJAR" in file order. */
     private static final int MAGIC = 0x52414A42;
 
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final int FOOTER_LENGTH = 40;
     private static final int FOOTER_MEMBER_INDEX_OFFSET = 8;
     private static final int FOOTER_CHECKSUM_OFFSET = 36;

@@ -125,6 +125,12 @@ final class CatchUp {
         if (copy == null) {
             return;
         }
+        int sourceIndex = PeerRelay.getDestinationIndex(result.requestId());
+        if (result.diskGenerations(sourceIndex)
+                < storage.getState().getDiskGenerations().getGeneration(sourceIndex)) {
+            switchRoute(copy); // A peer that only a writer reaches may not know that its disk is discarded.
+            return;
+        }
         if (result.failed() != BooleanType.FALSE) {
             adoptCommit(copy.log, result);
             switchRoute(copy);

@@ -63,6 +63,8 @@ record JournalFiles(Disk disk, int memberIndex, AtomicLong offloadedId) {
     static final String INCOMPLETE_MARKER_PATH = WAL_DIRECTORY + "/incomplete";
     /** Exists while a restore writes the files. */
     static final String RESTORING_MARKER_PATH = WAL_DIRECTORY + "/restoring";
+    /** Replaces that marker until the replica first votes. */
+    static final String RESTORED_MARKER_PATH = WAL_DIRECTORY + "/restored";
 
     private static final String GAP_SUFFIX = ".gap";
     private static final Pattern ID_NAME = Pattern.compile("\\d{12}\\.\\w+");

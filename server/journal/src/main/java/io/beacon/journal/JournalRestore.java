@@ -37,7 +37,7 @@ public final class JournalRestore {
                         dataDirectory, offload.directory().resolve(replica.getName()), offload.keptFileCount());
             }
             restoreFiles(manifest, files);
-            disk.deleteFile(JournalFiles.RESTORING_MARKER_PATH);
+            disk.renameFile(JournalFiles.RESTORING_MARKER_PATH, JournalFiles.RESTORED_MARKER_PATH);
             files.syncDirectory(JournalFiles.WAL_DIRECTORY);
         }
         return manifest;

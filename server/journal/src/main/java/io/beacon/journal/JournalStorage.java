@@ -64,6 +64,7 @@ final class JournalStorage {
     private boolean closeRequested;
     private boolean skipping;
     private boolean incomplete;
+    private boolean restored;
     private @Nullable String writeFailureMessage;
 
     /** The segment's length with entries of fixed length. It decides when the segment is full, and so bounds the memory. */
@@ -89,6 +90,7 @@ final class JournalStorage {
         state = loaded.state();
         archiveRange = loaded.archiveRange();
         incomplete = loaded.incomplete();
+        restored = loaded.restored();
         openBatch = StateRecords.createBatch(settings.maxBatchBytes());
         sealedBatch = StateRecords.createBatch(settings.maxBatchBytes());
         int reserveCount = settings.segmentBytes() / 2 / ENTRY_LENGTH;
@@ -172,19 +174,29 @@ final class JournalStorage {
         return incomplete;
     }
 
+    /** Returns whether the files come from a backup, and the replica has not voted since. */
+    boolean isRestored() {
+        return restored;
+    }
+
     /** Runs onComplete once that is durable: after a power loss, two remaining markers would look like two lost disks. */
     void markComplete(Runnable onComplete) {
-        if (!incomplete) {
+        if (!incomplete && !restored) {
             onComplete.run();
             return;
         }
+        boolean wasRestored = restored;
         BackgroundJobs.Job job = stepBytes -> {
+            if (wasRestored) {
+                files.disk().deleteFile(JournalFiles.RESTORED_MARKER_PATH);
+            }
             files.disk().deleteFile(JournalFiles.INCOMPLETE_MARKER_PATH);
             files.syncDirectory(JournalFiles.WAL_DIRECTORY);
             return true;
         };
         archiveJobs.startJob(job, () -> true, () -> {
             incomplete = false;
+            restored = false;
             onComplete.run();
         });
     }
@@ -229,6 +241,13 @@ final class JournalStorage {
         state.setIncarnationVector(merged);
         openBatch.putVector(merged);
         return true;
+    }
+
+    /** Also closes the segment, because later damage to it would make this disk appear to be of an earlier generation. */
+    void storeDiskGenerations(DiskGenerations generations) {
+        state.setDiskGenerations(generations);
+        openBatch.putDiskGenerations(generations);
+        requestSegmentClose();
     }
 
     void storePromise(PairLog log, Promise promise) {

@@ -80,6 +80,7 @@ final class PeerComparison {
     private final JournalStorage storage;
     private final ReplicaLinks links;
     private final CatchUp catchUp;
+    private final DiskHistory history;
     private final BooleanSupplier isRecovered;
     private final List<Peer> peers;
     private final MessageBuffer message = new MessageBuffer();
@@ -101,7 +102,9 @@ final class PeerComparison {
             JournalStorage storage,
             ReplicaLinks links,
             CatchUp catchUp,
+            DiskHistory history,
             BooleanSupplier isRecovered) {
+        this.history = history;
         this.clock = clock;
         this.replies = replies;
         this.self = self;
@@ -290,11 +293,12 @@ final class PeerComparison {
         long slowNanos = peer.outgoing.isSlowerThan(thirdReplica.outgoing, MIN_SLOW_RESPONSE_NANOS)
                 ? peer.outgoing.getResponseTimeNanos()
                 : 0;
-        message.beginMessage(new JournalCompareEncoder())
+        JournalCompareEncoder request = message.beginMessage(new JournalCompareEncoder())
                 .memberIndex(self.index())
                 .slowResponseMillis((int) TimeUnit.NANOSECONDS.toMillis(slowNanos))
                 .maxLogCount(isRecovered.getAsBoolean() ? Math.max(0, MAX_LAG_COUNT - lagsByPairId.size()) : 0)
                 .reachedByThirdReplica(reached ? BooleanType.TRUE : BooleanType.FALSE);
+        history.getDurableGenerations().encodeTo(request::putDiskGenerations);
         links.sendMessage(peerIndex, message);
     }
 

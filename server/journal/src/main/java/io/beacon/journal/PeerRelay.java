@@ -38,6 +38,10 @@ final class PeerRelay {
                 | (origin.index() % JOURNAL_GROUP_SIZE);
     }
 
+    static int getDestinationIndex(long requestId) {
+        return (int) (requestId >> INDEX_BITS) & INDEX_MASK;
+    }
+
     void onLinkChange() {
         Arrays.fill(forwardedVectors, 0);
     }
@@ -53,7 +57,7 @@ final class PeerRelay {
     void forwardRead(DirectBuffer buffer, int offset, int length) {
         long requestId =
                 Messages.wrapMessage(new JournalReadDecoder(), buffer, offset).requestId();
-        forwardFrame((int) (requestId >> INDEX_BITS) & INDEX_MASK, buffer, offset, length);
+        forwardFrame(getDestinationIndex(requestId), buffer, offset, length);
     }
 
     /** The writer's own probes have the requestId 0. */

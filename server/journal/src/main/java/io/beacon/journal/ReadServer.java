@@ -43,6 +43,7 @@ final class ReadServer {
     /** Used only on archiveWorker. */
     private final ArchiveReader archiveReader;
 
+    private final DiskHistory diskHistory;
     private final BooleanSupplier isRecovered;
     private final LongConsumer onDamagedArchive;
     private final MessageBuffer message = new MessageBuffer();
@@ -63,8 +64,10 @@ final class ReadServer {
             JournalStorage storage,
             JournalSettings settings,
             JournalFiles files,
+            DiskHistory diskHistory,
             BooleanSupplier isRecovered,
             LongConsumer onDamagedArchive) {
+        this.diskHistory = diskHistory;
         this.isRecovered = isRecovered;
         this.environment = environment;
         this.storage = storage;
@@ -192,19 +195,23 @@ final class ReadServer {
         sendResult(read, entries, failed ? 0 : entryCount, failed ? BooleanType.TRUE : BooleanType.FALSE);
     }
 
+    /** A disk that may hold a discarded history fails the read, and reveals nothing about the log. */
     private void sendResult(Read read, DirectBuffer entries, int entryCount, BooleanType failed) {
-        EpochHistory history = read.log().getEpochHistory();
+        boolean serving = diskHistory.canServeReads();
+        EpochHistory history = serving ? read.log().getEpochHistory() : new EpochHistory();
+        long committedSequence = serving ? read.log().getCommittedSequence() : -1;
+        DiskGenerations generations = diskHistory.getGenerations();
         message.beginMessage(resultEncoder)
                 .requestId(read.requestId())
                 .firstSequence(read.firstSequence())
                 .previousEpoch(history.getEpoch(read.firstSequence() - 1))
-                .committedSequence(read.log().getCommittedSequence())
-                .failed(failed)
-                .lastSequence(isRecovered.getAsBoolean() ? read.log().getLastSequence() : -1)
+                .committedSequence(committedSequence)
+                .failed(serving ? failed : BooleanType.TRUE)
+                .lastSequence(serving && isRecovered.getAsBoolean() ? read.log().getLastSequence() : -1)
                 .firstEpoch(history.getEpoch(read.firstSequence()))
-                .epochCommittedSequence(
-                        history.getEpochEnd(read.firstSequence(), read.log().getCommittedSequence()));
-        int length = codec.encodeEntries(entries, 0, entryCount);
+                .epochCommittedSequence(history.getEpochEnd(read.firstSequence(), committedSequence))
+                .putDiskGenerations(generations.first(), generations.second(), generations.third());
+        int length = codec.encodeEntries(entries, 0, serving ? entryCount : 0);
         read.connection().send(message.getBuffer(), message.getLength(), codec.getPayload(), 0, length);
     }
 }

@@ -1,5 +1,7 @@
 package io.beacon.journal;
 
+import static io.beacon.cluster.Catalog.JOURNAL_GROUP_SIZE;
+
 import io.beacon.cluster.Member;
 import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.EntryMark;
@@ -14,6 +16,7 @@ import io.beacon.runtime.Environment;
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -40,6 +43,9 @@ final class ReaderChannel implements ReplicaLinks.Listener {
     private final List<Runnable> reconnectListeners = new ArrayList<>();
     /** For each replica, the responses to polls. */
     private final List<PeerLiveness> polls;
+
+    /** For each replica, the disk generations that it last reported on its current connection. */
+    private final long[][] reportedGenerations = new long[JOURNAL_GROUP_SIZE][JOURNAL_GROUP_SIZE];
 
     private final int firstReplicaIndex;
     private int nextReaderId;
@@ -123,6 +129,7 @@ final class ReaderChannel implements ReplicaLinks.Listener {
 
     @Override
     public void onLinkChange(int replicaIndex) {
+        Arrays.fill(reportedGenerations[replicaIndex], 0);
         copyReaders().forEach(reader -> reader.onLinkChange(replicaIndex));
         if (links.isConnected(replicaIndex)) {
             reconnectListeners.forEach(Runnable::run);
@@ -136,7 +143,10 @@ final class ReaderChannel implements ReplicaLinks.Listener {
             polls.get(replicaIndex).recordResponse();
         }
         CommittedLogReader reader = readersById.get((int) (result.requestId() >>> Integer.SIZE));
-        if (reader != null) {
+        boolean current = recordGenerations(replicaIndex, result);
+        if (reader != null && !current) {
+            reader.onFailure((int) result.requestId());
+        } else if (reader != null) {
             reader.onStatus(replicaIndex, (int) result.requestId(), result.committedSequence(), result.lastSequence());
             if (result.lastSequence() >= 0) {
                 reader.onVoterLogEnd(replicaIndex, result.firstSequence(), result.lastSequence());
@@ -148,6 +158,16 @@ final class ReaderChannel implements ReplicaLinks.Listener {
                 reader.onFailure((int) result.requestId());
             }
         }
+    }
+
+    /** Returns false if another replica knows that this one's disk is discarded, which it may not have learned itself. */
+    private boolean recordGenerations(int replicaIndex, JournalReadResultDecoder result) {
+        boolean current = true;
+        for (int index = 0; index < JOURNAL_GROUP_SIZE; index++) {
+            reportedGenerations[replicaIndex][index] = result.diskGenerations(index);
+            current &= reportedGenerations[index][replicaIndex] <= result.diskGenerations(replicaIndex);
+        }
+        return current;
     }
 
     private List<CommittedLogReader> copyReaders() {

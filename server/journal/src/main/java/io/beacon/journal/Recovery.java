@@ -68,6 +68,7 @@ final class Recovery {
     private final DurableReplies replies;
     private final ReplicaLinks links;
     private final CatchUp catchUp;
+    private final DiskHistory history;
     private final List<Peer> peers;
     private final MessageBuffer message = new MessageBuffer();
     private Phase phase = Phase.QUERYING;
@@ -78,6 +79,9 @@ final class Recovery {
 
     /** Whether a peer's archive was not intact in the QUERYING phase, which is repeated once both are. */
     private boolean skipPrevented;
+
+    /** Whether an operator has accepted a loss, for which the disk generations are not raised yet. */
+    private boolean lossAccepted;
 
     private long tickCount;
 
@@ -95,7 +99,9 @@ final class Recovery {
             DurableReplies replies,
             ReplicaLinks links,
             CatchUp catchUp,
+            DiskHistory history,
             int pageLogCount) {
+        this.history = history;
         this.pageLogCount = pageLogCount;
         this.group = group;
         self = group.self();
@@ -156,8 +162,25 @@ final class Recovery {
         LOG.warn("{} recovers without {}, which was declared lost", self.getName(), peer.member.getName());
         peer.lost = true;
         peer.answer = null;
-        advancePhase();
+        lossAccepted |= acceptDataLoss;
+        if (lossAccepted && phase == Phase.REGISTERING) {
+            cancelCopies();
+            registerIncarnation();
+        } else {
+            advancePhase();
+        }
         return null;
+    }
+
+    /** Applies `accept-loss` to a voter. A peer that was declared lost and has not returned may hold the lost entries. */
+    void onLossAccepted(long generation) {
+        if (isRecovered() && history.isOlderThan(generation)) {
+            history.raiseGenerations(generation, listLostPeers());
+        }
+    }
+
+    void onPeerResponse(int peerIndex) {
+        peers.get(peerIndex).lost &= !isRecovered();
     }
 
     /**
@@ -186,13 +209,13 @@ final class Recovery {
         sendRequests();
     }
 
-    /** Answers a peer's request, whose vector the caller has merged. */
+    /** Answers a peer's request, whose vector and generations the caller has merged. */
     void answerPeer(Connection connection, JournalRecoverDecoder request, boolean archiveIntact) {
         RecoveryPage.encodePage(message, request, storage, archiveIntact, pageLogCount);
         replies.sendWhenDurable(connection, message);
     }
 
-    /** Receives a peer's answer, whose vector the caller has merged. */
+    /** Receives a peer's answer, whose vector and generations the caller has merged. */
     void onAnswer(int peerIndex, JournalRecoveryStateDecoder answer) {
         Peer peer = peers.get(peerIndex);
         peer.requestOutstanding = false;
@@ -201,6 +224,9 @@ final class Recovery {
                 && answer.firstPairId() == firstPairId
                 && IncarnationVectors.getIncarnation(answer.requestVector(), replicaIndex) >= incarnation) {
             peer.answer = RecoveryPage.decodePage(answer);
+            if (!peer.answer.incomplete()) {
+                history.setConfirmed(true);
+            }
             advancePhase();
         }
     }
@@ -212,7 +238,19 @@ final class Recovery {
     private void restartRecovery() {
         LOG.warn("another process of {} has a higher number than incarnation={}", self.getName(), incarnation);
         phase = Phase.QUERYING;
+        history.setConfirmed(false);
+        lossAccepted = false;
+        peers.forEach(peer -> peer.lost = false);
         requestPage(Integer.MIN_VALUE);
+    }
+
+    private List<Member> listLostPeers() {
+        return peers.stream().filter(peer -> peer.lost).map(peer -> peer.member).toList();
+    }
+
+    private void cancelCopies() {
+        copyingPairIds.forEach(catchUp::cancelCopy);
+        copyingPairIds.clear();
     }
 
     private boolean isCollecting() {
@@ -262,11 +300,13 @@ final class Recovery {
                             || (skipPrevented && tickCount % SKIP_RETRY_TICKS == 0))) {
                 peer.requestOutstanding = true;
                 long vector = storage.getState().getIncarnationVector();
+                DiskGenerations generations = history.getGenerations();
                 replies.runWhenDurable(() -> {
-                    message.beginMessage(new JournalRecoverEncoder())
+                    JournalRecoverEncoder request = message.beginMessage(new JournalRecoverEncoder())
                             .incarnationVector(vector)
                             .configurationId(group.computeConfigurationId())
                             .firstPairId(firstPairId);
+                    generations.encodeTo(request::putDiskGenerations);
                     links.sendMessage(peerIndex, message);
                 });
             }
@@ -274,9 +314,16 @@ final class Recovery {
     }
 
     private void advancePhase() {
+        for (Peer peer : peers) {
+            // The peer has to store a raised generation, and to check its own disk against it.
+            if (peer.answer != null && !peer.answer.generations().equals(history.getGenerations())) {
+                peer.answer = null;
+            }
+        }
         if (peers.stream().anyMatch(Peer::isAwaited) || !isCollecting()) {
             return;
         }
+        history.setConfirmed(true);
         blocked = findSecondIncompleteReplica() != null || needsSkippedHistory();
         if (blocked) {
             return;
@@ -285,8 +332,7 @@ final class Recovery {
         lastPairId = answers.stream().mapToInt(RecoveryPage::lastPairId).min().orElseThrow();
         boolean archivesIntact = answers.stream().allMatch(RecoveryPage::archiveIntact);
         if (phase == Phase.REGISTERING && skipPrevented && archivesIntact && !copyingPairIds.isEmpty()) {
-            copyingPairIds.forEach(catchUp::cancelCopy);
-            copyingPairIds.clear();
+            cancelCopies();
             skipPrevented = false;
             phase = Phase.QUERYING;
             requestPage(Integer.MIN_VALUE);
@@ -329,6 +375,10 @@ final class Recovery {
     }
 
     private void registerIncarnation() {
+        if (lossAccepted || storage.isRestored()) {
+            history.raiseGenerations(history.createGeneration(), listLostPeers());
+            lossAccepted = false;
+        }
         long vector = IncarnationVectors.incrementIncarnation(storage.getState().getIncarnationVector(), replicaIndex);
         storage.mergeVector(vector);
         incarnation = IncarnationVectors.getIncarnation(vector, replicaIndex);
@@ -351,8 +401,7 @@ final class Recovery {
             });
         }
         copyingPairIds.removeAll(bestEnds.keySet());
-        copyingPairIds.forEach(catchUp::cancelCopy);
-        copyingPairIds.clear();
+        cancelCopies();
         copyingPairIds.addAll(bestEnds.keySet());
         bestEnds.forEach((pairId, end) -> catchUp.copyLog(storage.getState().getLog(pairId), end, () -> {
             copyingPairIds.remove(pairId);

@@ -15,7 +15,12 @@ import java.util.TreeMap;
  * @param incomplete whether the peer's disk was empty or damaged, and has not caught up since
  * @param archiveIntact whether the peer's archive has no gap and no known damage
  */
-record RecoveryPage(boolean incomplete, boolean archiveIntact, int lastPairId, NavigableMap<Integer, Summary> logs) {
+record RecoveryPage(
+        DiskGenerations generations,
+        boolean incomplete,
+        boolean archiveIntact,
+        int lastPairId,
+        NavigableMap<Integer, Summary> logs) {
     record Summary(Promise promise, LogPosition end, LogPosition archivedEnd) {}
 
     static void encodePage(
@@ -25,8 +30,9 @@ record RecoveryPage(boolean incomplete, boolean archiveIntact, int lastPairId, N
             boolean archiveIntact,
             int maxLogCount) {
         List<PairLog> logs = storage.getState().listLogs(request.firstPairId(), maxLogCount);
-        JournalRecoveryStateEncoder.PairsEncoder pairs = message.beginMessage(new JournalRecoveryStateEncoder())
-                .requestVector(request.incarnationVector())
+        JournalRecoveryStateEncoder response = message.beginMessage(new JournalRecoveryStateEncoder());
+        storage.getState().getDiskGenerations().encodeTo(response::putDiskGenerations);
+        JournalRecoveryStateEncoder.PairsEncoder pairs = response.requestVector(request.incarnationVector())
                 .incarnationVector(storage.getState().getIncarnationVector())
                 .incomplete(storage.isIncomplete() ? BooleanType.TRUE : BooleanType.FALSE)
                 .archiveIntact(archiveIntact ? BooleanType.TRUE : BooleanType.FALSE)
@@ -60,6 +66,7 @@ record RecoveryPage(boolean incomplete, boolean archiveIntact, int lastPairId, N
                             new LogPosition(pair.archivedSequence(), pair.archivedEpoch())));
         }
         return new RecoveryPage(
+                DiskGenerations.createFrom(response::diskGenerations),
                 response.incomplete() == BooleanType.TRUE,
                 response.archiveIntact() == BooleanType.TRUE,
                 response.lastPairId(),

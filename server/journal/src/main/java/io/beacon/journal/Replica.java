@@ -48,6 +48,7 @@ final class Replica {
     private final ReplicaLinks peers;
     private final PeerRoutes routes;
     private final CatchUp catchUp;
+    private final DiskHistory history;
     private final Recovery recovery;
     private final Acceptor acceptor;
     private final ReadServer readServer;
@@ -74,15 +75,16 @@ final class Replica {
         peers = new ReplicaLinks(environment, group::listPeers, new PeerListener());
         routes = new PeerRoutes(self, peerMembers, peers, environment.getRandom());
         catchUp = new CatchUp(environment, storage, routes, settings);
-        recovery = new Recovery(group, storage, replies, peers, catchUp, settings.readEntryCount());
+        history = new DiskHistory(self, storage, replies, environment::getEpochNanos);
+        recovery = new Recovery(group, storage, replies, peers, catchUp, history, settings.readEntryCount());
         acceptor = new Acceptor(storage, replies, catchUp, recovery::isRecovered);
-        readServer =
-                new ReadServer(environment, storage, settings, files, recovery::isRecovered, this::onDamagedArchive);
+        readServer = new ReadServer(
+                environment, storage, settings, files, history, recovery::isRecovered, this::onDamagedArchive);
         repair = new ArchiveRepair(
                 environment, files, settings, storage, group::listMembers, peers, this::onArchiveReplaced);
         RunClock clock = new RunClock(environment, 2 * TIMER_NANOS);
-        comparison =
-                new PeerComparison(clock, replies, self, peerMembers, storage, peers, catchUp, recovery::isRecovered);
+        comparison = new PeerComparison(
+                clock, replies, self, peerMembers, storage, peers, catchUp, history, recovery::isRecovered);
         backups = new BackupServer(
                 clock,
                 environment.createWorker("journal-backup"),
@@ -98,6 +100,9 @@ final class Replica {
 
     @Nullable
     String getNotReadyReason() {
+        if (isDiscarded()) {
+            return history.getDiscardReason();
+        }
         String failure = storage.getFailureMessage();
         return failure != null ? "cannot write the journal: " + failure : recovery.getNotReadyReason();
     }
@@ -112,6 +117,21 @@ final class Replica {
 
     void collectMetrics(MetricSink sink) {
         storage.collectMetrics(sink);
+    }
+
+    /** An operator has accepted the loss of this group's entries up to lastTimestampNanos. */
+    void onLossAccepted(long lastTimestampNanos) {
+        long vector = storage.getState().getIncarnationVector();
+        if (!isDiscarded()) {
+            recovery.onLossAccepted(lastTimestampNanos);
+        }
+        if (storage.getState().getIncarnationVector() != vector) {
+            broadcastVector();
+        }
+    }
+
+    private boolean isDiscarded() {
+        return history.getDiscardReason() != null;
     }
 
     private Optional<String> findRedundancyProblem() {
@@ -135,6 +155,9 @@ final class Replica {
     }
 
     private void onTimer() {
+        if (isDiscarded()) {
+            return;
+        }
         catchUp.onTimer();
         recovery.onTimer();
         readServer.onTimer();
@@ -181,12 +204,19 @@ final class Replica {
 
     private void onRecover(Connection connection, JournalRecoverDecoder request) {
         if (request.configurationId() != group.computeConfigurationId()
+                || !history.admitGenerations(DiskGenerations.createFrom(request::diskGenerations))
                 || !recovery.admitVector(request.incarnationVector())) {
             connection.close(); // The learner asks again on its next connection.
             return;
         }
         mergeVector(request.incarnationVector());
         recovery.answerPeer(connection, request, !storage.isSkipping() && repair.getDegradedReason() == null);
+    }
+
+    private void onCompare(Connection connection, JournalCompareDecoder request) {
+        if (history.admitGenerations(DiskGenerations.createFrom(request::diskGenerations))) {
+            comparison.onRequest(connection, request);
+        }
     }
 
     private void onDeclareLost(Connection connection, JournalDeclareLostDecoder request) {
@@ -215,6 +245,10 @@ final class Replica {
 
         @Override
         public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+            if (isDiscarded()) {
+                connection.close();
+                return;
+            }
             if (outbox == null) {
                 outbox = new DurableReplies.Outbox(connection);
             }
@@ -241,7 +275,7 @@ final class Replica {
                     mergeVector(Messages.wrapMessage(new JournalVectorUpdateDecoder(), buffer, offset)
                             .incarnationVector());
                 case JournalCompareDecoder.TEMPLATE_ID ->
-                    comparison.onRequest(connection, Messages.wrapMessage(new JournalCompareDecoder(), buffer, offset));
+                    onCompare(connection, Messages.wrapMessage(new JournalCompareDecoder(), buffer, offset));
                 case JournalWriterHelloDecoder.TEMPLATE_ID ->
                     comparison.onWriterHello(
                             connection,
@@ -263,6 +297,9 @@ final class Replica {
     private final class PeerListener implements ReplicaLinks.Listener {
         @Override
         public void onLinkChange(int peerIndex) {
+            if (isDiscarded()) {
+                return;
+            }
             if (peers.isConnected(peerIndex)) {
                 broadcastVector();
             }
@@ -272,6 +309,9 @@ final class Replica {
 
         @Override
         public void onFrame(int peerIndex, DirectBuffer buffer, int offset, int length) {
+            if (isDiscarded()) {
+                return;
+            }
             routes.onDirectFrame(peerIndex);
             int templateId = Messages.getTemplateId(buffer, offset);
             if (templateId == JournalReadResultDecoder.TEMPLATE_ID) {
@@ -279,9 +319,12 @@ final class Replica {
             } else if (templateId == JournalRecoveryStateDecoder.TEMPLATE_ID) {
                 JournalRecoveryStateDecoder answer =
                         Messages.wrapMessage(new JournalRecoveryStateDecoder(), buffer, offset);
-                mergeVector(answer.incarnationVector());
-                recovery.onAnswer(peerIndex, answer);
+                if (history.admitGenerations(DiskGenerations.createFrom(answer::diskGenerations))) {
+                    mergeVector(answer.incarnationVector());
+                    recovery.onAnswer(peerIndex, answer);
+                }
             } else if (templateId == JournalComparisonDecoder.TEMPLATE_ID) {
+                recovery.onPeerResponse(peerIndex);
                 comparison.onResponse(peerIndex, Messages.wrapMessage(new JournalComparisonDecoder(), buffer, offset));
             }
         }

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 
-/** Everything that a replica persists: its incarnation vector and each pair's promise and log. */
+/** Everything that a replica persists: its incarnation vector, the disk generations and each pair's promise and log. */
 final class ReplicaState {
     private static final int SMALL_CHUNK_SHIFT = 3;
     private static final int SMALL_POOL_STEP_CHUNK_COUNT = 64;
@@ -25,6 +25,7 @@ final class ReplicaState {
     private final IntArrayList sortedPairIds = new IntArrayList();
     private final ChangedLogs unarchivedChanges = startTracking();
     private long incarnationVector;
+    private DiskGenerations diskGenerations = DiskGenerations.INITIAL;
 
     ReplicaState(int memoryChunkShift) {
         pool = new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, memoryChunkShift);
@@ -110,6 +111,18 @@ final class ReplicaState {
         return logs.size();
     }
 
+    boolean hasEntries() {
+        return logs.stream().anyMatch(log -> log.getLastSequence() > 0);
+    }
+
+    DiskGenerations getDiskGenerations() {
+        return diskGenerations;
+    }
+
+    void setDiskGenerations(DiskGenerations diskGenerations) {
+        this.diskGenerations = diskGenerations;
+    }
+
     long getIncarnationVector() {
         return incarnationVector;
     }
@@ -125,7 +138,7 @@ final class ReplicaState {
         return new ArchiveContent(
                 segmentId,
                 changedLogs.stream().map(PairLog::assignCommittedEntries).toList(),
-                StateRecords.encodeState(incarnationVector, changedLogs),
+                StateRecords.encodeState(incarnationVector, diskGenerations, changedLogs),
                 indexBuilder);
     }
 

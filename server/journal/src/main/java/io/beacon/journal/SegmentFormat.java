@@ -35,7 +35,7 @@ final class SegmentFormat {
     /** "BJWL" in file order. */
     private static final int MAGIC = 0x4C574A42;
 
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final int HEADER_CHECKSUM_OFFSET = 28;
     private static final int BATCH_LENGTH_OFFSET = 4;
     private static final int BATCH_SALT_OFFSET = 8;

@@ -20,6 +20,7 @@ final class StateRecords {
     private static final byte VECTOR = 1;
     private static final byte PROMISE = 2;
     private static final byte COMPACT_ENTRIES = 5;
+    private static final byte DISK_GENERATIONS = 6;
 
     // Only files of version 1 have the next two.
     private static final byte ENTRIES = 3;
@@ -46,10 +47,13 @@ final class StateRecords {
         return new StateRecords(SegmentFormat.BATCH_HEADER_LENGTH, maxBatchBytes + maxBatchBytes / 8, true);
     }
 
-    /** Returns the state that an archive file's index does not hold: the vector, and the logs' uncommitted entries. */
-    static ByteBuffer encodeState(long incarnationVector, List<PairLog> logs) {
+    /** Returns the state that an archive file's index does not hold: the vector, the generations and uncommitted entries. */
+    static ByteBuffer encodeState(long incarnationVector, DiskGenerations generations, List<PairLog> logs) {
         StateRecords records = new StateRecords(0, 1024, false);
         records.putVector(incarnationVector);
+        if (!generations.equals(DiskGenerations.INITIAL)) {
+            records.putDiskGenerations(generations);
+        }
         for (PairLog log : logs) {
             for (long sequence = log.getCommittedSequence() + 1; sequence <= log.getLastSequence(); ) {
                 RecordQueue entries = log.getMemoryEntries();
@@ -69,6 +73,9 @@ final class StateRecords {
             byte type = records.get();
             switch (type) {
                 case VECTOR -> state.setIncarnationVector(records.getLong());
+                case DISK_GENERATIONS ->
+                    state.setDiskGenerations(
+                            new DiskGenerations(records.getLong(), records.getLong(), records.getLong()));
                 case PROMISE ->
                     state.getLog(records.getInt())
                             .setPromise(new Promise(records.getLong(), records.getLong(), records.getInt()));
@@ -97,6 +104,13 @@ final class StateRecords {
 
     void putVector(long incarnationVector) {
         beginRecord(VECTOR, 0).putLong(incarnationVector);
+    }
+
+    void putDiskGenerations(DiskGenerations generations) {
+        beginRecord(DISK_GENERATIONS, 0)
+                .putLong(generations.first())
+                .putLong(generations.second())
+                .putLong(generations.third());
     }
 
     void putPromise(PairLog log) {

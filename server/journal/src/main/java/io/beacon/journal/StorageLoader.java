@@ -16,9 +16,15 @@ import org.slf4j.LoggerFactory;
 final class StorageLoader {
     /**
      * @param incomplete whether the disk was found empty or damaged, and has not caught up since
+     * @param restored whether the files come from a backup, and the replica has not voted since
      * @param reusableSegmentIds archived segments whose files still exist
      */
-    record Result(ReplicaState state, ArchiveRange archiveRange, boolean incomplete, List<Long> reusableSegmentIds) {}
+    record Result(
+            ReplicaState state,
+            ArchiveRange archiveRange,
+            boolean incomplete,
+            boolean restored,
+            List<Long> reusableSegmentIds) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(StorageLoader.class);
 
@@ -80,7 +86,12 @@ final class StorageLoader {
         }
         ArchiveRange range = files.readArchiveRange(archiveId + contents.size());
         files.deleteUnusedGapMarkers(range);
-        return new Result(state, range, files.isMarkedIncomplete(), files.listSegmentIds());
+        return new Result(
+                state,
+                range,
+                files.isMarkedIncomplete(),
+                files.hasMarker(JournalFiles.RESTORED_MARKER_PATH),
+                files.listSegmentIds());
     }
 
     /** Returns the identifier of the newest archive file with readable state, or 0. */

@@ -36,6 +36,12 @@ final class CommitOracle {
         }
     }
 
+    /** For a group that has continued without committed entries. */
+    void clearHistory() {
+        entriesByPairId.clear();
+        writersByEpoch.clear();
+    }
+
     long getLastSequence(int pairId) {
         return getEntries(pairId).isEmpty() ? 0 : getEntries(pairId).lastKey();
     }

@@ -244,10 +244,10 @@ class ReplicationTest {
         group.world.runFor(5 * SECOND);
         assertThat(writer.committedSequence).isEqualTo(51);
 
-        assertThat(declareLost(2, 0, false).accepted()).isTrue();
+        assertThat(group.declareLost(2, 0, false).accepted()).isTrue();
 
         writer.waitUntilCommitted();
-        assertThat(declareLost(0, 2, false).detail()).startsWith("no answer");
+        assertThat(group.declareLost(0, 2, false).detail()).startsWith("no answer");
     }
 
     @Test
@@ -258,10 +258,10 @@ class ReplicationTest {
         for (int round = 0; round < 2; round++) {
             group.restartReplica(0);
             group.world.runFor(SECOND);
-            assertThat(declareLost(2, 0, false).detail()).contains("empty or damaged");
+            assertThat(group.declareLost(2, 0, false).detail()).contains("empty or damaged");
         }
 
-        assertThat(declareLost(2, 0, true).accepted()).isTrue();
+        assertThat(group.declareLost(2, 0, true).accepted()).isTrue();
         writer.commitEntries(5);
     }
 
@@ -279,8 +279,8 @@ class ReplicationTest {
 
         assertThat(group.getNotReadyReason(0)).contains("journal-0 and journal-1 were both empty or damaged");
         assertThat(group.isReady(1)).isFalse();
-        assertThat(declareLost(1, 0, false).accepted()).isFalse();
-        assertThat(declareLost(1, 0, true).accepted()).isTrue();
+        assertThat(group.declareLost(1, 0, false).accepted()).isFalse();
+        assertThat(group.declareLost(1, 0, true).accepted()).isTrue();
         group.waitUntilReady();
     }
 
@@ -294,7 +294,7 @@ class ReplicationTest {
         group.startStoppedReplicas();
         group.world.runFor(5 * SECOND);
 
-        assertThat(declareLost(1, 0, true).accepted()).isTrue();
+        assertThat(group.declareLost(1, 0, true).accepted()).isTrue();
 
         group.waitUntilRedundant();
         group.killReplica(2);
@@ -324,19 +324,8 @@ class ReplicationTest {
         group.restartReplica(0);
         group.world.runFor(SECOND);
 
-        assertThat(declareLost(1, 0, true).accepted()).isTrue();
-        assertThat(declareLost(2, 0, true).detail()).isEqualTo("journal-1 is already declared lost");
+        assertThat(group.declareLost(1, 0, true).accepted()).isTrue();
+        assertThat(group.declareLost(2, 0, true).detail()).isEqualTo("journal-1 is already declared lost");
         assertThat(group.isReady(0)).isFalse();
-    }
-
-    private LostReplicaDeclaration.Result declareLost(int lostIndex, int recipientIndex, boolean acceptDataLoss) {
-        List<LostReplicaDeclaration.Result> results = new ArrayList<>();
-        var declaration = new LostReplicaDeclaration(group.catalog.members().get(lostIndex), acceptDataLoss);
-        group.world.startProcess(
-                "operator",
-                environment ->
-                        declaration.sendTo(environment, group.catalog.members().get(recipientIndex), results::add));
-        group.waitUntil("the replica answers", () -> !results.isEmpty());
-        return results.get(0);
     }
 }

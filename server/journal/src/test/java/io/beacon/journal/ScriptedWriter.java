@@ -20,6 +20,7 @@ import io.beacon.protocol.codec.JournalPromiseConflictDecoder;
 import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.JournalReadEncoder;
 import io.beacon.protocol.codec.JournalReadResultDecoder;
+import io.beacon.protocol.codec.JournalVectorUpdateEncoder;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,6 +84,11 @@ final class ScriptedWriter implements ReplicaLinks.Listener {
                 .pairId(PAIR_ID)
                 .sequence(sequence)
                 .epoch(epoch);
+        exchangeMessage(replicaIndex, new byte[0]);
+    }
+
+    void sendVector(int replicaIndex, long incarnationVector) {
+        message.beginMessage(new JournalVectorUpdateEncoder()).incarnationVector(incarnationVector);
         exchangeMessage(replicaIndex, new byte[0]);
     }
 

@@ -11,6 +11,7 @@ import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -148,6 +149,16 @@ final class SimulatedGroup {
         SimulatedClient.Reader reader = client.startReader(pairId, 1);
         waitUntil("pairId=" + pairId + " is read to " + lastSequence, () -> reader.nextSequence > lastSequence);
         client.process.kill();
+    }
+
+    LostReplicaDeclaration.Result declareLost(int lostIndex, int recipientIndex, boolean acceptDataLoss) {
+        List<LostReplicaDeclaration.Result> results = new ArrayList<>();
+        var declaration = new LostReplicaDeclaration(catalog.members().get(lostIndex), acceptDataLoss);
+        world.startProcess(
+                "operator",
+                environment -> declaration.sendTo(environment, catalog.members().get(recipientIndex), results::add));
+        waitUntil("the replica answers", () -> !results.isEmpty());
+        return results.get(0);
     }
 
     void configureOffload(int replicaIndex, int keptFileCount) throws IOException {
