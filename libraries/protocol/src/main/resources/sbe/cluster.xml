@@ -493,10 +493,14 @@
     <data name="holder" id="4" type="varString"/>
   </sbe:message>
 
-  <!-- Coordinator to a sender of LossEvidence, and to each coordinator: the loss of every entry with a timestamp up
-       to lastTimestampNanos is accepted. -->
+  <!-- Coordinator to a sender of LossEvidence: the loss of the entries of logId with a timestamp up to lastTimestampNanos
+       is accepted. To each coordinator and to the group's replicas: the same for journalGroup, whose acceptances have
+       increasing generations. -->
   <sbe:message name="LossAccepted" id="171">
     <field name="lastTimestampNanos" id="1" type="int64"/>
+    <field name="logId" id="2" type="int32"/>
+    <field name="journalGroup" id="3" type="int32"/>
+    <field name="generation" id="4" type="int64"/>
   </sbe:message>
 
   <!-- Starting feed to each coordinator: the entry of its last stored outcome, which a takeover must find. -->

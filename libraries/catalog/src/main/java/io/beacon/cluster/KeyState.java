@@ -79,6 +79,13 @@ public record KeyState(
                 accessRevision);
     }
 
+    /** Revokes a range that starts at or above sessionIdLimit, and continues after it. */
+    public KeyState withRevokedRange(SessionIdRange range) {
+        return withSessionIdLimit(range.limit())
+                .withUnregisteredRange(range.first())
+                .revokeUnregisteredRanges(unregisteredRanges.size());
+    }
+
     /** Revokes the unregistered ranges from firstIndex on. */
     public KeyState revokeUnregisteredRanges(int firstIndex) {
         List<SessionIdRange> ranges = Stream.concat(

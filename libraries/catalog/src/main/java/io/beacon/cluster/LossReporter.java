@@ -43,7 +43,7 @@ public final class LossReporter {
     }
 
     /**
-     * Stops the pair logId, or every pair if that log is not a pair's. The caller keeps its data without serving it, and
+     * Stops the pairs of the journal group of logId, or every pair if that log is not a pair's. The caller keeps its data without serving it, and
      * discards it in onAccepted. Cancelling prevents onAccepted, but does not withdraw the report.
      *
      * @param entry a committed entry that the journal has denied
@@ -79,9 +79,9 @@ public final class LossReporter {
         }
     }
 
-    private void onLossAccepted(long lastTimestampNanos) {
+    private void onLossAccepted(int logId, long lastTimestampNanos) {
         for (Evidence evidence : List.copyOf(callbacksByEvidence.keySet())) {
-            if (evidence.entry().timestampNanos() <= lastTimestampNanos) {
+            if (evidence.logId() == logId && evidence.entry().timestampNanos() <= lastTimestampNanos) {
                 LOG.warn("the loss is accepted, discarding {}: pairId={}", evidence.holder(), evidence.logId());
                 List<Runnable> callbacks = Objects.requireNonNull(callbacksByEvidence.remove(evidence));
                 while (!callbacks.isEmpty()) {
@@ -104,8 +104,8 @@ public final class LossReporter {
         @Override
         public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
             if (Messages.getTemplateId(buffer, offset) == LossAcceptedDecoder.TEMPLATE_ID) {
-                onLossAccepted(Messages.wrapMessage(new LossAcceptedDecoder(), buffer, offset)
-                        .lastTimestampNanos());
+                LossAcceptedDecoder acceptance = Messages.wrapMessage(new LossAcceptedDecoder(), buffer, offset);
+                onLossAccepted(acceptance.logId(), acceptance.lastTimestampNanos());
             }
         }
     }

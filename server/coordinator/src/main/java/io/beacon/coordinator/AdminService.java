@@ -163,7 +163,8 @@ public final class AdminService {
             throw createConflict("no node has reported lost entries");
         }
         CompletableFuture<Acknowledgement> result = leader.requests.addRequest(STORE);
-        leader.lossAcceptance.accept(createAcknowledger(result, "the loss is accepted:\n" + String.join("\n", losses)));
+        leader.lossAcceptances.acceptLosses(
+                createAcknowledger(result, "the loss is accepted:\n" + String.join("\n", losses)));
         return result;
     }
 

@@ -112,12 +112,20 @@ final class CatalogKeeper {
     void storeCatalog(Catalog changed, Runnable onStored) {
         // Versions follow the wall clock, so that a restored journal cannot give two catalogs the same version.
         long minVersion = Math.max(changed.version() + 1, Catalog.MIN_COMMITTED_VERSION);
-        log.appendCatalog(
-                changed.withVersion(Math.max(minVersion, context.clock.getEpochNanos() / 1_000_000)), catalog -> {
-                    context.adoptCatalog(catalog);
-                    distributeCatalog.run();
-                    onStored.run();
-                });
+        appendCatalog(changed.withVersion(Math.max(minVersion, context.clock.getEpochNanos() / 1_000_000)), onStored);
+    }
+
+    /** As {@link #storeCatalog}, but a copy from entries that the journal has lost remains newer, and is still recovered. */
+    void storeWithNextVersion(Catalog changed, Runnable onStored) {
+        appendCatalog(changed.withVersion(changed.version() + 1), onStored);
+    }
+
+    private void appendCatalog(Catalog next, Runnable onStored) {
+        log.appendCatalog(next, catalog -> {
+            context.adoptCatalog(catalog);
+            distributeCatalog.run();
+            onStored.run();
+        });
     }
 
     void closeScan() {

@@ -62,7 +62,7 @@ final class CoordinatorContext {
         view = new ClusterView(fileCatalog, settings.policy(), clock);
         failures = new FailureDetector(view, clock, settings);
 
-        losses = new JournalLosses(view, clock);
+        losses = new JournalLosses(view);
         loadReports = new LoadReports(view, clock, losses);
         migrations = new MigrationLog(view, clock, settings.migrationHistoryCount());
         traffic = new TrafficLog(this);

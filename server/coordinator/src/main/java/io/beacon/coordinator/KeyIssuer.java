@@ -26,10 +26,14 @@ final class KeyIssuer {
     private final RandomGenerator nonceSource;
     private final CatalogLog log;
     private final CatalogKeeper catalogs;
+    private final LostKeys lostKeys;
+    private final JournalLosses losses;
     private final ApiKeys apiKeys;
     private long limitUpdateNanos = RunClock.NEVER;
 
-    KeyIssuer(CoordinatorContext context, CatalogLog log, CatalogKeeper catalogs, ApiKeys apiKeys) {
+    KeyIssuer(CoordinatorContext context, CatalogLog log, CatalogKeeper catalogs, LostKeys lostKeys, ApiKeys apiKeys) {
+        this.lostKeys = lostKeys;
+        losses = context.losses;
         clock = context.clock;
         nonceSource = context.keyNonceSource;
         this.log = log;
@@ -41,6 +45,13 @@ final class KeyIssuer {
     CreatedKey createKey(CreateKeyRequest request) {
         if (request.privileged() && request.readOnly()) {
             throw new AdminException(Kind.INVALID_REQUEST, "a key cannot be both privileged and read-only");
+        }
+        if (losses.hasEvidence(CatalogLog.JOURNAL_GROUP)) {
+            throw new AdminException(
+                    Kind.CONFLICT, "journal group 0, which registers the keys, has lost committed entries");
+        }
+        if (lostKeys.isRevocationPending()) {
+            throw new AdminException(Kind.UNAVAILABLE, "the leader is revoking the keys of lost entries");
         }
         int usedLimit = Math.max(
                 log.getKeys().getSessionIdLimit(), log.getCatalog().keys().sessionIdLimit());

@@ -5,7 +5,6 @@ import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.runtime.CoordinatorStore;
 import io.beacon.runtime.RunClock;
 import java.util.Map;
-import java.util.function.Consumer;
 
 /** One term of leadership: the stored records, and the loop that reconciles the cluster with them. */
 final class Leader {
@@ -23,9 +22,10 @@ final class Leader {
     final KeyRevocations revocations;
     final PendingRequests requests;
 
-    /** Stores and applies an acceptance of all lost entries, then runs its argument. */
-    final Consumer<Runnable> lossAcceptance;
+    final LossAcceptances lossAcceptances;
+    final NewestEntries newestEntries;
 
+    private final LostKeys lostKeys;
     private final CoordinatorContext context;
     private final RunClock clock;
     private final StandbyPlanner standbys;
@@ -46,7 +46,8 @@ final class Leader {
         }
         control = new ControlState(log, log.getRecords());
         catalogs = new CatalogKeeper(context, control, log, records, apiKeys, distributeCatalog);
-        keys = new KeyIssuer(context, log, catalogs, apiKeys);
+        lostKeys = new LostKeys(context, log, catalogs);
+        keys = new KeyIssuer(context, log, catalogs, lostKeys, apiKeys);
         placements = new Placements(context, log, log.getRecords(), store, records);
         ownership = new OwnershipReconciler(context, control, placements);
         standbys = new StandbyPlanner(context, ownership);
@@ -56,7 +57,8 @@ final class Leader {
         cancellations = new AccountCancellations(context, control, catalogs);
         revocations = new KeyRevocations(context);
         requests = new PendingRequests(clock);
-        lossAcceptance = context.losses.openAcceptanceRecord(log, log.getRecords());
+        lossAcceptances = new LossAcceptances(context, log);
+        newestEntries = new NewestEntries(context, store, records);
     }
 
     void reconcileCluster() {
@@ -64,7 +66,12 @@ final class Leader {
         if (!catalogs.isSynchronized()) {
             return;
         }
-        ownership.reconcileOwners(pair -> true);
+        lostKeys.revokeLostKeys();
+        if (lostKeys.isRevocationPending()) {
+            return;
+        }
+        newestEntries.removeAcceptedEntries();
+        ownership.reconcileOwners(pair -> !newestEntries.isAwaitingVerification(pair));
         migrations.reconcileMigrations();
         tradingStatuses.advanceChanges();
         pairSettings.advanceChanges();
@@ -75,6 +82,8 @@ final class Leader {
             standbys.reconcileStandbys();
             reserveSpareMemory();
             placements.updatePlacements();
+            newestEntries.updateRecord();
+            lossAcceptances.updateRecord();
             requests.expireRequests();
             keys.updateSessionIdLimit();
         }

@@ -96,6 +96,7 @@ final class LeaderElection implements CoordinatorStore.Listener {
         leader = null;
         if (previous != null) {
             previous.catalogs.closeScan();
+            previous.newestEntries.cancelVerifications();
             previous.requests.failAllRequests();
         }
     }

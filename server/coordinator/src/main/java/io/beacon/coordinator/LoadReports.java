@@ -55,9 +55,10 @@ final class LoadReports {
             joinedRunningCluster |= first;
             PairView pair = view.findPair(row.pairId());
             if (pair != null) {
-                changed |= applyRow(getCopy(pair, partition), row, nowNanos);
+                PairCopy copy = getCopy(pair, partition);
+                changed |= applyRow(copy, row, nowNanos);
                 pair.detectTakeover(clock);
-                losses.recordCommittedEntry(row.pairId(), row.entrySequence(), row.entryTimestampNanos());
+                losses.recordReportedEntry(copy, row.entrySequence(), row.entryTimestampNanos());
             }
         }
         for (int index = partition.copies.size() - 1; index >= 0; index--) {

@@ -7,6 +7,7 @@ import io.beacon.journal.JournalClient;
 import io.beacon.protocol.EntryMark;
 import io.beacon.runtime.Environment;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,8 @@ import org.slf4j.LoggerFactory;
 final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(PairStream.class);
     private static final int READ_AHEAD_BLOCK_COUNT = 8;
+    /** The replicas may restart during a longer pause of this thread, which has not seen its links close yet. */
+    private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final PairDefinition pair;
     private final StreamServices services;
@@ -26,6 +29,7 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
     private final StreamIndex index;
     private final BlockAppender appender;
     private final StreamVerifier verifier;
+    private long lastTickNanos;
     private List<Member> relayedFeeds = List.of();
 
     /** null while the stored outcomes are not known to agree with the journal. */
@@ -35,6 +39,7 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
         this.pair = pair;
         this.services = services;
         this.links = links;
+        lastTickNanos = services.environment().getMonotonicNanos();
         store = services.store();
         index = store.getIndex(pair.pairId());
         appender = new BlockAppender(store, pair.pairId());
@@ -60,7 +65,16 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
 
     /** Returns the last outcome that may be served, or 0. */
     long getLastSequence() {
-        return source == null || verifier.isRepeating() ? 0 : index.getLastSequence();
+        return isVerified() ? index.getLastSequence() : 0;
+    }
+
+    /** Returns whether the outcomes are known to agree with the journal. */
+    boolean isVerified() {
+        return source != null && !verifier.isRepeating() && !hasPausedSinceTick();
+    }
+
+    private boolean hasPausedSinceTick() {
+        return services.environment().getMonotonicNanos() - lastTickNanos > MAX_PAUSE_NANOS;
     }
 
     /** Returns the entry that caused the last outcome, or a later one, or NONE. */
@@ -121,6 +135,10 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
     }
 
     void onTick() {
+        if (hasPausedSinceTick()) {
+            verifier.repeatVerification(getLastEntry());
+        }
+        lastTickNanos = services.environment().getMonotonicNanos();
         if (source != null) {
             source.onTick();
         }

@@ -220,7 +220,8 @@ final class SubscriberConnection implements ConnectionHandler {
 
     /** A feed that has just started may have missed the revocation of this key. */
     private boolean canReadOutcome(Subscription subscription, PairStream stream) {
-        return subscription.nextSequence <= stream.getLastSequence()
+        return stream.isVerified()
+                && subscription.nextSequence <= stream.getLastSequence()
                 && server.streams.getLinks().findConfirmedAccessLists() != null;
     }
 

@@ -3,12 +3,15 @@ package io.beacon.journal;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.LossAcceptedDecoder;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.MetricSink;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a journal group. docs/journal.md describes the protocol. */
@@ -43,6 +46,14 @@ public final class JournalNode {
             @Override
             public void onCatalog(Catalog received) {
                 catalogListener.accept(received);
+            }
+
+            @Override
+            public void onMessage(DirectBuffer buffer, int offset, int length) {
+                if (replica != null && Messages.getTemplateId(buffer, offset) == LossAcceptedDecoder.TEMPLATE_ID) {
+                    replica.onLossAccepted(Messages.wrapMessage(new LossAcceptedDecoder(), buffer, offset)
+                            .generation());
+                }
             }
 
             @Override

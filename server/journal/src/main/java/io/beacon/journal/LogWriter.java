@@ -30,6 +30,9 @@ public interface LogWriter {
             return 0;
         }
 
+        /** A replica has answered a takeover. Its highest disk generation increases with each restore or accepted loss. */
+        default void onDiskGeneration(long generation) {}
+
         /** The best log ends before the required sequence, so more than one disk has lost data. The takeover retries. */
         default void onEntriesLost(long lastSequence) {}
     }

@@ -119,11 +119,11 @@ final class Replica {
         storage.collectMetrics(sink);
     }
 
-    /** An operator has accepted the loss of this group's entries up to lastTimestampNanos. */
-    void onLossAccepted(long lastTimestampNanos) {
+    /** An operator has accepted a loss of this group's entries. generation identifies that acceptance. */
+    void onLossAccepted(long generation) {
         long vector = storage.getState().getIncarnationVector();
         if (!isDiscarded()) {
-            recovery.onLossAccepted(lastTimestampNanos);
+            recovery.onLossAccepted(generation);
         }
         if (storage.getState().getIncarnationVector() != vector) {
             broadcastVector();

@@ -10,7 +10,7 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Obtains a pair's log in a new term, then acts as its writer. The listener hears nothing until EPOCH_START has
+ * Obtains a pair's log in a new term, then acts as its writer. The listener gets onStart once EPOCH_START has
  * committed. Until then any setback, such as the loss of the only replica with the adopted log, starts a higher term.
  */
 final class Takeover implements LogWriter, WriterChannel.Endpoint {
@@ -125,7 +125,8 @@ final class Takeover implements LogWriter, WriterChannel.Endpoint {
     }
 
     @Override
-    public void onFenceGranted(int replicaIndex, LogPosition end, long incarnationVector) {
+    public void onFenceGranted(int replicaIndex, LogPosition end, long incarnationVector, long maxDiskGeneration) {
+        listener.onDiskGeneration(maxDiskGeneration);
         grants[replicaIndex] = new Grant(end, incarnationVector);
         for (int index = 0; index < grants.length; index++) {
             Grant other = grants[index];

@@ -43,7 +43,8 @@ final class WriterChannel implements ReplicaLinks.Listener {
 
         void onConflict(int replicaIndex, long promisedEpoch, int promisedPartitionId);
 
-        default void onFenceGranted(int replicaIndex, LogPosition end, long incarnationVector) {}
+        default void onFenceGranted(
+                int replicaIndex, LogPosition end, long incarnationVector, long maxDiskGeneration) {}
 
         default void onAck(int replicaIndex, int streamId, long matchSequence, long incarnationVector) {}
 
@@ -276,7 +277,7 @@ final class WriterChannel implements ReplicaLinks.Listener {
                 Endpoint endpoint = endpointsByOwnerId.get(grant.ownerId());
                 if (endpoint != null) {
                     LogPosition end = new LogPosition(grant.lastSequence(), grant.lastEpoch());
-                    endpoint.onFenceGranted(replicaIndex, end, grant.incarnationVector());
+                    endpoint.onFenceGranted(replicaIndex, end, grant.incarnationVector(), grant.maxDiskGeneration());
                 }
             }
             case JournalPromiseConflictDecoder.TEMPLATE_ID -> {

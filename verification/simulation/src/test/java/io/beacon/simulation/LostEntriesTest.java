@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.client.ClientContext;
 import io.beacon.client.ClientSettings;
 import io.beacon.client.OutcomeSubscriber;
+import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.AdminService;
+import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.JournalAppendDecoder;
 import io.beacon.protocol.codec.Side;
@@ -23,14 +25,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All three journal disks are restored from old copies, while some node holds data derived from the lost entries. */
@@ -43,9 +49,7 @@ class LostEntriesTest {
 
     private final ScriptedRun run = new ScriptedRun(1);
     private final Member feed = run.cluster.getMember(Role.FEED, 0);
-    private final List<SimulatedDisk.Image> oldImages = run.journals.stream()
-            .map(member -> run.cluster.getDisk(member).copyImage())
-            .toList();
+    private List<SimulatedDisk.Image> oldImages = copyJournals();
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -76,6 +80,7 @@ class LostEntriesTest {
         placeOrders(LOST_ORDER_ID, 4);
         run.injectFault(absent, fault, ABSENCE_NANOS);
         restoreJournal(absent::equals);
+        emptyStore();
         if (role != Role.FEED) {
             run.cluster.getDisk(feed).wipe();
         }
@@ -139,6 +144,7 @@ class LostEntriesTest {
         Map<String, ByteBuffer> lostCheckpoints = removeCheckpoints();
         assertThat(lostCheckpoints).isNotEmpty();
         restoreJournal(member -> false);
+        emptyStore();
         run.cluster.getDisk(feed).wipe();
         placeOrders(NEW_ORDER_ID, 4);
         cancelUnknownOrders(1100);
@@ -163,6 +169,7 @@ class LostEntriesTest {
     void shouldDiscardForeignFeedDiskWithoutStoppingPair() throws IOException {
         placeOrders(LOST_ORDER_ID, 4);
         restoreJournal(member -> false);
+        emptyStore();
         SimulatedDisk disk = run.cluster.getDisk(feed);
         for (String path : disk.listPaths()) {
             if (path.endsWith(".cluster")) {
@@ -173,6 +180,167 @@ class LostEntriesTest {
         placeOrders(NEW_ORDER_ID, 4);
 
         assertFeedServesOnlyNewOrders(4);
+    }
+
+    /** Only PAIR_ID has lost entries, and the session registry has none. */
+    @ParameterizedTest
+    @EnumSource(names = {"FEED", "ZOOKEEPER"})
+    void shouldAppendToNoLogOfGroupUntilNewerDisksReturn(Role evidenceHolder) {
+        run.world.runFor(3 * SECOND);
+        oldImages = copyJournals();
+        run.sendOrders(4);
+        run.world.runFor(3 * SECOND);
+        List<SimulatedDisk.Image> newerImages = copyJournals();
+        restoreJournal(member -> false);
+        if (evidenceHolder == Role.FEED) {
+            emptyStore();
+        } else {
+            run.cluster.getDisk(feed).wipe();
+        }
+        List<AtomicInteger> appendCounts = run.cluster.catalog.getMembers(Role.PARTITION).stream()
+                .map(member -> run.countSends(member, JournalAppendDecoder.TEMPLATE_ID))
+                .toList();
+
+        assertStopped();
+        assertThat(appendCounts).allMatch(count -> count.get() == 0);
+        CompletableFuture<CreatedKey> keyRequest = run.cluster.callAdmin(admin -> admin.createKey(77, false));
+        assertThat(keyRequest).isNull();
+
+        oldImages = newerImages;
+        restoreJournal(member -> false);
+        placeOrders(NEW_ORDER_ID, 4);
+        assertFeedServesOnlyNewOrders(4);
+    }
+
+    @Test
+    void shouldNotServeLostOutcomesBetweenPauseAndReconnection() {
+        placeOrders(LOST_ORDER_ID, 4);
+        run.injectFault(feed, NodeFault.PAUSE, 20 * SECOND);
+        restoreJournal(feed::equals);
+        emptyStore();
+        run.journals.forEach(journal -> run.world.getNetwork().cut(feed.host(), journal.host()));
+        run.world.runFor(20 * SECOND - SECOND / 10);
+
+        assertThat(readFeedOrderIds()).isEmpty();
+    }
+
+    @Test
+    void shouldRefuseNewerDiskAfterAcceptance() {
+        placeOrders(LOST_ORDER_ID, 4);
+        SimulatedDisk.Image newerImage = copyJournals().get(1);
+        restoreJournal(member -> false);
+        assertStopped();
+        acceptLoss();
+        placeOrders(NEW_ORDER_ID, 4);
+
+        run.injectFault(run.journals.get(1), NodeFault.KILL, SECOND);
+        run.cluster.getDisk(run.journals.get(1)).restoreImage(newerImage);
+        run.world.runFor(10 * SECOND);
+
+        assertThat(run.simulation.findClusterProblem()).contains("journal-1", "may hold a discarded history");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PARTITION", "COORDINATOR"})
+    void shouldNotCoverSecondLossByAcceptanceWithFutureTimestamp(Role skewedRole) {
+        for (long skewNanos : new long[] {3600 * SECOND, 0}) {
+            setClockSkew(skewedRole, skewNanos);
+            placeOrders(LOST_ORDER_ID, 4);
+            restoreJournal(member -> member.role() == Role.COORDINATOR);
+            setClockSkew(Role.PARTITION, 0);
+            assertStopped();
+            acceptLoss();
+        }
+    }
+
+    @Test
+    void shouldRevokeKeysCreatedAfterBackupAndNotReuseTheirSessions() throws IOException {
+        CreatedKey backedUpKey = createKey();
+        run.world.runFor(3 * SECOND);
+        oldImages = copyJournals();
+        List<CreatedKey> lostKeys = Stream.generate(this::createKey).limit(100).toList();
+
+        restoreBackup(member -> false);
+
+        assertThat(isKeyValid(backedUpKey)).isTrue();
+        assertThat(lostKeys).noneMatch(this::isKeyValid);
+        CreatedKey newKey = createKey();
+        assertThat(newKey.sessionId()).isGreaterThan(lostKeys.get(99).sessionId());
+        stopMembers(member -> false);
+        placeOrders(NEW_ORDER_ID, 4);
+        assertThat(isKeyValid(newKey)).isTrue();
+        assertThat(createKey().sessionId()).isEqualTo(newKey.sessionId() + 1);
+    }
+
+    @Test
+    void shouldRecoverKeysAndRevocationsFromCopyThatReturnsAfterRestore() throws IOException {
+        Member absent = run.cluster.getMember(Role.COORDINATOR, 1);
+        run.world.runFor(3 * SECOND);
+        oldImages = copyJournals();
+        CreatedKey revokedKey = createKey();
+        CreatedKey validKey = createKey();
+        completeRequest(admin -> admin.revokeKey(revokedKey.sessionId()));
+        run.world.runFor(3 * SECOND);
+        run.injectFault(absent, NodeFault.PAUSE, ABSENCE_NANOS);
+
+        restoreBackup(absent::equals);
+        assertThat(isKeyValid(validKey)).isFalse();
+        run.world.runFor(ABSENCE_NANOS);
+
+        assertThat(isKeyValid(revokedKey)).isFalse();
+        assertThat(isKeyValid(validKey)).isTrue();
+        completeRequest(admin -> admin.revokeKey(validKey.sessionId()));
+        assertThat(isKeyValid(validKey)).isFalse();
+    }
+
+    /** Empties every other member's disk, and marks the journals as `journal restore` does. */
+    private void restoreBackup(Predicate<Member> keepsDisk) throws IOException {
+        restoreJournal(keepsDisk);
+        emptyStore();
+        for (Member member : run.cluster.catalog.members()) {
+            if (member.role() == Role.JOURNAL) {
+                run.cluster
+                        .getDisk(member)
+                        .openDisk()
+                        .openFile("journal/wal/restored")
+                        .close();
+            } else if (!keepsDisk.test(member)) {
+                run.cluster.getDisk(member).wipe();
+            }
+        }
+        run.world.runFor(20 * SECOND);
+    }
+
+    private CreatedKey createKey() {
+        return completeRequest(admin -> admin.createKey(77, false));
+    }
+
+    private <T> T completeRequest(Function<AdminService, CompletableFuture<T>> request) {
+        CompletableFuture<T> result = run.cluster.callAdmin(request::apply);
+        run.simulation.waitUntil("the response", () -> result.isDone() ? null : "it is pending");
+        return result.join();
+    }
+
+    private boolean isKeyValid(CreatedKey key) {
+        return run.cluster.listGatewayCatalogs().stream()
+                .anyMatch(catalog -> !AccessLists.copyFromCatalog(catalog).isRevoked(key.sessionId()));
+    }
+
+    private void setClockSkew(Role role, long skewNanos) {
+        run.cluster.catalog.getMembers(role).forEach(member -> run.world
+                .getHost(member.host())
+                .setClockSkewNanos(skewNanos));
+    }
+
+    /** Removes the coordinators' own evidence. */
+    private void emptyStore() {
+        run.cluster.ensemble.restoreRecords(Map.of());
+    }
+
+    private List<SimulatedDisk.Image> copyJournals() {
+        return run.journals.stream()
+                .map(member -> run.cluster.getDisk(member).copyImage())
+                .toList();
     }
 
     private void placeOrders(long firstClientOrderId, int orderCount) {

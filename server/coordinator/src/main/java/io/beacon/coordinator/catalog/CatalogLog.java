@@ -97,6 +97,11 @@ public final class CatalogLog implements RecordStore {
         return log.isWaitingForJournal();
     }
 
+    /** Returns a number that increases with each restore or accepted loss of the journal group, and is 0 before. */
+    public long getDiskGeneration() {
+        return log.getDiskGeneration();
+    }
+
     public long getLastReadSequence() {
         return log.getLastReadSequence();
     }

@@ -50,6 +50,7 @@ final class DocumentLog implements LogWriter.Listener {
     private final ArrayDeque<PendingAppend> pendingAppends = new ArrayDeque<>();
     private @Nullable LogReader reader;
     private long lastReadSequence;
+    private long diskGeneration;
     private boolean replayed;
 
     DocumentLog(Environment environment, JournalClient journal, int logId, int writerId, Listener listener) {
@@ -120,6 +121,15 @@ final class DocumentLog implements LogWriter.Listener {
                 listener.onFenced();
             }
         });
+    }
+
+    long getDiskGeneration() {
+        return diskGeneration;
+    }
+
+    @Override
+    public void onDiskGeneration(long generation) {
+        diskGeneration = Math.max(diskGeneration, generation);
     }
 
     @Override

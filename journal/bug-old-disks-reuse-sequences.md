@@ -1,0 +1,10 @@
+# Old copies of all journal disks went undetected while the feeds were down
+
+- **Found by:** the project's own notes (K12), reproduced by an independent model-run check, leads-8.
+- **Symptom:** A pair reused published sequences, although ZooKeeper had kept its disk.
+- **Cause:** The coordinators kept the reported entries only in memory.
+- **Fix:** The leader stores each group's newest reported entry in ZooKeeper once a second, and looks it up at a start. The stored epochs
+  would not do: they show only a loss that includes a takeover or a migration.
+- **Test:** `LostEntriesTest.shouldAppendToNoLogOfGroupUntilNewerDisksReturn`, with `ZOOKEEPER`.
+- **Changed tests:** three cases of `LostEntriesTest` need a loss that goes undetected at first. They now also empty the store; their assertions are the same.
+- **Limit:** without any newer data, in ZooKeeper, a feed, a checkpoint or a running node, old disks cannot be told from current ones.
