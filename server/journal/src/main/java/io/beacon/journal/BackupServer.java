@@ -1,10 +1,12 @@
 package io.beacon.journal;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.JournalBackupReadyEncoder;
 import io.beacon.protocol.codec.JournalFileChunkEncoder;
 import io.beacon.protocol.codec.JournalFileReadDecoder;
+import io.beacon.protocol.codec.JournalReadResultDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.RunClock;
 import io.beacon.runtime.Worker;
@@ -24,6 +26,7 @@ final class BackupServer {
         private final Connection connection;
         private final long startNanos;
         private long lastFileId;
+        private @Nullable BackupCut cut;
 
         Request(Connection connection, long startNanos) {
             this.connection = connection;
@@ -45,11 +48,14 @@ final class BackupServer {
     private final JournalFiles files;
     private final JournalStorage storage;
     private final PeerComparison comparison;
+    private final ReplicaLinks peers;
     private final Supplier<@Nullable String> problemSource;
     private final LongConsumer onDamagedArchive;
     private final MessageBuffer message = new MessageBuffer();
     private final List<Request> requests = new ArrayList<>();
     private final List<FileRead> readsAwaitingRepair = new ArrayList<>();
+    /** Negative, unlike those of a catch-up. */
+    private long lastRequestId;
 
     /** problemSource returns why the replica may lack a committed entry, or null. */
     BackupServer(
@@ -58,6 +64,7 @@ final class BackupServer {
             JournalFiles files,
             JournalStorage storage,
             PeerComparison comparison,
+            ReplicaLinks peers,
             Supplier<@Nullable String> problemSource,
             LongConsumer onDamagedArchive) {
         this.clock = clock;
@@ -65,6 +72,7 @@ final class BackupServer {
         this.files = files;
         this.storage = storage;
         this.comparison = comparison;
+        this.peers = peers;
         this.problemSource = problemSource;
         this.onDamagedArchive = onDamagedArchive;
     }
@@ -81,6 +89,14 @@ final class BackupServer {
 
     void onFileRead(Connection connection, JournalFileReadDecoder request) {
         serveRead(new FileRead(connection, request.fileId(), request.filePosition(), clock.getNanos()));
+    }
+
+    void onReadResult(JournalReadResultDecoder result) {
+        for (Request request : requests) {
+            if (request.cut != null) {
+                request.cut.onReadResult(result);
+            }
+        }
     }
 
     void onArchiveReplaced(long fileId) {
@@ -130,13 +146,29 @@ final class BackupServer {
         }
         if (request.lastFileId == 0 && comparison.isCurrentAt(request.startNanos + COMMIT_NOTICE_NANOS)) {
             request.lastFileId = storage.getOpenSegmentId();
-            storage.requestSegmentClose();
+            storage.requestSegmentClose(() -> startCut(request));
         }
         boolean archived = request.lastFileId > 0 && storage.getArchiveRange().newestId() >= request.lastFileId;
+        BackupCut cut = request.cut;
+        if (archived && cut != null && !cut.isConfirmed()) {
+            if (cut.isPeerAhead()) {
+                request.lastFileId = 0;
+            } else {
+                cut.queryPeers(peers, message);
+            }
+            return false;
+        }
         if (archived) {
             sendReady(request.connection, request.lastFileId, "");
         }
         return archived;
+    }
+
+    private void startCut(Request request) {
+        if (files.memberIndex() < Catalog.JOURNAL_GROUP_SIZE) {
+            request.cut = new BackupCut(storage.getState(), () -> --lastRequestId);
+            request.cut.queryPeers(peers, message);
+        }
     }
 
     private void sendReady(Connection connection, long lastFileId, String refusal) {

@@ -22,6 +22,8 @@ import org.agrona.DirectBuffer;
 public final class JournalClient implements EntrySource {
     /** The logs from this identifier on belong to sessions, and a replica limits their number. */
     public static final int FIRST_SESSION_LOG_ID = 1 << 30;
+    /** In group 0. Above every pairId. */
+    public static final int CATALOG_LOG_ID = FIRST_SESSION_LOG_ID - 1;
 
     /** The replicas reject a second use of any SEAL. Remembering the recent ones reports the caller's defect. */
     private static final int MAX_USED_SEAL_COUNT = 4096;

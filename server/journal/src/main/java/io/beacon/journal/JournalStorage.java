@@ -10,6 +10,7 @@ import io.beacon.runtime.MetricSink;
 import io.beacon.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -53,6 +54,7 @@ final class JournalStorage {
     private final SegmentPreparer preparer;
     private final BackgroundJobs archiveJobs;
     private final ArrayDeque<ClosedSegment> closedSegments = new ArrayDeque<>();
+    private final List<Runnable> closeListeners = new ArrayList<>();
     private StateRecords openBatch;
     // The worker reads the next four fields while writing is set.
     private StateRecords sealedBatch;
@@ -292,6 +294,12 @@ final class JournalStorage {
         closeRequested = true;
     }
 
+    /** As above. onClose runs while the state is exactly that of the segment's archive file. */
+    void requestSegmentClose(Runnable onClose) {
+        closeListeners.add(onClose);
+        requestSegmentClose();
+    }
+
     boolean canWriteBatch() {
         return !writing && segment != null;
     }
@@ -310,6 +318,8 @@ final class JournalStorage {
             closeRequested = false;
             closingContent =
                     state.captureArchiveContent(Objects.requireNonNull(segment).getSegmentId());
+            closeListeners.forEach(Runnable::run);
+            closeListeners.clear();
         }
         writing = true;
         syncStartNanos = environment.getMonotonicNanos();

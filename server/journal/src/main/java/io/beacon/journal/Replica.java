@@ -91,6 +91,7 @@ final class Replica {
                 files,
                 storage,
                 comparison,
+                peers,
                 () -> recovery.isRecovered() ? findRedundancyProblem().orElse(null) : getNotReadyReason(),
                 this::onDamagedArchive);
         environment.addPoller(this::pollWork);
@@ -200,6 +201,7 @@ final class Replica {
     private void onReadResult(DirectBuffer buffer, int offset, int length) {
         catchUp.onReadResult(
                 Messages.wrapMessage(resultDecoder, buffer, offset), received.decodeFrame(buffer, offset, length));
+        backups.onReadResult(resultDecoder);
     }
 
     private void onRecover(Connection connection, JournalRecoverDecoder request) {

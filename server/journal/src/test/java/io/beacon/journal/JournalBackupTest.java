@@ -193,7 +193,10 @@ class JournalBackupTest {
             JournalChecker.Report report =
                     JournalChecker.checkFiles(disk, file.getMember(memberName).index());
             assertThat(report.problems()).isEmpty();
-            assertThat(report.pairs().get(0).lastSequence()).isEqualTo(expectedLastSequence);
+            assertThat(report.pairs())
+                    .filteredOn(pair -> pair.pairId() == 1)
+                    .extracting(JournalChecker.PairSummary::lastSequence)
+                    .containsExactly(expectedLastSequence);
         }
     }
 

@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogLog implements RecordStore {
     public static final int JOURNAL_GROUP = 0;
 
-    /** Above every pairId, and below the logs of FIX sessions. */
-    public static final int LOG_ID = (1 << 30) - 1;
+    public static final int LOG_ID = JournalClient.CATALOG_LOG_ID;
 
     /** The journal tells writers apart by a partitionId, which is negative for other roles. */
     private static final int FIRST_WRITER_ID = -1_000_000;
