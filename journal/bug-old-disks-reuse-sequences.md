@@ -6,5 +6,6 @@
 - **Fix:** The leader stores each group's newest reported entry in ZooKeeper once a second, and looks it up at a start. The stored epochs
   would not do: they show only a loss that includes a takeover or a migration.
 - **Test:** `LostEntriesTest.shouldAppendToNoLogOfGroupUntilNewerDisksReturn`, with `ZOOKEEPER`.
-- **Changed tests:** three cases of `LostEntriesTest` need a loss that goes undetected at first. They now also empty the store; their assertions are the same.
+- **Changed tests:** three cases of `LostEntriesTest` and `SimulationTest.shouldReportViolationWhenAllJournalDisksAreLost` need a loss that goes
+  undetected at first. They now also remove this record; their assertions are the same.
 - **Limit:** without any newer data, in ZooKeeper, a feed, a checkpoint or a running node, old disks cannot be told from current ones.

@@ -58,7 +58,7 @@ final class Leader {
         revocations = new KeyRevocations(context);
         requests = new PendingRequests(clock);
         lossAcceptances = new LossAcceptances(context, log);
-        newestEntries = new NewestEntries(context, store, records);
+        newestEntries = new NewestEntries(context, log, store, records);
     }
 
     void reconcileCluster() {

@@ -1,6 +1,7 @@
 package io.beacon.coordinator;
 
 import io.beacon.coordinator.JournalLosses.LogEntry;
+import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.RecordStore;
 import io.beacon.runtime.RunClock;
@@ -9,10 +10,12 @@ import java.util.TreeMap;
 
 /**
  * The leader's record, in the store, of each journal group's newest reported entry. Old disks lack that entry, so a starting cluster
- * looks it up before any takeover appends to the group.
+ * looks it up before any takeover appends to the group. The catalog's log has one entry of each other group, which shows after a
+ * restore that a group was left out.
  */
 final class NewestEntries {
     private static final String KEY = "newest-entries";
+    private static final String KNOWN_KEY = "known-entries";
     private static final long WRITE_INTERVAL_MILLIS = 1_000;
 
     private record Document(Map<Integer, LogEntry> entriesByGroup) {}
@@ -26,13 +29,21 @@ final class NewestEntries {
     private final CoordinatorContext context;
     private final StoredRecord record;
     private final Map<Integer, LogEntry> entriesByGroup = new TreeMap<>();
+    private final StoredRecord knownRecord;
+    private final Map<Integer, LogEntry> knownEntriesByGroup = new TreeMap<>();
     private final Map<Integer, Verification> verificationsByGroup = new TreeMap<>();
     private boolean changed;
     private long writeNanos = RunClock.NEVER;
 
-    NewestEntries(CoordinatorContext context, RecordStore store, Map<String, String> records) {
+    NewestEntries(CoordinatorContext context, CatalogLog log, RecordStore store, Map<String, String> records) {
         this.context = context;
         record = new StoredRecord(store, KEY, () -> new Document(entriesByGroup));
+        knownRecord = new StoredRecord(log, KNOWN_KEY, () -> new Document(knownEntriesByGroup));
+        Document known = StoredRecord.parseRecord(log.getRecords(), KNOWN_KEY, Document.class);
+        if (known != null) {
+            knownEntriesByGroup.putAll(known.entriesByGroup());
+            entriesByGroup.putAll(knownEntriesByGroup);
+        }
         Document stored = StoredRecord.parseRecord(records, KEY, Document.class);
         if (stored != null) {
             entriesByGroup.putAll(stored.entriesByGroup());
@@ -64,6 +75,11 @@ final class NewestEntries {
 
     void updateRecord() {
         updateEntries();
+        entriesByGroup.forEach((group, entry) -> {
+            if (group != CatalogLog.JOURNAL_GROUP && knownEntriesByGroup.putIfAbsent(group, entry) == null) {
+                knownRecord.writeDocument();
+            }
+        });
         if (changed && context.clock.hasElapsed(writeNanos, WRITE_INTERVAL_MILLIS)) {
             changed = false;
             writeNanos = context.clock.getNanos();
@@ -74,6 +90,9 @@ final class NewestEntries {
     /** Call before each round of takeovers, because an acceptance may cover fewer timestamps afterwards. */
     void removeAcceptedEntries() {
         changed |= entriesByGroup.values().removeIf(context.losses::isAccepted);
+        if (knownEntriesByGroup.values().removeIf(context.losses::isAccepted)) {
+            knownRecord.writeDocument();
+        }
     }
 
     void cancelVerifications() {

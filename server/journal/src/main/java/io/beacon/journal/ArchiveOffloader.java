@@ -18,11 +18,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ArchiveOffloader {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int STALLED_POLL_COUNT = 10;
 
     private final JournalFiles files;
     private final BackgroundJobs jobs;
     private long keptFileCount;
     private boolean polling;
+    private int skippedPollCount;
     private boolean retryDelayed;
     private @Nullable String failureMessage;
 
@@ -36,6 +38,11 @@ final class ArchiveOffloader {
     /** Returns whether the file is in an offload directory that is not mounted. */
     boolean isUnavailable(long segmentId) {
         return keptFileCount == 0 && segmentId <= files.offloadedId().get();
+    }
+
+    /** Returns whether the worker, which also verifies and repairs files, is blocked in a file operation. */
+    boolean isStalled() {
+        return skippedPollCount >= STALLED_POLL_COUNT;
     }
 
     @Nullable
@@ -65,6 +72,7 @@ final class ArchiveOffloader {
 
     private void readConfiguration() {
         if (polling) {
+            skippedPollCount++;
             return;
         }
         polling = true;
@@ -76,6 +84,7 @@ final class ArchiveOffloader {
         Runnable onRead = () -> {
             keptFileCount = count[0];
             polling = false;
+            skippedPollCount = 0;
             retryDelayed = false;
         };
         jobs.attemptJob(job, () -> true, onRead, failure -> onRead.run());

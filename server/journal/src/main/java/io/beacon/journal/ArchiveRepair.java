@@ -90,6 +90,10 @@ final class ArchiveRepair {
     /** Returns null if the archive is complete, as far as is known. */
     @Nullable
     String getDegradedReason() {
+        if (offloader.isStalled()) {
+            return "an operation on " + JournalFiles.ARCHIVE_DIRECTORY + " or " + JournalFiles.OFFLOAD_DIRECTORY
+                    + " does not return";
+        }
         if (offloader.isUnavailable(1)) {
             return JournalFiles.OFFLOAD_DIRECTORY + " is not mounted";
         }

@@ -23,6 +23,15 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** A blocking client of one replica's {@link BackupServer}. Its connection ends with the environment. */
 final class BackupSource implements ConnectionHandler {
+    /** A failure of the replica or of its connection, which another replica may not have. */
+    static final class SourceException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        SourceException(String message) {
+            super(message);
+        }
+    }
+
     static final int TIMEOUT_SECONDS = 30;
 
     private final NettyEnvironment environment;
@@ -40,7 +49,7 @@ final class BackupSource implements ConnectionHandler {
         message.beginMessage(new JournalBackupStartEncoder());
         JournalBackupReadyDecoder ready = Messages.wrapMessage(new JournalBackupReadyDecoder(), sendRequest(), 0);
         if (ready.lastFileId() == 0) {
-            throw new IOException(ready.refusal());
+            throw new SourceException(ready.refusal());
         }
         return ready.lastFileId();
     }
@@ -51,7 +60,7 @@ final class BackupSource implements ConnectionHandler {
             message.beginMessage(new JournalFileReadEncoder()).fileId(fileId).filePosition(content.size());
             UnsafeBuffer frame = sendRequest();
             if (Messages.wrapMessage(new JournalFileChunkDecoder(), frame, 0).failed() != BooleanType.FALSE) {
-                throw new JournalFiles.DamageException(fileId, "the replica can neither read nor repair this file");
+                throw new SourceException("it can neither read nor repair " + JournalFiles.getArchivePath(fileId));
             }
             int offset = Messages.getPayloadOffset(frame, 0);
             if (offset == frame.capacity()) {
@@ -75,12 +84,12 @@ final class BackupSource implements ConnectionHandler {
 
     @Override
     public void onClose(Connection connection) {
-        response.completeExceptionally(new IOException("the connection was closed"));
+        response.completeExceptionally(new SourceException("the connection was closed"));
     }
 
     @Override
     public void onConnectFailed() {
-        opened.completeExceptionally(new IOException("cannot connect"));
+        opened.completeExceptionally(new SourceException("cannot connect"));
     }
 
     private UnsafeBuffer sendRequest() throws IOException {
@@ -101,7 +110,7 @@ final class BackupSource implements ConnectionHandler {
         } catch (CompletionException e) {
             throw e.getCause() instanceof IOException cause
                     ? cause
-                    : new IOException("no response within timeoutSeconds=" + TIMEOUT_SECONDS, e);
+                    : new SourceException("no response within timeoutSeconds=" + TIMEOUT_SECONDS);
         }
     }
 }

@@ -8,7 +8,6 @@ import io.beacon.cluster.Member;
 import io.beacon.runtime.FileDisk;
 import io.beacon.runtime.NettyEnvironment;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -104,19 +103,17 @@ public final class JournalBackup {
         StringJoiner refusals = new StringJoiner("; ");
         for (Member member : sources) {
             BackupSource source = new BackupSource(environment, member);
-            Manifest manifest;
             try {
-                manifest = new Manifest(FORMAT_VERSION, member.getName(), source.startBackup(), startTime);
-            } catch (IOException e) {
+                Manifest manifest = new Manifest(FORMAT_VERSION, member.getName(), source.startBackup(), startTime);
+                try (FileDisk disk = FileDisk.open(directory.resolve(member.getName()))) {
+                    copyNewFiles(source, new JournalFiles(disk, member.index()), manifest);
+                }
+                return manifest;
+            } catch (BackupSource.SourceException e) {
                 refusals.add(member.getName() + ": " + e.getMessage());
-                continue;
-            }
-            try (FileDisk disk = FileDisk.open(directory.resolve(member.getName()))) {
-                copyNewFiles(source, new JournalFiles(disk, member.index()), manifest);
             } catch (JournalFiles.DamageException e) {
                 throw new IOException("cannot back up " + member.getName() + ": " + e.getMessage(), e);
             }
-            return manifest;
         }
         throw new IOException("cannot back up the journal: " + refusals
                 + (previousSources.isEmpty() ? "" : "; only a new directory can use another replica"));
@@ -165,9 +162,7 @@ public final class JournalBackup {
             reader.verifyFile(fileId);
             MutableLong blockBytes = new MutableLong();
             reader.visitRows(fileId, row -> row.blocks().forEach(block -> blockBytes.addAndGet(block.length())));
-            ByteBuffer copy =
-                    files.readArchive(fileId, file -> JournalFiles.readBytes(file, 0, Math.toIntExact(file.getSize())));
-            int mismatchOffset = source.readFile(fileId).mismatch(copy);
+            int mismatchOffset = source.readFile(fileId).mismatch(files.readWholeArchive(fileId));
             if (mismatchOffset < 0 || blockBytes.get() > 0) {
                 return mismatchOffset < 0 || mismatchOffset >= blockBytes.get();
             }

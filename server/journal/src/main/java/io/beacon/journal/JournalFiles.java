@@ -164,6 +164,10 @@ record JournalFiles(Disk disk, int memberIndex, AtomicLong offloadedId) {
         }
     }
 
+    ByteBuffer readWholeArchive(long segmentId) throws DamageException {
+        return readArchive(segmentId, file -> readBytes(file, 0, Math.toIntExact(file.getSize())));
+    }
+
     /** Deletes a file whose write failed, if the disk permits. */
     void discardFile(String path, IOException failure) {
         try {

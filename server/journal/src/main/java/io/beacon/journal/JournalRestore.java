@@ -5,6 +5,7 @@ import io.beacon.cluster.Member;
 import io.beacon.journal.JournalBackup.Manifest;
 import io.beacon.runtime.FileDisk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -31,6 +32,10 @@ public final class JournalRestore {
         requireCoveredByFirstGroup(manifest);
         try (FileDisk disk = FileDisk.open(dataDirectory)) {
             JournalFiles files = new JournalFiles(disk, replica.index());
+            files.offloadedId().set(Marker.OFFLOADED_ID.readValue(files));
+            if (isRestoredFrom(manifest, files)) {
+                return manifest;
+            }
             beginRestore(files, dataDirectory);
             if (offload != null) {
                 ArchiveDirectories.configureOffload(
@@ -57,8 +62,19 @@ public final class JournalRestore {
         }
     }
 
+    /** Returns whether an earlier command has completed this replica, which has not voted since. */
+    private boolean isRestoredFrom(Manifest manifest, JournalFiles files) throws IOException {
+        long fileId = manifest.lastFileId();
+        return files.hasMarker(JournalFiles.RESTORED_MARKER_PATH)
+                && files.findNewestArchiveId(0) == fileId
+                && files.readWholeArchive(fileId).equals(readConvertedFile(manifest, fileId, files));
+    }
+
+    private ByteBuffer readConvertedFile(Manifest manifest, long fileId, JournalFiles files) throws IOException {
+        return ArchiveIndex.replaceMemberIndex(backup.readArchiveFile(manifest, fileId), fileId, files.memberIndex());
+    }
+
     private static void beginRestore(JournalFiles files, Path dataDirectory) throws IOException {
-        files.offloadedId().set(Marker.OFFLOADED_ID.readValue(files));
         long newestId = files.findNewestArchiveId(0);
         List<Long> segmentIds = files.listSegmentIds();
         if ((newestId > 0 || !segmentIds.isEmpty()) && !files.hasMarker(JournalFiles.RESTORING_MARKER_PATH)) {
@@ -87,8 +103,7 @@ public final class JournalRestore {
             files.syncDirectory(JournalFiles.ARCHIVE_DIRECTORY);
         }
         for (long fileId = 1; fileId <= manifest.lastFileId(); fileId++) {
-            byte[] content = backup.readArchiveFile(manifest, fileId);
-            files.writeVerifiedArchive(fileId, ArchiveIndex.replaceMemberIndex(content, fileId, files.memberIndex()));
+            files.writeVerifiedArchive(fileId, readConvertedFile(manifest, fileId, files));
         }
         long segmentId = manifest.lastFileId() + 1;
         files.writeFile(

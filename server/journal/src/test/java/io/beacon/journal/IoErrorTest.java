@@ -101,6 +101,18 @@ class IoErrorTest {
     }
 
     @Test
+    void shouldReportOffloadDirectoryThatDoesNotRespond() throws IOException {
+        group.configureOffload(0, 2);
+        disk.setSyncLatencyNanos(20 * SECOND, 20 * SECOND);
+        group.world.runFor(15 * SECOND);
+        assertThat(group.getDegradedReason(0)).contains("journal/offloaded does not return");
+
+        disk.setSyncLatencyNanos(100_000, 600_000);
+        group.world.runFor(60 * SECOND); // The running move has three syncs.
+        group.waitUntilRedundant();
+    }
+
+    @Test
     void shouldKeepPreparingSegmentsWhenReusedFileIsBroken() throws IOException {
         JournalFiles files = new JournalFiles(disk.openDisk(), 0);
         long newestId = files.findNewestArchiveId(0);

@@ -143,6 +143,14 @@ class JournalBackupTest {
         restoreReplica("journal-1", null);
 
         assertRestoredLog("journal-1", 2);
+    }
+
+    @Test
+    void shouldSkipOnlyReplicaThatWasRestoredFromSameBackup() throws Exception {
+        updateBackup();
+        assertThat(restoreReplica("journal-1", null)).isEqualTo(restoreReplica("journal-1", null));
+
+        updateBackup();
         assertThatThrownBy(() -> restoreReplica("journal-1", null)).hasMessageContaining("already has a journal");
     }
 

@@ -316,7 +316,7 @@ class LostEntriesTest {
     }
 
     private <T> T completeRequest(Function<AdminService, CompletableFuture<T>> request) {
-        CompletableFuture<T> result = run.cluster.callAdmin(request::apply);
+        CompletableFuture<T> result = run.cluster.callAdmin(request);
         run.simulation.waitUntil("the response", () -> result.isDone() ? null : "it is pending");
         return result.join();
     }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.beacon.cluster.Member;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +66,10 @@ class SimulationTest {
             run.injectFault(member, NodeFault.KILL, MILLISECOND);
             run.cluster.getDisk(member).wipe();
         }
+        // With this record, the cluster would stop instead of breaking a promise.
+        Map<String, String> records = new TreeMap<>(run.cluster.ensemble.copyRecords());
+        records.remove("newest-entries");
+        run.cluster.ensemble.restoreRecords(records);
 
         // The catalog's log is the first to restart its epochs.
         assertThatThrownBy(run::verifyRecovery).hasMessageContaining("two owners in one epoch");
