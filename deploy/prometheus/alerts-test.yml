@@ -5,6 +5,14 @@ evaluation_interval: 5s
 tests:
   - interval: 5s
     input_series:
+      - {series: 'beacon_cluster_member_ready{member="gateway-0"}', values: 1x11 0x480}
+      - {series: 'beacon_cluster_member_ready{member="gateway-1"}', values: 0x492}
+      - {series: 'beacon_cluster_member_ready{member="feed-0"}', values: 1x492}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconNoGateway"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconNoGateway", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
       - {series: 'beacon_pair_available{pair="A"}', values: 1x11 0x480}
     promql_expr_test:
       - {expr: 'ALERTS{alertname="BeaconPairUnavailable"}', eval_time: 55s, exp_samples: []}

@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "{{ $labels.pair }} accepts no orders; beacon status gives the reason."
           runbook_url: docs/runbooks.md#runbooks
+      - alert: BeaconNoGateway
+        expr: max(beacon_cluster_member_ready{member=~"gateway-.*"}) == 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "No gateway is ready, so nobody can trade; beacon status gives the reason."
+          runbook_url: docs/runbooks.md#runbooks
       - alert: BeaconJournalQuorumLost
         expr: max by (journal_group) (beacon_cluster_journal_voting_replicas) < 2
         for: 10s

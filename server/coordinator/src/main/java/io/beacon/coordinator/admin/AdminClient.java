@@ -45,7 +45,11 @@ public final class AdminClient {
     private final List<Member> coordinators;
 
     public AdminClient(ClusterFile file) {
-        this(file.getCatalog(), file.readSecret(), file.getTls().createClientTls(), DEFAULT_LEADER_TIMEOUT);
+        this(
+                file.getCatalog(),
+                file.readSecrets().listAccepted(),
+                file.getTls().createClientTls(),
+                DEFAULT_LEADER_TIMEOUT);
     }
 
     /** For a cluster without TLS. */
@@ -55,10 +59,14 @@ public final class AdminClient {
 
     /** Each call except getStatus waits up to leaderTimeout for a leader. */
     public AdminClient(Catalog catalog, byte[] clusterSecret, @Nullable ClientTls tls, Duration leaderTimeout) {
+        this(catalog, List.of(clusterSecret), tls, leaderTimeout);
+    }
+
+    private AdminClient(Catalog catalog, List<byte[]> secrets, @Nullable ClientTls tls, Duration leaderTimeout) {
         coordinators = catalog.getMembers(Role.COORDINATOR);
         transport = new AdminTransport(
                 coordinators.stream().map(Member::getHttpAddress).toList(),
-                AdminTokens.createToken(clusterSecret),
+                secrets.stream().map(AdminTokens::createToken).toList(),
                 tls,
                 leaderTimeout);
     }

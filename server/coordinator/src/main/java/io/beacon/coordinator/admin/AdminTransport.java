@@ -6,11 +6,11 @@ import io.beacon.coordinator.admin.AdminMessages.ErrorResponse;
 import io.beacon.coordinator.admin.AdminMessages.Leadership;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ClientTls;
+import io.beacon.runtime.HttpUris;
 import io.beacon.runtime.ServerTls;
 import io.beacon.runtime.TlsProtocol;
 import java.io.IOException;
 import java.net.ConnectException;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
@@ -23,7 +23,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -46,14 +48,15 @@ final class AdminTransport {
     private final HttpClient http;
     private final String scheme;
     private final List<Address> coordinators;
-    private final String token;
+    private final List<String> tokens;
     private final Duration leaderTimeout;
 
-    AdminTransport(List<Address> coordinators, String token, @Nullable ClientTls tls, Duration leaderTimeout) {
+    /** tokens has the admin token of each secret. During a rotation, a coordinator may accept only one of them. */
+    AdminTransport(List<Address> coordinators, List<String> tokens, @Nullable ClientTls tls, Duration leaderTimeout) {
         http = ClientTls.createHttpClient(tls, READ_TIMEOUT);
         scheme = tls == null ? "http://" : "https://";
         this.coordinators = coordinators;
-        this.token = token;
+        this.tokens = tokens;
         this.leaderTimeout = leaderTimeout;
     }
 
@@ -78,11 +81,11 @@ final class AdminTransport {
     }
 
     boolean acceptsMonitoringToken(String origin, String monitoringToken) {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(origin + "/metrics"))
-                .timeout(READ_TIMEOUT)
-                .header("Authorization", "Bearer " + monitoringToken)
-                .build();
         try {
+            HttpRequest request = HttpRequest.newBuilder(HttpUris.createUri(origin + "/metrics"))
+                    .timeout(READ_TIMEOUT)
+                    .header("Authorization", "Bearer " + monitoringToken)
+                    .build();
             return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
         } catch (IOException e) {
             return false;
@@ -148,9 +151,7 @@ final class AdminTransport {
     }
 
     private void sendProbe(Address address, BlockingQueue<Probe> probes) {
-        var unused = http.sendAsync(
-                        createRequest(address, "GET", "/v1/leader", null, READ_TIMEOUT),
-                        HttpResponse.BodyHandlers.ofString())
+        var unused = exchangeRequest(address, "GET", "/v1/leader", null, 0)
                 .whenComplete((response, failure) -> probes.add(new Probe(address, response, failure)));
     }
 
@@ -166,24 +167,40 @@ final class AdminTransport {
     private <T> T sendRequest(
             Address address, String method, String path, @Nullable Object body, Class<T> responseType) {
         boolean read = method.equals("GET");
-        HttpRequest request = createRequest(address, method, path, body, read ? READ_TIMEOUT : MUTATION_TIMEOUT);
         try {
-            return parseResponse(http.send(request, HttpResponse.BodyHandlers.ofString()), responseType);
-        } catch (IOException e) {
-            boolean unchanged = read || e instanceof ConnectException || e instanceof HttpConnectTimeoutException;
+            return parseResponse(exchangeRequest(address, method, path, body, 0).get(), responseType);
+        } catch (ExecutionException e) {
+            Throwable cause = e.getCause();
+            boolean unchanged =
+                    read || cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;
             throw new AdminException(
                     unchanged ? Kind.UNAVAILABLE : Kind.TIMEOUT,
-                    "no response from " + address + " to " + method + " " + path + ": " + e);
+                    "no response from " + address + " to " + method + " " + path + ": " + cause);
         } catch (InterruptedException e) {
             throw restoreInterrupt();
         }
     }
 
-    private HttpRequest createRequest(
-            Address address, String method, String path, @Nullable Object body, Duration timeout) {
+    /** Uses the first token from tokenIndex on that the coordinator accepts. An unauthorized request has no effect. */
+    private CompletableFuture<HttpResponse<String>> exchangeRequest(
+            Address address, String method, String path, @Nullable Object body, int tokenIndex) {
+        try {
+            return http.sendAsync(
+                            createRequest(address, method, path, body, tokens.get(tokenIndex)),
+                            HttpResponse.BodyHandlers.ofString())
+                    .thenCompose(response -> response.statusCode() == 401 && tokenIndex + 1 < tokens.size()
+                            ? exchangeRequest(address, method, path, body, tokenIndex + 1)
+                            : CompletableFuture.completedFuture(response));
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private HttpRequest createRequest(Address address, String method, String path, @Nullable Object body, String token)
+            throws IOException {
         String host = address.host().contains(":") ? "[" + address.host() + "]" : address.host();
-        return HttpRequest.newBuilder(URI.create(scheme + host + ":" + address.port() + path))
-                .timeout(timeout)
+        return HttpRequest.newBuilder(HttpUris.createUri(scheme + host + ":" + address.port() + path))
+                .timeout(method.equals("GET") ? READ_TIMEOUT : MUTATION_TIMEOUT)
                 .header("Authorization", "Bearer " + token)
                 .header("Content-Type", "application/json")
                 .method(

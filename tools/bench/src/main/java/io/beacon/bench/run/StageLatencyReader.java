@@ -6,6 +6,8 @@ import io.beacon.cluster.Member;
 import io.beacon.monitoring.LatencySummary;
 import io.beacon.monitoring.ReadAccess;
 import io.beacon.runtime.ClientTls;
+import io.beacon.runtime.HttpUris;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -54,7 +56,13 @@ final class StageLatencyReader {
     private static CompletableFuture<List<LatencySummary>> requestSummaries(
             HttpClient client, ClusterFile file, Member member) {
         String origin = member.formatHttpOrigin(file.getTls().isUsedBy(member.role()));
-        HttpRequest request = HttpRequest.newBuilder(URI.create(origin + "/latencies"))
+        URI uri;
+        try {
+            uri = HttpUris.createUri(origin + "/latencies");
+        } catch (IOException unresolved) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        HttpRequest request = HttpRequest.newBuilder(uri)
                 .header("Authorization", "Bearer " + ReadAccess.createToken(file.readSecret()))
                 .build();
         return client.sendAsync(request, HttpResponse.BodyHandlers.ofString())

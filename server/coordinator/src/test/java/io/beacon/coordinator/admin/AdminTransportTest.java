@@ -1,0 +1,53 @@
+package io.beacon.coordinator.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Json;
+import io.beacon.cluster.SecretFiles;
+import io.beacon.coordinator.admin.AdminMessages.Leadership;
+import io.beacon.runtime.Address;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AdminTransportTest {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void shouldUseWhicheverSecretTheCoordinatorAccepts(int secretIndex, @TempDir Path directory) throws IOException {
+        ClusterFile file = ClusterFile.createTemporary("coordinators: 1", directory);
+        file.readSecret();
+        SecretFiles.stageSecret(file.getSecretFile());
+        String authorization = "Bearer "
+                + AdminTokens.createToken(file.readSecrets().listAccepted().get(secretIndex));
+        Address address = file.getMember("coordinator-0").getHttpAddress();
+        HttpServer server = HttpServer.create(new InetSocketAddress(address.host(), address.port()), 0);
+        Map.of(
+                        "/v1/leader",
+                        new Leadership("coordinator-0", true),
+                        "/v1/migrations",
+                        new MigrationRecord.History(List.of()))
+                .forEach((path, response) -> server.createContext(path, exchange -> {
+                    try (exchange) {
+                        boolean authorized = authorization.equals(
+                                exchange.getRequestHeaders().getFirst("Authorization"));
+                        exchange.sendResponseHeaders(authorized ? 200 : 401, 0);
+                        exchange.getResponseBody()
+                                .write(Json.formatJson(response).getBytes(UTF_8));
+                    }
+                }));
+        server.start();
+        try {
+            assertThat(new AdminClient(file).getMigrations()).isEmpty();
+        } finally {
+            server.stop(0);
+        }
+    }
+}
