@@ -73,6 +73,9 @@ MUTATIONS = [
     ),
     Mutation("released-pair-leaks-pages", "partition/MatchedPair", "state.close();", ""),
     Mutation("gateway-loss-not-detected", "partition/Ingress", "gatewayLossDetector.checkGateways();", ""),
+    Mutation(
+        "access-change-confirmed-early", "coordinator/AccessChanges", "change.revision() <= appliedRevision", "true"
+    ),
     Mutation("no-resend-after-route-change", "gateway/PairChannel", "firstUnsent = window.peekFirst();", ""),
     Mutation(
         "resume-refuses-without-feed",

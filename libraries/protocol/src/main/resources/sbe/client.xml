@@ -406,5 +406,6 @@
     <field name="configurationEntry" id="3" type="ConfigurationEntry"/>
     <field name="statusEntry" id="4" type="StatusEntry"/>
     <field name="rulesEntry" id="5" type="RulesEntry"/>
+    <field name="accessEntry" id="6" type="AccessEntry"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -115,10 +115,13 @@
   </sbe:message>
 
   <!-- Partition to consumer, before the first Route and after each change. The payload is int32 values: revokedCount
-         revoked session identifiers, and then the disabled accounts. The highest catalogVersion wins. -->
+         revoked session identifiers, disabledCount accounts, and then the first identifier and the limit of each revoked
+         range. The highest catalogVersion wins. -->
     <sbe:message name="AccessUpdate" id="109">
         <field name="catalogVersion" id="1" type="int64"/>
         <field name="revokedCount" id="2" type="int32"/>
+        <field name="disabledCount" id="3" type="int32"/>
+        <field name="accessRevision" id="4" type="int64"/>
     </sbe:message>
 
     <!-- Consumer to partition: send the outcomes after cursor that name gatewayId, or all outcomes if it is 0.
@@ -294,6 +297,8 @@
       <field name="role" id="7" type="PairRole"/>
       <field name="tradingStatus" id="8" type="uint8"/>
       <field name="rulesRevision" id="90" type="int32"/>
+      <field name="statusRevision" id="110" type="int64"/>
+      <field name="accessRevision" id="111" type="int64"/>
       <field name="epoch" id="9" type="int64"/>
       <field name="appliedSequence" id="10" type="int64"/>
       <field name="checkpointSequence" id="11" type="int64"/>
@@ -417,17 +422,10 @@
     <field name="reason" id="3" type="AbortReason"/>
   </sbe:message>
 
-  <!-- Coordinator to owner; the payload is one TRADING_STATUS or CANCEL_ACCOUNT entry. -->
+  <!-- Coordinator to owner; the payload is one TRADING_STATUS entry. PartitionLoad shows its revision once it is applied. -->
   <sbe:message name="SubmitEntry" id="135">
-        <field name="pairId" id="1" type="int32"/>
-        <field name="requestId" id="2" type="int64"/>
-    </sbe:message>
-
-    <!-- Owner to each coordinator: the entry of a SubmitEntry has committed and is applied. It may be lost. -->
-    <sbe:message name="EntryApplied" id="136">
-        <field name="pairId" id="1" type="int32"/>
-        <field name="requestId" id="2" type="int64"/>
-    </sbe:message>
+    <field name="pairId" id="1" type="int32"/>
+  </sbe:message>
 
   <!-- Source to target: the first message on the connection of a migration. The target refuses by closing it. -->
   <sbe:message name="MigrationOffer" id="140">

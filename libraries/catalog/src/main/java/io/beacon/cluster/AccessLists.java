@@ -19,23 +19,27 @@ import org.agrona.concurrent.UnsafeBuffer;
  * The part of a catalog that denies access. Partitions pass it on, so that a gateway or feed that can serve a client
  * enforces it even if it reaches no coordinator.
  *
- * @param revokedRanges are not passed on, because their keys fail authentication
+ * @param revision the catalog's {@link KeyState#accessRevision}
  */
 public record AccessLists(
         long catalogVersion,
+        long revision,
         List<Integer> revokedSessionIds,
         List<Integer> disabledAccountIds,
         List<KeyState.SessionIdRange> revokedRanges) {
     public static AccessLists copyFromCatalog(Catalog catalog) {
         return new AccessLists(
                 catalog.version(),
+                catalog.keys().accessRevision(),
                 catalog.revokedSessionIds(),
                 catalog.disabledAccountIds(),
                 catalog.keys().revokedRanges());
     }
 
     public boolean hasSameContent(AccessLists other) {
-        return revokedSessionIds.equals(other.revokedSessionIds) && disabledAccountIds.equals(other.disabledAccountIds);
+        return revokedSessionIds.equals(other.revokedSessionIds)
+                && disabledAccountIds.equals(other.disabledAccountIds)
+                && revokedRanges.equals(other.revokedRanges);
     }
 
     public boolean isRevoked(int sessionId) {
@@ -54,14 +58,24 @@ public record AccessLists(
         return revoked;
     }
 
+    /** Returns a constant-time test of whether an accountId is disabled. */
+    public IntPredicate createDisabledAccountPredicate() {
+        IntHashSet accountIds = new IntHashSet();
+        accountIds.addAll(disabledAccountIds);
+        return accountIds::contains;
+    }
+
     public void sendUpdate(Connection connection, MessageBuffer message) {
-        ByteBuffer payload = ByteBuffer.allocate((revokedSessionIds.size() + disabledAccountIds.size()) * Integer.BYTES)
-                .order(LITTLE_ENDIAN);
+        int valueCount = revokedSessionIds.size() + disabledAccountIds.size() + 2 * revokedRanges.size();
+        ByteBuffer payload = ByteBuffer.allocate(valueCount * Integer.BYTES).order(LITTLE_ENDIAN);
         revokedSessionIds.forEach(payload::putInt);
         disabledAccountIds.forEach(payload::putInt);
+        revokedRanges.forEach(range -> payload.putInt(range.first()).putInt(range.limit()));
         message.beginMessage(new AccessUpdateEncoder())
                 .catalogVersion(catalogVersion)
-                .revokedCount(revokedSessionIds.size());
+                .accessRevision(revision)
+                .revokedCount(revokedSessionIds.size())
+                .disabledCount(disabledAccountIds.size());
         connection.send(
                 message.getBuffer(), message.getLength(), new UnsafeBuffer(payload.array()), 0, payload.capacity());
     }
@@ -76,10 +90,14 @@ public record AccessLists(
         List<Integer> ids = IntStream.range(0, (offset + length - payloadOffset) / Integer.BYTES)
                 .mapToObj(index -> buffer.getInt(payloadOffset + index * Integer.BYTES, LITTLE_ENDIAN))
                 .toList();
+        int firstRangeIndex = update.revokedCount() + update.disabledCount();
         return new AccessLists(
                 update.catalogVersion(),
+                update.accessRevision(),
                 ids.subList(0, update.revokedCount()),
-                ids.subList(update.revokedCount(), ids.size()),
-                revokedRanges);
+                ids.subList(update.revokedCount(), firstRangeIndex),
+                IntStream.iterate(firstRangeIndex, index -> index < ids.size(), index -> index + 2)
+                        .mapToObj(index -> new KeyState.SessionIdRange(ids.get(index), ids.get(index + 1)))
+                        .toList());
     }
 }

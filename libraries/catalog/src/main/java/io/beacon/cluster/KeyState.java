@@ -86,6 +86,27 @@ public record KeyState(
                 .revokeUnregisteredRanges(unregisteredRanges.size());
     }
 
+    /** Revokes each unregistered key whose session identifier is above sessionId. */
+    public KeyState revokeUnregisteredKeysAfter(int sessionId) {
+        if (unregisteredRanges.stream().allMatch(range -> range.first() > sessionId)) {
+            return revokeUnregisteredRanges(0);
+        }
+        // The ranges stay listed, because wrappedSecrets has one secret for each.
+        Stream<SessionIdRange> laterRanges = unregisteredRanges.stream()
+                .filter(range -> range.limit() > sessionId + 1)
+                .map(range -> new SessionIdRange(Math.max(range.first(), sessionId + 1), range.limit()));
+        List<SessionIdRange> ranges =
+                Stream.concat(revokedRanges.stream(), laterRanges).distinct().toList();
+        return new KeyState(
+                sessionIdLimit,
+                unregisteredRanges,
+                ranges,
+                secretFingerprint,
+                earlierSecretDigests,
+                wrappedSecrets,
+                accessRevision);
+    }
+
     /** Revokes the unregistered ranges from firstIndex on. */
     public KeyState revokeUnregisteredRanges(int firstIndex) {
         List<SessionIdRange> ranges = Stream.concat(

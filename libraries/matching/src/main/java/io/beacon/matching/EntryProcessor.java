@@ -129,6 +129,8 @@ final class EntryProcessor {
         }
         if (SessionTable.isRevoked(session)) {
             handlers[type].rejectEntry(entry, session, OutcomeReason.KEY_REVOKED);
+        } else if (SessionTable.isDisabled(session) && (type == NEW_ORDER || type == EntryType.REPLACE.value())) {
+            handlers[type].rejectEntry(entry, session, OutcomeReason.ACCOUNT_DISABLED);
         } else {
             precedingReports.holdCommand(entry, sessionIndex);
         }
@@ -175,7 +177,7 @@ final class EntryProcessor {
 
     /** Returns the reason of the entry's head outcome. */
     private OutcomeReason startPairEntry(EntryType type, long entry) {
-        if (type.value() > EntryType.CANCEL_ACCOUNT.value() && controls.getRulesVersion() < 2) {
+        if (type.value() > getLastEntryType().value()) {
             return OutcomeReason.INVALID_ENTRY_TYPE;
         }
         switch (type) {
@@ -185,6 +187,9 @@ final class EntryProcessor {
             case EPOCH_START -> controls.applyEpochStart(entry);
             case CANCEL_ACCOUNT -> startAccountCancel(EntryRecord.getAccountId(entry));
             case REVOKE_SESSION -> sessionProcessor.startRevocation(entry);
+            case DISABLE_SESSION -> sessionProcessor.setSessionDisabled(entry, true);
+            case ENABLE_SESSION -> sessionProcessor.setSessionDisabled(entry, false);
+            case ACCESS_REVISION -> controls.applyAccessRevision(entry);
             case CONTINUE_SCANS -> scans.continueQueuedScans();
             case SEAL -> {}
             default -> {
@@ -192,6 +197,15 @@ final class EntryProcessor {
             }
         }
         return OutcomeReason.NONE;
+    }
+
+    /** Returns the highest entryType that the pair's rules version knows. */
+    private EntryType getLastEntryType() {
+        return switch (controls.getRulesVersion()) {
+            case 0, 1 -> EntryType.CANCEL_ACCOUNT;
+            case 2 -> EntryType.TRADING_RULES;
+            default -> EntryType.ACCESS_REVISION;
+        };
     }
 
     private void startAccountCancel(int accountId) {

@@ -4,6 +4,7 @@ import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.matching.NativeMemory.getLong;
 import static io.beacon.matching.NativeMemory.getUnsignedByte;
 
+import io.beacon.protocol.codec.AccessEntryDecoder;
 import io.beacon.protocol.codec.ConfigurationEntryDecoder;
 import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
@@ -29,6 +30,8 @@ final class PairControls {
     private long priceIncrement = 1;
     private long quantityIncrement = 1;
     private int rulesRevision;
+    private long statusRevision;
+    private long accessRevision;
     private TradingStatus tradingStatus = TradingStatus.OPEN;
     /** Derived from the configuration and the status. */
     private OutcomeReason cancelRejection = OutcomeReason.PAIR_NOT_CONFIGURED;
@@ -48,6 +51,14 @@ final class PairControls {
 
     int getRulesRevision() {
         return rulesRevision;
+    }
+
+    long getStatusRevision() {
+        return statusRevision;
+    }
+
+    long getAccessRevision() {
+        return accessRevision;
     }
 
     TradingStatus getTradingStatus() {
@@ -81,6 +92,7 @@ final class PairControls {
     }
 
     void applyTradingStatus(long entry) {
+        statusRevision = getLong(entry + StatusEntryDecoder.revisionEncodingOffset());
         TradingStatus status =
                 TradingStatus.get((short) getUnsignedByte(entry + StatusEntryDecoder.tradingStatusEncodingOffset()));
         boolean known =
@@ -96,6 +108,10 @@ final class PairControls {
         quantityIncrement = Math.max(1, getLong(entry + RulesEntryDecoder.quantityIncrementEncodingOffset()));
         priceBand.setWidth(getInt(entry + RulesEntryDecoder.priceBandBasisPointsEncodingOffset()));
         rulesRevision = getInt(entry + RulesEntryDecoder.revisionEncodingOffset());
+    }
+
+    void applyAccessRevision(long entry) {
+        accessRevision = getLong(entry + AccessEntryDecoder.revisionEncodingOffset());
     }
 
     void applyEpochStart(long entry) {
@@ -148,6 +164,7 @@ final class PairControls {
         hash = Hashes.appendValue(Hashes.appendValue(hash, tradingStatus.value()), epoch);
         hash = Hashes.appendValue(Hashes.appendValue(hash, priceIncrement), quantityIncrement);
         hash = Hashes.appendValue(Hashes.appendValue(hash, rulesRevision), priceBand.getStateHash());
+        hash = Hashes.appendValue(Hashes.appendValue(hash, statusRevision), accessRevision);
         return Hashes.appendValue(hash, ownerPartitionId);
     }
 
@@ -158,6 +175,7 @@ final class PairControls {
         fields.putInt(tradingStatus.value()).putLong(epoch).putInt(ownerPartitionId);
         fields.putLong(priceIncrement).putLong(quantityIncrement).putInt(rulesRevision);
         priceBand.writeFields(fields);
+        fields.putLong(statusRevision).putLong(accessRevision);
     }
 
     void readFields(ByteBuffer fields) {
@@ -176,6 +194,8 @@ final class PairControls {
         quantityIncrement = fields.getLong();
         rulesRevision = fields.getInt();
         priceBand.readFields(fields);
+        statusRevision = fields.getLong();
+        accessRevision = fields.getLong();
         updateRejections();
     }
 

@@ -142,6 +142,16 @@ public final class PairState implements AutoCloseable {
         return controls.getRulesRevision();
     }
 
+    /** Returns the revision of the last applied TRADING_STATUS, or 0. */
+    public long getStatusRevision() {
+        return controls.getStatusRevision();
+    }
+
+    /** Returns the revision of the last applied ACCESS_REVISION, or 0. */
+    public long getAccessRevision() {
+        return controls.getAccessRevision();
+    }
+
     public TradingStatus getTradingStatus() {
         return controls.getTradingStatus();
     }
@@ -162,12 +172,12 @@ public final class PairState implements AutoCloseable {
     }
 
     /**
-     * Visits up to maxSessionCount sessions from cursor on, and passes the sessionId of each that has had no
+     * Visits up to maxSessionCount sessions from cursor on, and passes each that has had no
      * REVOKE_SESSION. The first cursor is 0. Returns the next cursor, which also precedes all sessions added later.
      */
-    public int visitUnrevokedSessions(int cursor, int maxSessionCount, IntConsumer sessionIdConsumer) {
+    public int visitUnrevokedSessions(int cursor, int maxSessionCount, SessionVisitor visitor) {
         requireOpen();
-        return sessions.visitUnrevokedSessions(cursor, maxSessionCount, sessionIdConsumer);
+        return sessions.visitUnrevokedSessions(cursor, maxSessionCount, visitor);
     }
 
     /** Captures the state in constant time. It must be between entries and have no open snapshot. */

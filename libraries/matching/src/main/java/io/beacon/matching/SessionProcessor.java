@@ -78,6 +78,10 @@ final class SessionProcessor {
         disconnectSession(index, OutcomeReason.KEY_REVOKED);
     }
 
+    void setSessionDisabled(long entry, boolean disabled) {
+        sessions.setDisabled(sessions.getWritableAddress(findOrAddSession(entry)), disabled);
+    }
+
     void applyGatewayLost(long entry) {
         outcomes.appendControl(entry, OutcomeReason.NONE);
         lostSessionIndexes = sessions.listCancelOnDisconnectSessions(EntryRecord.getGatewayId(entry));

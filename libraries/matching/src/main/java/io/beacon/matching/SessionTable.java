@@ -42,6 +42,7 @@ final class SessionTable extends RecordPool {
     private static final int FLAG_CANCEL_ON_DISCONNECT = 1;
     private static final int FLAG_HAS_NONCE = 2;
     private static final int FLAG_REVOKED = 4;
+    private static final int FLAG_DISABLED = 8;
     /** The account's. It is not in the state hash. */
     private static final int FLAG_LISTING_PARITY = Integer.MIN_VALUE;
 
@@ -157,6 +158,10 @@ final class SessionTable extends RecordPool {
         return (getInt(session + FLAGS) & FLAG_REVOKED) != 0;
     }
 
+    static boolean isDisabled(long session) {
+        return (getInt(session + FLAGS) & FLAG_DISABLED) != 0;
+    }
+
     /**
      * Admits a command that changes only the requestSequence of session, which may be any record. Returns false, with no
      * effect, for any other command.
@@ -165,7 +170,7 @@ final class SessionTable extends RecordPool {
         long difference = (getLong(session + SESSION_ID) ^ EntryRecord.getSessionAndAccountIds(entry))
                 | (getGatewayId(session) ^ EntryRecord.getGatewayId(entry))
                 | ((getInt(session + FLAGS) & FLAG_CANCEL_ON_DISCONNECT) ^ EntryRecord.getRawCancelOnDisconnect(entry))
-                | (getInt(session + FLAGS) & FLAG_REVOKED);
+                | (getInt(session + FLAGS) & (FLAG_REVOKED | FLAG_DISABLED));
         if (difference != 0 || EntryRecord.getRequestSequence(entry) <= getRequestSequence(session)) {
             return false;
         }
@@ -176,6 +181,11 @@ final class SessionTable extends RecordPool {
 
     void setRevoked(long session) {
         replaceInt(session, FLAGS, FLAGS_FACTOR, getInt(session + FLAGS) | FLAG_REVOKED);
+    }
+
+    void setDisabled(long session, boolean disabled) {
+        int otherFlags = getInt(session + FLAGS) & ~FLAG_DISABLED;
+        replaceInt(session, FLAGS, FLAGS_FACTOR, otherFlags | (disabled ? FLAG_DISABLED : 0));
     }
 
     void setRequestSequence(long session, long requestSequence) {
@@ -213,11 +223,12 @@ final class SessionTable extends RecordPool {
     }
 
     /** Implements {@link PairState#visitUnrevokedSessions}; a cursor is a record index. */
-    int visitUnrevokedSessions(int cursor, int maxSessionCount, IntConsumer sessionIdConsumer) {
+    int visitUnrevokedSessions(int cursor, int maxSessionCount, SessionVisitor visitor) {
         int endCursor = (int) Math.min(getEndIndex(), (long) cursor + maxSessionCount);
         for (int index = cursor; index < endCursor; index++) {
             if (!isPageHeader(index) && !isRevoked(getAddress(index))) {
-                sessionIdConsumer.accept(getSessionId(getAddress(index)));
+                long session = getAddress(index);
+                visitor.visitSession(getSessionId(session), getAccountId(session), isDisabled(session));
             }
         }
         return endCursor;

@@ -106,7 +106,7 @@ final class EntryGenerator {
     private EntryEncoder createEntry() {
         // Some commands precede the configuration.
         if (++entryCount == 8) {
-            return Entries.createUnlimitedConfiguration(random.nextInt(3) == 0 ? 1 : 2);
+            return Entries.createUnlimitedConfiguration(1 + random.nextInt(Records.RULES_VERSION));
         }
         if (random.nextInt(300) == 0) {
             return Entries.createEntry(EntryType.CONTINUE_SCANS);
@@ -173,7 +173,7 @@ final class EntryGenerator {
     }
 
     private EntryEncoder convertToDisruption(EntryEncoder entry, int session) {
-        return switch (random.nextInt(14)) {
+        return switch (random.nextInt(17)) {
             case 0 -> entry.entryType(EntryType.MASS_CANCEL).side(Side.get((short) random.nextInt(4)));
             case 1 -> entry.entryType(EntryType.LIST_ORDERS).clientOrderId(0);
             case 2 -> entry.entryType(EntryType.SESSION_FENCE).requestSequence(startLogin(session));
@@ -192,7 +192,7 @@ final class EntryGenerator {
             }
             case 10 ->
                 random.nextInt(3) > 0
-                        ? Entries.createUnlimitedConfiguration(random.nextInt(3) == 0 ? 1 : 2)
+                        ? Entries.createUnlimitedConfiguration(1 + random.nextInt(Records.RULES_VERSION))
                         : Entries.createConfiguration(
                                 random.nextInt(8) == 0 ? createExtremeValue() : profile.levelCount() + 20,
                                 random.nextInt(-1, 4),
@@ -205,6 +205,8 @@ final class EntryGenerator {
             case 12 ->
                 Entries.createRules(
                         random.nextInt(-6, 4), random.nextInt(-6, 4), random.nextInt(-1, 2 << random.nextInt(14)));
+            case 13 -> entry.entryType(random.nextInt(3) == 0 ? EntryType.DISABLE_SESSION : EntryType.ACCESS_REVISION);
+            case 14, 15 -> entry.entryType(EntryType.ENABLE_SESSION);
             default -> randomizeBytes(entry);
         };
     }

@@ -76,6 +76,22 @@ class MatchingRulesTest {
     }
 
     @Test
+    void shouldRejectOnlyOrdersAndReplacesOfDisabledSession() {
+        addOrder(10, 1, SELL, 5, 100);
+        applyEntry(Entries.createEntry(EntryType.DISABLE_SESSION).sessionId(10).accountId(1));
+
+        assertThat(applyEntry(createOrder(10, 2, SELL, POST_ONLY, 1, 100)))
+                .containsExactly("REJECTED ACCOUNT_DISABLED 10#2 1@100 0 NONE");
+        assertThat(applyEntry(
+                        createCommand(EntryType.REPLACE, 10, 1).quantity(1).price(100)))
+                .containsExactly("REJECTED ACCOUNT_DISABLED 10#1 1@100 0 NONE");
+        assertThat(applyEntry(createCommand(EntryType.CANCEL, 10, 1))).containsExactly("ACCEPTED 10#1 5@100 0 RESTING");
+
+        applyEntry(Entries.createEntry(EntryType.ENABLE_SESSION).sessionId(10).accountId(1));
+        addOrder(10, 2, SELL, 5, 100);
+    }
+
+    @Test
     void shouldRejectForFirstFailedCheck() {
         addOrder(10, 1, SELL, 5, 100);
 
@@ -189,10 +205,10 @@ class MatchingRulesTest {
     @Test
     void shouldNotApplyUnsupportedRulesVersion() {
         EntryEncoder configuration = Entries.createConfiguration(1, 1, 1, 1);
-        configuration.buffer().putByte(1, (byte) 3);
+        configuration.buffer().putByte(1, (byte) 4);
         long expectedHash = state.getStateHash();
 
-        assertThatThrownBy(() -> applyEntry(configuration)).hasMessageContaining("entrySequence=2, rulesVersion=3");
+        assertThatThrownBy(() -> applyEntry(configuration)).hasMessageContaining("entrySequence=2, rulesVersion=4");
         assertThat(state.getStateHash()).isEqualTo(expectedHash);
     }
 

@@ -67,7 +67,7 @@ class ReferenceComparisonTest {
         }
 
         assertThat(observedTypes).isEqualTo(EnumSet.range(OutcomeType.ACCEPTED, OutcomeType.OPEN_ORDER));
-        assertThat(observedReasons).isEqualTo(EnumSet.range(OutcomeReason.NONE, OutcomeReason.REPORTS_PENDING));
+        assertThat(observedReasons).isEqualTo(EnumSet.range(OutcomeReason.NONE, OutcomeReason.ACCOUNT_DISABLED));
     }
 
     private void compareWithReference(SplittableRandom random, Profile profile, int journalLength)

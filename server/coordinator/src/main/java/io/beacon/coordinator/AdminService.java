@@ -178,13 +178,7 @@ public final class AdminService {
         if (status != TradingStatus.DELISTED) {
             requireListed(pair);
         }
-        CompletableFuture<Acknowledgement> result = leader.requests.addRequest("the owner of pair " + pairId);
-        if (!leader.tradingStatuses.startChange(
-                pair, status, createAcknowledger(result, pair.definition.symbol() + " is " + status))) {
-            result.cancel(false);
-            throw createConflict("another trading status change is pending: pairId=" + pairId);
-        }
-        return result;
+        return leader.tradingStatuses.startChange(pair, status);
     }
 
     /** Completes once the owner has applied the settings. */
@@ -271,13 +265,10 @@ public final class AdminService {
         Leader leader = requireLeader();
         requireKey(leader, sessionId);
         Catalog changed = CatalogAdditions.revokeSessions(leader.catalogs.getLatest(), List.of(sessionId));
-        CompletableFuture<Acknowledgement> result = leader.requests.addRequest("every pair to cancel the key's orders");
-        Runnable acknowledger = createAcknowledger(result, "the key of session " + sessionId + " is revoked");
-        leader.catalogs.storeCatalog(changed, () -> leader.revocations.startRevocation(sessionId, acknowledger));
-        return result;
+        return leader.accessChanges.revokeKeys(changed, "the key of session " + sessionId + " is revoked");
     }
 
-    /** Revokes each registered key above sessionId. Owners cancel their orders once they have the catalog. */
+    /** Revokes each key above sessionId, whether or not the registry lists it. */
     public CompletableFuture<Acknowledgement> revokeKeysAfter(int sessionId) {
         Leader leader = requireLeader();
         if (sessionId != 0) {
@@ -285,22 +276,20 @@ public final class AdminService {
         }
         List<Integer> sessionIds = leader.keys.listSessionsAfter(sessionId);
         Catalog changed = CatalogAdditions.revokeSessions(leader.catalogs.getLatest(), sessionIds);
-        CompletableFuture<Acknowledgement> result = leader.requests.addRequest(STORE);
-        leader.catalogs.storeCatalog(
-                changed,
-                createAcknowledger(
-                        result, "the keys after session " + sessionId + " are revoked: keyCount=" + sessionIds.size()));
-        return result;
+        KeyState keys = changed.keys().revokeUnregisteredKeysAfter(sessionId);
+        return leader.accessChanges.revokeKeys(
+                changed.withKeys(keys),
+                "the keys after session " + sessionId + " are revoked: keyCount=" + sessionIds.size()
+                        + (keys.revokedRanges().equals(changed.keys().revokedRanges())
+                                ? ""
+                                : ", and the unregistered ones"));
     }
 
     public CompletableFuture<Acknowledgement> revokeUnregisteredKeys() {
         Leader leader = requireLeader();
         Catalog catalog = leader.catalogs.getLatest();
-        CompletableFuture<Acknowledgement> result = leader.requests.addRequest(STORE);
-        leader.catalogs.storeCatalog(
-                catalog.withKeys(catalog.keys().revokeUnregisteredRanges(0)),
-                createAcknowledger(result, "the unregistered keys are revoked"));
-        return result;
+        return leader.accessChanges.revokeKeys(
+                catalog.withKeys(catalog.keys().revokeUnregisteredRanges(0)), "the unregistered keys are revoked");
     }
 
     public SecretStatus getSecretStatus() {
@@ -317,18 +306,7 @@ public final class AdminService {
     public CompletableFuture<Acknowledgement> setAccountDisabled(int accountId, boolean disabled) {
         Leader leader = requireLeader();
         requireIdentifier("accountId", accountId);
-        Catalog changed = CatalogAdditions.setAccountDisabled(leader.catalogs.getLatest(), accountId, disabled);
-        CompletableFuture<Acknowledgement> result =
-                leader.requests.addRequest(disabled ? "every pair to cancel the account's orders" : STORE);
-        if (disabled) {
-            leader.cancellations.startCancellation(
-                    accountId,
-                    createAcknowledger(result, "account " + accountId + " is disabled, and its orders are cancelled"));
-            leader.catalogs.storeCatalog(changed, () -> {});
-        } else {
-            leader.catalogs.storeCatalog(changed, createAcknowledger(result, "account " + accountId + " is enabled"));
-        }
-        return result;
+        return leader.accessChanges.setAccountDisabled(accountId, disabled);
     }
 
     /** Completes with the members that are new, or have a new address, once the change is committed. */
@@ -360,10 +338,7 @@ public final class AdminService {
     }
 
     private static Runnable createAcknowledger(CompletableFuture<Acknowledgement> result, String message) {
-        return () -> {
-            LOG.info("admin request applied: {}", message);
-            result.complete(new Acknowledgement(message));
-        };
+        return () -> PendingRequests.acknowledgeRequest(result, message);
     }
 
     private Leader requireLeader() {
@@ -386,7 +361,7 @@ public final class AdminService {
         }
         PairCopy owner = context.failures.findOwner(pair);
         if (owner != null && owner.tradingStatus == TradingStatus.DELISTED.value()) {
-            throw createConflict("the pair is delisted, which is final: symbol=" + pair.definition.symbol());
+            throw TradingStatusChanges.createDelistedConflict(pair);
         }
     }
 

@@ -121,7 +121,7 @@ final class CatalogKeeper {
     }
 
     private void appendCatalog(Catalog next, Runnable onStored) {
-        log.appendCatalog(next, catalog -> {
+        log.appendCatalog(AccessChanges.assignRevision(getLatest(), next), catalog -> {
             context.adoptCatalog(catalog);
             distributeCatalog.run();
             onStored.run();

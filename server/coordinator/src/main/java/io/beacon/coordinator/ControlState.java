@@ -11,17 +11,12 @@ final class ControlState {
     static final String KEY = "control";
 
     private record Document(
-            boolean policyEnabled,
-            List<Integer> drainingPartitionIds,
-            List<Integer> addedPartitionIds,
-            List<Integer> cancellingAccountIds) {}
+            boolean policyEnabled, List<Integer> drainingPartitionIds, List<Integer> addedPartitionIds) {}
 
     final StoredRecord record;
     final SortedSet<Integer> drainingPartitionIds = new TreeSet<>();
     /** Partitions that release 0.1.0 added by command. They stay in the catalog although the cluster file omits them. */
     final SortedSet<Integer> addedPartitionIds = new TreeSet<>();
-    /** Disabled accounts whose orders are not yet cancelled on every pair. */
-    final SortedSet<Integer> cancellingAccountIds = new TreeSet<>();
 
     boolean policyEnabled = true;
 
@@ -32,16 +27,11 @@ final class ControlState {
 
             drainingPartitionIds.addAll(stored.drainingPartitionIds());
             addedPartitionIds.addAll(stored.addedPartitionIds());
-            cancellingAccountIds.addAll(stored.cancellingAccountIds());
         }
         record = new StoredRecord(store, KEY, this::createDocument);
     }
 
     private Document createDocument() {
-        return new Document(
-                policyEnabled,
-                List.copyOf(drainingPartitionIds),
-                List.copyOf(addedPartitionIds),
-                List.copyOf(cancellingAccountIds));
+        return new Document(policyEnabled, List.copyOf(drainingPartitionIds), List.copyOf(addedPartitionIds));
     }
 }

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import org.agrona.collections.LongHashSet;
 
 /** The state that a coordinator keeps whether or not it is the leader. */
 final class CoordinatorContext {
@@ -31,10 +30,6 @@ final class CoordinatorContext {
     final MigrationLog migrations;
     final TrafficLog traffic;
     final Instructions instructions = new Instructions();
-    /** The submitted entries whose EntryApplied the leader awaits. */
-    final LongHashSet unappliedRequestIds = new LongHashSet();
-
-    long lastRequestId;
 
     Supplier<List<String>> storeProblemSource = List::of;
     /** The status messages of a leader, which may be this coordinator. */

@@ -6,7 +6,6 @@ import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.AbortMigrationEncoder;
 import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.DelegateCheckpointsEncoder;
-import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.FollowPairEncoder;
 import io.beacon.protocol.codec.MigratePairEncoder;
@@ -89,31 +88,14 @@ final class Instructions {
         sendMessage(source, NO_PAYLOAD);
     }
 
-    void sendTradingStatus(PairCopy owner, TradingStatus status) {
+    void sendTradingStatus(PairCopy owner, TradingStatus status, long revision) {
         UnsafeBuffer entry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
         new StatusEntryEncoder()
                 .wrap(entry, 0)
                 .entryType(EntryType.TRADING_STATUS)
-                .tradingStatus(status);
-        sendEntry(owner, entry, 0);
-    }
-
-    void sendCancelAccount(PairCopy owner, int accountId, long requestId) {
-        UnsafeBuffer entry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
-        new EntryEncoder().wrap(entry, 0).entryType(EntryType.CANCEL_ACCOUNT).accountId(accountId);
-        sendEntry(owner, entry, requestId);
-    }
-
-    void sendRevokeSession(PairCopy owner, int sessionId, long requestId) {
-        UnsafeBuffer entry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
-        new EntryEncoder().wrap(entry, 0).entryType(EntryType.REVOKE_SESSION).sessionId(sessionId);
-        sendEntry(owner, entry, requestId);
-    }
-
-    private void sendEntry(PairCopy owner, UnsafeBuffer entry, long requestId) {
-        message.beginMessage(new SubmitEntryEncoder())
-                .pairId(owner.pair.getId())
-                .requestId(requestId);
+                .tradingStatus(status)
+                .revision(revision);
+        message.beginMessage(new SubmitEntryEncoder()).pairId(owner.pair.getId());
         sendMessage(owner.partition, entry);
     }
 

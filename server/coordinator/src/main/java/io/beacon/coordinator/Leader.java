@@ -18,8 +18,7 @@ final class Leader {
     final MigrationDriver migrations;
     final TradingStatusChanges tradingStatuses;
     final PairSettingsChanges pairSettings;
-    final AccountCancellations cancellations;
-    final KeyRevocations revocations;
+    final AccessChanges accessChanges;
     final PendingRequests requests;
 
     final LossAcceptances lossAcceptances;
@@ -52,11 +51,10 @@ final class Leader {
         ownership = new OwnershipReconciler(context, control, placements);
         standbys = new StandbyPlanner(context, ownership);
         migrations = new MigrationDriver(context, control, placements, ownership, standbys, store, records);
-        tradingStatuses = new TradingStatusChanges(context);
-        pairSettings = new PairSettingsChanges(context);
-        cancellations = new AccountCancellations(context, control, catalogs);
-        revocations = new KeyRevocations(context);
         requests = new PendingRequests(clock);
+        tradingStatuses = new TradingStatusChanges(context, catalogs, requests);
+        pairSettings = new PairSettingsChanges(context);
+        accessChanges = new AccessChanges(context, catalogs, requests);
         lossAcceptances = new LossAcceptances(context, log);
         newestEntries = new NewestEntries(context, log, store, records);
     }
@@ -75,8 +73,7 @@ final class Leader {
         migrations.reconcileMigrations();
         tradingStatuses.advanceChanges();
         pairSettings.advanceChanges();
-        cancellations.advanceCancellations();
-        revocations.advanceRevocations();
+        accessChanges.advanceChanges();
         if (clock.hasElapsed(slowRoundNanos, SLOW_INTERVAL_MILLIS)) {
             slowRoundNanos = clock.getNanos();
             standbys.reconcileStandbys();
@@ -86,6 +83,7 @@ final class Leader {
             lossAcceptances.updateRecord();
             requests.expireRequests();
             keys.updateSessionIdLimit();
+            accessChanges.replaceLostRevision();
         }
     }
 

@@ -106,6 +106,8 @@ final class LoadReports {
         copy.role = row.role();
         copy.tradingStatus = row.tradingStatus();
         copy.rulesRevision = row.rulesRevision();
+        copy.statusRevision = row.statusRevision();
+        copy.accessRevision = row.accessRevision();
         copy.epoch = row.epoch();
         copy.appliedSequence = row.appliedSequence();
         copy.checkpointSequence = row.checkpointSequence();

@@ -8,7 +8,6 @@ import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.CatalogFragmentDecoder;
 import io.beacon.protocol.codec.CatalogUpdateDecoder;
 import io.beacon.protocol.codec.CommittedEntryDecoder;
-import io.beacon.protocol.codec.EntryAppliedDecoder;
 import io.beacon.protocol.codec.GatewayTrafficDecoder;
 import io.beacon.protocol.codec.LeaderContact;
 import io.beacon.protocol.codec.LeaderStatusDecoder;
@@ -134,9 +133,7 @@ final class NodeConnections {
                     }
                 }
                 case PeerReportDecoder.TEMPLATE_ID -> onPeerReport(Messages.wrapMessage(peerReport, buffer, offset));
-                case EntryAppliedDecoder.TEMPLATE_ID ->
-                    context.unappliedRequestIds.remove(Messages.wrapMessage(new EntryAppliedDecoder(), buffer, offset)
-                            .requestId());
+
                 case LeaderStatusDecoder.TEMPLATE_ID ->
                     onLeaderStatus(Messages.wrapMessage(new LeaderStatusDecoder(), buffer, offset)
                             .contact());

@@ -10,6 +10,8 @@ final class PairCopy {
     PairRole role = PairRole.NULL_VAL;
     short tradingStatus;
     int rulesRevision;
+    long statusRevision;
+    long accessRevision;
     long epoch;
     long appliedSequence;
     long checkpointSequence;

@@ -2,15 +2,19 @@ package io.beacon.coordinator;
 
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
+import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
 import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Admin requests that wait for the journal or for a partition. Each ends by its timeout or with the leader's term. */
 final class PendingRequests {
     static final long TIMEOUT_MILLIS = 10_000;
 
+    private static final Logger LOG = LoggerFactory.getLogger(PendingRequests.class);
     private static final int MAX_REQUEST_COUNT = 1_024;
 
     private record Request(CompletableFuture<?> result, String description, long startNanos) {}
@@ -31,6 +35,11 @@ final class PendingRequests {
         CompletableFuture<T> result = new CompletableFuture<>();
         requests.add(new Request(result, description, clock.getNanos()));
         return result;
+    }
+
+    static void acknowledgeRequest(CompletableFuture<Acknowledgement> result, String message) {
+        LOG.info("admin request applied: {}", message);
+        result.complete(new Acknowledgement(message));
     }
 
     void expireRequests() {

@@ -1,58 +1,87 @@
 package io.beacon.coordinator;
 
+import io.beacon.cluster.Catalog;
+import io.beacon.coordinator.admin.AdminException;
+import io.beacon.coordinator.admin.AdminException.Kind;
+import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.RunClock;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * Repeats each requested TRADING_STATUS entry until the owner reports that status. The journal is the only durable
- * record of a status, so that a store restored from an old copy cannot reopen a halted pair.
+ * Repeats each requested TRADING_STATUS entry until the owner reports its revision. The revision is a newly committed
+ * catalog version, which orders the requests of all leaders, and an owner discards an entry with an older one. The
+ * pair's log is the only durable record of a status, so that a restored catalog cannot reopen a halted pair.
  */
 final class TradingStatusChanges {
-    private static final long REPEAT_MILLIS = 500;
-
     private static final class Change {
         final PairView pair;
         final TradingStatus status;
-        final Runnable onApplied;
-        final long startNanos;
+        final CompletableFuture<Acknowledgement> result;
+        long revision;
+        boolean revisionCommitted;
         long sentNanos = RunClock.NEVER;
 
-        Change(PairView pair, TradingStatus status, Runnable onApplied, long startNanos) {
+        Change(PairView pair, TradingStatus status, CompletableFuture<Acknowledgement> result) {
             this.pair = pair;
             this.status = status;
-            this.onApplied = onApplied;
-            this.startNanos = startNanos;
+            this.result = result;
         }
     }
 
     private final CoordinatorContext context;
+    private final CatalogKeeper catalogs;
+    private final PendingRequests requests;
     private final Map<Integer, Change> changes = new TreeMap<>();
 
-    TradingStatusChanges(CoordinatorContext context) {
+    TradingStatusChanges(CoordinatorContext context, CatalogKeeper catalogs, PendingRequests requests) {
         this.context = context;
+        this.catalogs = catalogs;
+        this.requests = requests;
     }
 
-    /** Returns false if another change of the pair is pending. A change is dropped when its request times out. */
-    boolean startChange(PairView pair, TradingStatus status, Runnable onApplied) {
-        return changes.putIfAbsent(pair.getId(), new Change(pair, status, onApplied, context.clock.getNanos())) == null;
+    /** Throws AdminException if another change of the pair is pending. A change is dropped when its request times out. */
+    CompletableFuture<Acknowledgement> startChange(PairView pair, TradingStatus status) {
+        Change previous = changes.get(pair.getId());
+        if (previous != null && !previous.result.isDone()) {
+            throw new AdminException(Kind.CONFLICT, "another trading status change is pending: pairId=" + pair.getId());
+        }
+        Change change =
+                new Change(pair, status, requests.addRequest("the journal, and the owner of pair " + pair.getId()));
+        changes.put(pair.getId(), change);
+        Catalog catalog = catalogs.getLatest();
+        // The pair is ahead of a catalog whose log has lost entries.
+        long version =
+                pair.copies.stream().mapToLong(copy -> copy.statusRevision).reduce(catalog.version(), Math::max);
+        catalogs.storeCatalog(catalog.withVersion(version), () -> change.revisionCommitted = true);
+        change.revision = catalogs.getLatest().version();
+        return change.result;
     }
 
     void advanceChanges() {
-        changes.values().removeIf(this::advanceChange);
+        changes.values().removeIf(change -> change.result.isDone());
+        changes.values().forEach(this::advanceChange);
     }
 
-    private boolean advanceChange(Change change) {
+    private void advanceChange(Change change) {
         PairCopy owner = context.failures.findOwner(change.pair);
-        if (owner != null && owner.tradingStatus == change.status.value()) {
-            change.onApplied.run();
-            return true;
+        if (owner == null || !change.revisionCommitted) {
+            return;
         }
-        if (owner != null && context.clock.hasElapsed(change.sentNanos, REPEAT_MILLIS)) {
+        if (owner.statusRevision == change.revision && owner.tradingStatus == change.status.value()) {
+            PendingRequests.acknowledgeRequest(change.result, change.pair.definition.symbol() + " is " + change.status);
+        } else if (owner.tradingStatus == TradingStatus.DELISTED.value() && change.status != TradingStatus.DELISTED) {
+            change.result.completeExceptionally(createDelistedConflict(change.pair));
+        } else if (context.clock.hasElapsed(change.sentNanos, Instructions.REPEAT_INTERVAL_MILLIS)) {
             change.sentNanos = context.clock.getNanos();
-            context.instructions.sendTradingStatus(owner, change.status);
+            context.instructions.sendTradingStatus(owner, change.status, change.revision);
         }
-        return context.clock.hasElapsed(change.startNanos, PendingRequests.TIMEOUT_MILLIS);
+    }
+
+    static AdminException createDelistedConflict(PairView pair) {
+        return new AdminException(
+                Kind.CONFLICT, "the pair is delisted, which is final: symbol=" + pair.definition.symbol());
     }
 }

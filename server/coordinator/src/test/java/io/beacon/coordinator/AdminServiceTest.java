@@ -13,14 +13,11 @@ import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
-import io.beacon.coordinator.catalog.CatalogLog;
-import io.beacon.journal.JournalClient;
 import io.beacon.protocol.codec.TradingStatus;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -144,10 +141,8 @@ class AdminServiceTest {
 
         assertThat(result).isCompletedExceptionally();
         for (int pairId = 1; pairId <= ScriptedCluster.PAIR_COUNT; pairId++) {
-            assertThat(cluster.getLog(pairId).cancelledAccountIds).containsOnly(42);
+            assertThat(cluster.getLog(pairId).disabledAccountIds).containsOnly(42);
         }
-        assertThat(cluster.getLog(0).cancelledAccountIds).isEmpty();
-        assertThat(readLogRecords().get("control")).contains("\"cancelling_account_ids\":[]");
     }
 
     @Test
@@ -163,27 +158,40 @@ class AdminServiceTest {
         cluster.runMillis(1_500);
 
         assertThat(result).isCompleted();
-        assertThat(cluster.getLog(1).cancelledAccountIds).contains(42);
+        assertThat(cluster.getLog(1).disabledAccountIds).contains(42);
     }
 
     @Test
-    void shouldCancelAgainOnceAPausedGatewayHasLearnedOfTheDisabledAccount() {
-        cluster.getProcess("gateway-0").pause();
-        cluster.completeRequest(admin -> admin.setAccountDisabled(42, true));
+    void shouldNotConfirmADisableThatAnOwnerHasSkipped() {
+        cluster.getPartition(0).discardsEntries = true;
+        var disableResult = cluster.callAdmin(admin -> admin.setAccountDisabled(42, true));
+        cluster.runMillis(200);
+        var enableResult = cluster.callAdmin(admin -> admin.setAccountDisabled(42, false));
+        cluster.runMillis(200);
+        cluster.getPartition(0).discardsEntries = false;
+        cluster.runMillis(200);
+
+        assertThat(disableResult).isCompletedExceptionally();
+        assertThat(enableResult).isCompleted();
+    }
+
+    @Test
+    void shouldExceedTheRevisionsOfALostCatalog() {
+        long lostRevision = Long.MAX_VALUE / 4;
+        cluster.getLog(1).accessRevision = lostRevision;
         cluster.runMillis(1_000);
-        assertThat(cluster.getLog(9).cancelledAccountIds).hasSize(2);
+        assertThat(cluster.getLog(1).accessRevision).isGreaterThan(lostRevision);
 
-        cluster.getProcess("gateway-0").resume();
-        cluster.runMillis(3_000);
-
-        assertThat(cluster.getLog(9).cancelledAccountIds).hasSize(4);
-        assertThat(readLogRecords().get("control")).contains("\"cancelling_account_ids\":[]");
+        cluster.getLog(1).statusRevision = 2 * lostRevision;
+        cluster.runMillis(100);
+        cluster.completeRequest(admin -> admin.setTradingStatus(1, TradingStatus.HALTED));
+        assertThat(cluster.getLog(1).tradingStatus).isEqualTo(TradingStatus.HALTED);
     }
 
     @Test
     void shouldDisableAndEnableAnAccount() {
         cluster.completeRequest(admin -> admin.setAccountDisabled(42, true));
-        assertThat(cluster.getLog(9).cancelledAccountIds).containsExactly(42, 42);
+        assertThat(cluster.getLog(9).disabledAccountIds).containsExactly(42);
         assertThat(cluster.gatewayShards.get(0).getCatalog().disabledAccountIds())
                 .containsExactly(42);
 
@@ -228,16 +236,6 @@ class AdminServiceTest {
         assertThatExceptionOfType(AdminException.class)
                 .isThrownBy(() -> cluster.callAdmin(admin -> admin.migratePair(1, null)))
                 .withMessageContaining("journal group 0 has fewer than 2 ready replicas");
-    }
-
-    private Map<String, String> readLogRecords() {
-        CompletableFuture<CatalogLog> log = new CompletableFuture<>();
-        cluster.world.startProcess("reader", environment -> {
-            var unused = new CatalogLog(
-                    environment, new JournalClient(environment, cluster.fileCatalog, 0), 9, log::complete, () -> {});
-        });
-        cluster.waitUntil("the replay of the log", log::isDone);
-        return log.join().getRecords();
     }
 
     private void assertRefusal(Kind kind, Function<AdminService, ?> operation) {

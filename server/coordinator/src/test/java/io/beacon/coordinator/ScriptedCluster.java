@@ -46,7 +46,9 @@ final class ScriptedCluster {
 
     /** What the journal would hold, and the traders' demand. */
     static final class PairLog {
-        final List<Integer> cancelledAccountIds = new ArrayList<>();
+        List<Integer> disabledAccountIds = List.of();
+        long accessRevision;
+        long statusRevision;
         long epoch;
         double sequence;
         double commandsPerSecond;

@@ -11,9 +11,6 @@ import io.beacon.protocol.codec.AbortMigrationDecoder;
 import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.DelegateCheckpointsDecoder;
-import io.beacon.protocol.codec.EntryAppliedEncoder;
-import io.beacon.protocol.codec.EntryDecoder;
-import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.FollowPairDecoder;
 import io.beacon.protocol.codec.MigratePairDecoder;
 import io.beacon.protocol.codec.MigrationPhase;
@@ -179,11 +176,19 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
         for (var entry : copies.entrySet()) {
             ScriptedCluster.PairLog log = cluster.getLog(entry.getKey());
             Copy copy = entry.getValue();
+            if (copy.role == PairRole.OWNER
+                    && !discardsEntries
+                    && client.getCatalog().keys().accessRevision() > log.accessRevision) {
+                log.accessRevision = client.getCatalog().keys().accessRevision();
+                log.disabledAccountIds = client.getCatalog().disabledAccountIds();
+            }
             long sequence = copy.role == PairRole.TAKING_OVER ? 0 : (long) log.sequence;
             rows.next()
                     .pairId(entry.getKey())
                     .role(copy.role)
                     .tradingStatus(log.tradingStatus.value())
+                    .statusRevision(log.statusRevision)
+                    .accessRevision(log.accessRevision)
                     .epoch(copy.epoch)
                     .appliedSequence(sequence)
                     .checkpointSequence(sequence)
@@ -292,16 +297,11 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
             return;
         }
         ScriptedCluster.PairLog log = cluster.getLog(pairId);
-        int entryOffset = Messages.getPayloadOffset(buffer, offset);
-        EntryDecoder entry = new EntryDecoder().wrap(buffer, entryOffset);
-        log.sequence++;
-        message.beginMessage(new EntryAppliedEncoder()).pairId(pairId).requestId(request.requestId());
-        client.broadcast(message.getBuffer(), message.getLength());
-        if (entry.entryType() == EntryType.CANCEL_ACCOUNT) {
-            log.cancelledAccountIds.add(entry.accountId());
-        } else {
-            log.tradingStatus =
-                    new StatusEntryDecoder().wrap(buffer, entryOffset).tradingStatus();
+        StatusEntryDecoder entry = new StatusEntryDecoder().wrap(buffer, Messages.getPayloadOffset(buffer, offset));
+        if (entry.revision() > log.statusRevision) {
+            log.sequence++;
+            log.statusRevision = entry.revision();
+            log.tradingStatus = entry.tradingStatus();
         }
     }
 

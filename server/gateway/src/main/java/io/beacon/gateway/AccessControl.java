@@ -3,14 +3,13 @@ package io.beacon.gateway;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import java.util.function.IntPredicate;
-import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** API keys, with the revocations and disabled accounts of the newest catalog. */
 final class AccessControl {
     private final ApiKeys apiKeys;
 
-    private final IntHashSet disabledAccountIds = new IntHashSet();
+    private IntPredicate disabled = accountId -> false;
     private IntPredicate revoked = sessionId -> false;
 
     AccessControl(ApiKeys apiKeys) {
@@ -19,8 +18,7 @@ final class AccessControl {
 
     void updateLists(AccessLists lists) {
         revoked = lists.createRevocationPredicate();
-        disabledAccountIds.clear();
-        disabledAccountIds.addAll(lists.disabledAccountIds());
+        disabled = lists.createDisabledAccountPredicate();
     }
 
     ApiKeys.@Nullable Identity authenticateKey(String apiKey) {
@@ -32,6 +30,6 @@ final class AccessControl {
     }
 
     boolean isAccountDisabled(int accountId) {
-        return disabledAccountIds.contains(accountId);
+        return disabled.test(accountId);
     }
 }

@@ -28,13 +28,11 @@ final class CoordinatorRequests {
     private final PairTable pairs;
     private final MigrationObserver observer;
     private final List<MigrationReport> migrations = new ArrayList<>();
-    private final SubmittedEntries submittedEntries;
 
     CoordinatorRequests(PartitionContext context, PairTable pairs, MigrationObserver observer) {
         this.context = context;
         this.pairs = pairs;
         this.observer = observer;
-        submittedEntries = new SubmittedEntries(context, pairs);
     }
 
     void onMessage(DirectBuffer buffer, int offset) {
@@ -55,20 +53,27 @@ final class CoordinatorRequests {
                 migratePair(Messages.wrapMessage(new MigratePairDecoder(), buffer, offset));
             case AbortMigrationDecoder.TEMPLATE_ID ->
                 abortMigration(Messages.wrapMessage(new AbortMigrationDecoder(), buffer, offset));
-            case SubmitEntryDecoder.TEMPLATE_ID -> submittedEntries.submitEntry(buffer, offset);
+            case SubmitEntryDecoder.TEMPLATE_ID -> submitEntry(buffer, offset);
             default -> {} // From a newer version.
         }
     }
 
-    /** Confirms applied entries, and sends the status of running and recently ended migrations. */
+    /** Sends the status of running and recently ended migrations. */
     void broadcastResults() {
-        submittedEntries.confirmAppliedEntries();
         for (int index = migrations.size() - 1; index >= 0; index--) {
             if (migrations.get(index).isExpired()) {
                 migrations.remove(index);
             } else {
                 migrations.get(index).broadcastStatus();
             }
+        }
+    }
+
+    private void submitEntry(DirectBuffer buffer, int offset) {
+        SubmitEntryDecoder request = Messages.wrapMessage(new SubmitEntryDecoder(), buffer, offset);
+        OwnedPair owned = pairs.findOwnedPair(request.pairId());
+        if (owned != null) {
+            owned.submitEntry(buffer, Messages.getPayloadOffset(buffer, offset));
         }
     }
 

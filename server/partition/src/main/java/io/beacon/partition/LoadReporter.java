@@ -64,6 +64,8 @@ final class LoadReporter {
                     .tradingStatus(
                             replica == null ? 0 : replica.getTradingStatus().value())
                     .rulesRevision(replica == null ? 0 : replica.getRulesRevision())
+                    .statusRevision(replica == null ? 0 : replica.getStatusRevision())
+                    .accessRevision(replica == null ? 0 : replica.getAccessRevision())
                     .epoch(pair.getEpoch())
                     .appliedSequence(replica == null ? 0 : replica.getAppliedSequence())
                     .checkpointSequence(replica == null ? 0 : lifecycle.getCheckpointSequence())

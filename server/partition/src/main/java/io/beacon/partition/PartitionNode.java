@@ -62,6 +62,9 @@ public final class PartitionNode {
                 new PartitionContext(environment, catalog, member, settings, journalSettings, new CoordinatorEvents());
         MatcherStage matcher = new MatcherStage(environment, settings);
         routes = new RouteAnnouncer(settings.gatewayLossMillis());
+        if (catalog.isCommitted()) {
+            routes.announceAccessLists(AccessLists.copyFromCatalog(catalog));
+        }
         pairs = new PairTable(context, matcher, routes, member.spare());
         pages = new PageAccounting(context.getBudget(), context.getAllocator(), pairs);
         requests = new CoordinatorRequests(context, pairs, observer);

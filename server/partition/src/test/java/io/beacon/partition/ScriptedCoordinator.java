@@ -3,6 +3,7 @@ package io.beacon.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CatalogFrames;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
@@ -22,8 +23,10 @@ import io.beacon.protocol.codec.MigrationStatusDecoder;
 import io.beacon.protocol.codec.PairFailureDecoder;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
 import io.beacon.protocol.codec.ReleasePairEncoder;
+import io.beacon.protocol.codec.StatusEntryEncoder;
 import io.beacon.protocol.codec.SubmitEntryEncoder;
 import io.beacon.protocol.codec.TakeOverPairEncoder;
+import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
@@ -60,6 +63,8 @@ final class ScriptedCoordinator implements ConnectionHandler {
     private long lastMigrationId;
     private int generation;
     private long sizeBytes;
+    private final Catalog catalog;
+    private final TradingStatus[] tradingStatuses = new TradingStatus[PARTITION_COUNT];
     private AbortReason abortReason = AbortReason.NONE;
 
     /** Partition 1 has directMemoryLimitBytes. */
@@ -69,7 +74,7 @@ final class ScriptedCoordinator implements ConnectionHandler {
         addMembers(members, Role.COORDINATOR, 1);
         addMembers(members, Role.JOURNAL, Catalog.JOURNAL_GROUP_SIZE);
         addMembers(members, Role.PARTITION, PARTITION_COUNT);
-        Catalog catalog = new Catalog(
+        catalog = new Catalog(
                 0, members, List.of(PairDefinition.createDefault(PAIR_ID, "PAIR-1", 0, 0)), 0, List.of(), List.of());
         world.startProcess(
                 members.get(0).host(),
@@ -148,12 +153,32 @@ final class ScriptedCoordinator implements ConnectionHandler {
                     .sessionId(sessionId)
                     .accountId(sessionId)
                     .requestSequence(RequestSequences.createRequestSequence(generation, 0));
-            beginMessage(new SubmitEntryEncoder()).pairId(PAIR_ID).requestId(sessionId);
+            beginMessage(new SubmitEntryEncoder()).pairId(PAIR_ID);
             connections[ownerId].send(message.getBuffer(), message.getLength(), entry, 0, entry.capacity());
             if (sessionId % 100 == 0) {
                 world.runFor(TimeUnit.MILLISECONDS.toNanos(1));
             }
         }
+        runUntilSettled();
+    }
+
+    /** Returns the status that the partition reports afterwards. */
+    TradingStatus submitTradingStatus(int partitionId, TradingStatus status, long revision) {
+        UnsafeBuffer entry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
+        new StatusEntryEncoder()
+                .wrap(entry, 0)
+                .entryType(EntryType.TRADING_STATUS)
+                .tradingStatus(status)
+                .revision(revision);
+        beginMessage(new SubmitEntryEncoder()).pairId(PAIR_ID);
+        connections[partitionId].send(message.getBuffer(), message.getLength(), entry, 0, entry.capacity());
+        runUntilSettled();
+        return tradingStatuses[partitionId];
+    }
+
+    void sendAccessRevision(int partitionId, long revision) {
+        new CatalogFrames(catalog.withVersion(revision).withKeys(catalog.keys().withAccessRevision(revision)))
+                .sendTo(connections[partitionId]);
         runUntilSettled();
     }
 
@@ -227,6 +252,7 @@ final class ScriptedCoordinator implements ConnectionHandler {
         for (PartitionLoadDecoder.PairsDecoder pair : load.pairs()) {
             role = pair.role().name();
             sizeBytes = pair.sizeBytes();
+            tradingStatuses[load.partitionId()] = TradingStatus.get(pair.tradingStatus());
             epochs[load.partitionId()] = pair.epoch();
         }
         List<String> roles = roleHistories.get(load.partitionId());

@@ -54,7 +54,9 @@ final class KeyCommand {
                 KeyCommand::formatKeys);
     }
 
-    @Command(name = "revoke", description = "Disconnect a key's session and refuse its logins, permanently.")
+    @Command(
+            name = "revoke",
+            description = "Disconnect a key's session, cancel its orders and refuse its logins, permanently.")
     int revokeKey(
             @Mixin AdminOptions options,
             @Parameters(paramLabel = "SESSION", description = "The session's identifier: the key's second field.")

@@ -22,6 +22,7 @@ final class RandomRequests {
     private final RandomTargets targets;
     private final CatalogChanges catalogChanges;
     private final RevokedKeys revokedKeys;
+    private final TradingRestrictions restrictions;
 
     RandomRequests(Simulation simulation, RandomTargets targets) {
         this.targets = targets;
@@ -31,6 +32,7 @@ final class RandomRequests {
         injector = simulation.injector;
         choices = simulation.choices;
         revokedKeys = simulation.revokedKeys;
+        restrictions = simulation.restrictions;
     }
 
     List<Action> createRequests() {
@@ -54,8 +56,8 @@ final class RandomRequests {
                 new Action("drain", this::drainPartition),
                 new Action(
                         "trading status",
-                        () -> cluster.callAdmin(admin -> admin.setTradingStatus(
-                                targets.pickTradingPairId(), choices.pickElement(TRADING_STATUSES)))),
+                        () -> restrictions.setTradingStatus(
+                                targets.pickTradingPairId(), choices.pickElement(TRADING_STATUSES))),
                 new Action("account disabled", this::disableAccount));
     }
 
@@ -85,9 +87,9 @@ final class RandomRequests {
 
     private void disableAccount() {
         int accountId = choices.pickElement(workload.identities).accountId();
-        cluster.callAdmin(admin -> admin.setAccountDisabled(accountId, true));
+        restrictions.setAccountDisabled(accountId, true);
         injector.scheduleAction(
                 choices.drawNanos(MILLISECOND, 500 * MILLISECOND),
-                () -> cluster.callAdmin(admin -> admin.setAccountDisabled(accountId, false)));
+                () -> restrictions.setAccountDisabled(accountId, false));
     }
 }

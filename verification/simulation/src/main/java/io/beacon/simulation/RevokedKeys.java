@@ -33,7 +33,7 @@ final class RevokedKeys {
         Trader trader = startTrader();
         simulation.injector.scheduleAction(simulation.choices.drawNanos(10 * MILLISECOND, 300 * MILLISECOND), () -> {
             simulation.workload.sendCommands(trader, simulation.workload.getPairIds(), 10);
-            simulation.cluster.callAdmin(admin -> admin.revokeKey(trader.identity.sessionId()));
+            simulation.restrictions.revokeKey(trader.identity.sessionId());
         });
     }
 

@@ -22,6 +22,9 @@ import io.beacon.simulatedruntime.FrameObserver;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
@@ -44,6 +47,7 @@ final class SafetyMonitor implements FrameObserver {
     final DurabilityOracle durability = new DurabilityOracle();
 
     private final SimulatedWorld world;
+    private final ObjIntConsumer<OutcomeDecoder> outcomeCheck;
     private final Int2ObjectHashMap<PairRecord> pairs = new Int2ObjectHashMap<>();
     private final EntryCodec entryCodec = new EntryCodec();
     private final JournalAppendDecoder append = new JournalAppendDecoder();
@@ -58,7 +62,9 @@ final class SafetyMonitor implements FrameObserver {
     private long traceHash;
     private boolean entriesLost;
 
-    SafetyMonitor(SimulatedWorld world) {
+    /** outcomeCheck receives each outcome once, with its pairId. */
+    SafetyMonitor(SimulatedWorld world, ObjIntConsumer<OutcomeDecoder> outcomeCheck) {
+        this.outcomeCheck = outcomeCheck;
         this.world = world;
     }
 
@@ -80,6 +86,13 @@ final class SafetyMonitor implements FrameObserver {
     /** Returns the highest outcome sequence that any node has sent of those that a session's client receives. */
     long getChainEnd(int pairId, int sessionId) {
         return getPair(pairId).chainEndsBySessionId.get(sessionId);
+    }
+
+    /** Returns, by pairId, the highest entry that any partition has reported as applied. */
+    Map<Integer, Long> copyAppliedSequences() {
+        Map<Integer, Long> sequences = new HashMap<>();
+        pairs.forEach((pairId, pair) -> sequences.put(pairId, pair.highestAppliedSequence));
+        return sequences;
     }
 
     @Override
@@ -205,6 +218,7 @@ final class SafetyMonitor implements FrameObserver {
                     + outcome.entrySequence() + ", durableCopyCount=" + copyCount + ", sender="
                     + sender.getHost().getName());
         }
+        outcomeCheck.accept(outcome, pairId);
         pair.outcomes.put(outcome.sequence(), outcomeBytes.clone());
         pair.lastOutcomeSequence = Math.max(pair.lastOutcomeSequence, outcome.sequence());
         if (outcome.outcomeType() != OutcomeType.CONTROL && outcome.outcomeType() != OutcomeType.SESSION_SUPERSEDED) {

@@ -42,6 +42,7 @@ public final class Simulation {
     final SimulatedCluster cluster;
     final Workload workload;
     final RevokedKeys revokedKeys = new RevokedKeys(this);
+    final TradingRestrictions restrictions = new TradingRestrictions(this);
     final CatalogChanges catalogChanges = new CatalogChanges(this);
     final FaultInjector injector;
 
@@ -57,7 +58,7 @@ public final class Simulation {
         world = new SimulatedWorld(seed);
         startNanos = world.getMonotonicNanos();
         choices = new Choices(world.getRandom());
-        monitor = new SafetyMonitor(world);
+        monitor = new SafetyMonitor(world, restrictions::checkOutcome);
         long sessionTimeoutNanos = choices.pickInt(300, 1500) * Choices.MILLISECOND;
         cluster = new SimulatedCluster(world, planner.apply(choices), sessionTimeoutNanos, monitor.durability);
         workload = new Workload(cluster, choices);

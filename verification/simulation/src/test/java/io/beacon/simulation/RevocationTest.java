@@ -61,7 +61,6 @@ class RevocationTest {
         assertThat(countOpenOrders()).isOne();
     }
 
-    /** No coordinator submits the entry here, as for a key that was revoked under rules version 1. */
     @Test
     void shouldCancelOrdersOfKeyRevokedWhileNoPartitionRuns() {
         for (Member partition : run.cluster.catalog.getMembers(Role.PARTITION)) {
@@ -70,10 +69,10 @@ class RevocationTest {
         run.world.runFor(2 * SECOND);
         CompletableFuture<?> response = revokeKey();
         run.world.runFor(SECOND);
-        assertThat(response).isCompleted();
+        assertThat(response).isNotCompleted();
+
         run.world.runFor(2 * SECOND);
         run.simulation.waitUntilReady();
-
         assertThat(countOpenOrders()).isOne();
     }
 

@@ -20,7 +20,6 @@ import io.beacon.runtime.RunClock;
 import io.beacon.snapshot.CheckpointClient;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -48,8 +47,7 @@ public final class PartitionContext {
     private final List<JournalClient> journals = new ArrayList<>();
     private final PeerMonitor peers;
 
-    /** Tests whether the newest catalog revokes a sessionId. */
-    private IntPredicate revocations;
+    private AccessRules accessRules;
 
     public PartitionContext(
             Environment environment,
@@ -75,10 +73,10 @@ public final class PartitionContext {
         applyCatalog(catalog);
     }
 
-    /** Adopts the revocations of catalog, and opens links to its new journal groups. */
+    /** Adopts the access lists of catalog, and opens links to its new journal groups. */
     public void applyCatalog(Catalog catalog) {
         spareConnections.applyCatalog(catalog);
-        revocations = AccessLists.copyFromCatalog(catalog).createRevocationPredicate();
+        accessRules = AccessRules.createFromLists(AccessLists.copyFromCatalog(catalog));
         for (int group = journals.size(); group < catalog.getJournalGroupCount(); group++) {
             journals.add(new JournalClient(environment, coordinators::getCatalog, group, journalSettings));
             peers.addJournalGroup(journals.get(group));
@@ -102,8 +100,8 @@ public final class PartitionContext {
         return journals.get(pair.journalGroup());
     }
 
-    public IntPredicate getRevocations() {
-        return revocations;
+    public AccessRules getAccessRules() {
+        return accessRules;
     }
 
     public Catalog getCatalog() {

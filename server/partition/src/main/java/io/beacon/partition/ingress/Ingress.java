@@ -9,6 +9,8 @@ import io.beacon.partition.publisher.Subscription;
 import io.beacon.partition.sequencer.Sequencer;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.codec.CommandBatchDecoder;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.StatusEntryDecoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
 import io.beacon.runtime.Connection;
@@ -17,17 +19,22 @@ import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admits subscriptions and commands to one epoch of an owned pair, and adds the entries for lost gateways and revoked
- * keys.
+ * Admits subscriptions and commands to one epoch of an owned pair, and adds the entries for lost gateways, revoked
+ * keys and disabled accounts.
  */
 public final class Ingress {
     private final PartitionContext context;
+    private final PairReplica replica;
     private final Sequencer sequencer;
     private final PairAdmission admission;
     private final Publisher publisher;
     private final CursorVerifier cursors;
     private final GatewayLossDetector gatewayLossDetector;
-    private final RevocationReconciler revocations;
+    /** Null on the session registry. */
+    private final @Nullable AccessReconciler access;
+
+    private final long epochStartSequence;
+    private long queuedStatusRevision;
     private boolean open;
 
     /** disconnectedMillis are the previous epoch's; see {@link GatewayLossDetector}. */
@@ -40,13 +47,15 @@ public final class Ingress {
             PairAdmission admission,
             Int2IntHashMap disconnectedMillis) {
         this.context = context;
+        this.replica = replica;
         this.admission = admission;
         this.sequencer = sequencer;
         this.publisher = publisher;
         cursors = new CursorVerifier(context.getJournal(replica.getDefinition()), context.getLosses(), replica);
         gatewayLossDetector =
                 new GatewayLossDetector(context, replica, routes, publisher, sequencer, disconnectedMillis);
-        revocations = new RevocationReconciler(context, replica, sequencer);
+        access = replica.getDefinition().isTradingPair() ? new AccessReconciler(context, replica, sequencer) : null;
+        epochStartSequence = sequencer.getLastSequence();
     }
 
     /** Runs onOpen once every entry that must precede the first command is queued, which is normally at once. */
@@ -55,11 +64,10 @@ public final class Ingress {
             open = true;
             onOpen.run();
         };
-        if (revocations.needsFullCheck()) {
-            revocations.checkSessions(task);
-        } else {
-            revocations.checkSessions(() -> {});
+        if (access == null) {
             task.run();
+        } else {
+            access.runWhenReady(task);
         }
     }
 
@@ -93,6 +101,9 @@ public final class Ingress {
         }
         int entryCount = Sequencer.getEntryCount(length);
         subscription.recordCommands(entryCount);
+        if (access != null) {
+            access.checkCommands(buffer, offset, entryCount);
+        }
         sequencer.enqueueEntries(buffer, offset, entryCount);
         admission.recordDemand(
                 context.getNanos(),
@@ -102,12 +113,38 @@ public final class Ingress {
                 batch.offeredCount());
     }
 
+    /**
+     * Queues a coordinator's entry, or discards it for the coordinator to repeat. A TRADING_STATUS must have a higher
+     * revision than any in the log, which is known once the earlier epochs are applied.
+     */
+    public void submitEntry(DirectBuffer buffer, int offset) {
+        if (!open || replica.getAppliedSequence() < epochStartSequence) {
+            return;
+        }
+        StatusEntryDecoder entry = new StatusEntryDecoder().wrap(buffer, offset);
+        if (entry.entryType() == EntryType.TRADING_STATUS) {
+            // Each revision is queued once, so a full queue need not delay a halt.
+            if (entry.revision() <= Math.max(queuedStatusRevision, replica.getStatusRevision())) {
+                return;
+            }
+            queuedStatusRevision = entry.revision();
+        } else if (!sequencer.hasCapacity()) {
+            return;
+        }
+        sequencer.enqueueEntries(buffer, offset, 1);
+    }
+
+    public void finishRound() {
+        if (access != null) {
+            access.advanceScan();
+        }
+    }
+
     /** serving is false before the epoch is active and after its seal. */
     public void onTick(boolean serving) {
         gatewayLossDetector.updateContacts();
         if (serving) {
             gatewayLossDetector.checkGateways();
-            revocations.checkSessions(() -> {});
         }
     }
 
@@ -119,6 +156,8 @@ public final class Ingress {
     public void close() {
         open = false;
         cursors.close();
-        revocations.close();
+        if (access != null) {
+            access.close();
+        }
     }
 }

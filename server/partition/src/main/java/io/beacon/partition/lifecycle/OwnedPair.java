@@ -128,6 +128,10 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         }
     }
 
+    public void submitEntry(DirectBuffer buffer, int offset) {
+        ingress.submitEntry(buffer, offset);
+    }
+
     /** Returns null if the subscription was added. */
     public @Nullable SubscriptionRejection addSubscription(Connection connection, SubscribeDecoder request) {
         SubscriptionRejection rejection = request.epoch() == epoch && ingress.isOpen()
@@ -192,6 +196,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
             replica.trimOutcomes(0);
         }
         migration.advanceMigration();
+        ingress.finishRound();
         if (active && !sealed) {
             scanContinuation.enqueueIfDue();
         }

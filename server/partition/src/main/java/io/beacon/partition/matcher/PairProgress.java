@@ -14,6 +14,8 @@ final class PairProgress {
     long epoch;
     int rulesVersion;
     int rulesRevision;
+    long statusRevision;
+    long accessRevision;
     TradingStatus tradingStatus = TradingStatus.NULL_VAL;
     long restingOrderCount;
     long orderCapacity;
@@ -28,6 +30,8 @@ final class PairProgress {
         epoch = state.getEpoch();
         rulesVersion = state.getRulesVersion();
         rulesRevision = state.getRulesRevision();
+        statusRevision = state.getStatusRevision();
+        accessRevision = state.getAccessRevision();
         tradingStatus = state.getTradingStatus();
         restingOrderCount = state.getRestingOrderCount();
         orderCapacity = state.getOrderCapacity();

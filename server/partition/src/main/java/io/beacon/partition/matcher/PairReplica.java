@@ -192,6 +192,14 @@ public final class PairReplica {
         return progress.rulesRevision;
     }
 
+    public long getStatusRevision() {
+        return progress.statusRevision;
+    }
+
+    public long getAccessRevision() {
+        return progress.accessRevision;
+    }
+
     public TradingStatus getTradingStatus() {
         return progress.tradingStatus;
     }

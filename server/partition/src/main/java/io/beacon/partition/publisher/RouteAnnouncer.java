@@ -40,8 +40,9 @@ public final class RouteAnnouncer {
         }
     }
 
+    /** Equal lists of a new revision are sent too, because a consumer may hold a revision that this partition missed. */
     public void announceAccessLists(AccessLists lists) {
-        if (accessLists == null || !accessLists.hasSameContent(lists)) {
+        if (accessLists == null || accessLists.revision() != lists.revision() || !accessLists.hasSameContent(lists)) {
             consumers.forEach(consumer -> lists.sendUpdate(consumer.connection(), message));
         }
         accessLists = lists;

@@ -3,6 +3,7 @@ package io.beacon.partition.sequencer;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.TradingRules;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.AccessEntryEncoder;
 import io.beacon.protocol.codec.ConfigurationEntryEncoder;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
@@ -62,11 +63,20 @@ public final class ControlEntries {
         return buffer;
     }
 
-    public DirectBuffer encodeRevocation(int sessionId) {
+    public DirectBuffer encodeAccessChange(EntryType entryType, int sessionId, int accountId) {
         new EntryEncoder()
                 .wrap(clearBuffer(), 0)
-                .entryType(EntryType.REVOKE_SESSION)
-                .sessionId(sessionId);
+                .entryType(entryType)
+                .sessionId(sessionId)
+                .accountId(accountId);
+        return buffer;
+    }
+
+    public DirectBuffer encodeAccessRevision(long revision) {
+        new AccessEntryEncoder()
+                .wrap(clearBuffer(), 0)
+                .entryType(EntryType.ACCESS_REVISION)
+                .revision(revision);
         return buffer;
     }
 

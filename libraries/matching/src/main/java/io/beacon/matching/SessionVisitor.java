@@ -1,0 +1,7 @@
+package io.beacon.matching;
+
+/** Receives the sessions of {@link PairState#visitUnrevokedSessions}. It must not apply entries. */
+@FunctionalInterface
+public interface SessionVisitor {
+    void visitSession(int sessionId, int accountId, boolean disabled);
+}

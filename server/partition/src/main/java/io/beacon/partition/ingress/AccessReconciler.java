@@ -1,0 +1,174 @@
+package io.beacon.partition.ingress;
+
+import io.beacon.matching.PairState;
+import io.beacon.partition.context.AccessRules;
+import io.beacon.partition.context.PartitionContext;
+import io.beacon.partition.matcher.PairReplica;
+import io.beacon.partition.sequencer.Sequencer;
+import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.AccessEntryDecoder;
+import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.codec.EntryType;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the catalog's revoked keys and disabled accounts to one epoch of a trading pair. For each revision it scans
+ * the pair's sessions, journals an entry for each that differs, and then journals ACCESS_REVISION. A session that the
+ * pair has not seen gets its entry directly before its command. That needs the revision, so an owner with a lower one
+ * than its log admits nothing.
+ */
+final class AccessReconciler {
+    private record Correction(EntryType entryType, int sessionId, int accountId) {}
+
+    private record ScanResult(List<Correction> corrections, int nextCursor) {}
+
+    private enum Phase {
+        IDLE,
+        SCANNING,
+        QUERY_PENDING,
+        CLOSED
+    }
+
+    private static final int SESSIONS_PER_QUERY = 4096;
+
+    private final PartitionContext context;
+    private final PairReplica replica;
+    private final Sequencer sequencer;
+    private final EntryDecoder command = new EntryDecoder();
+    private AccessRules rules;
+    private Phase phase = Phase.IDLE;
+    private long journaledRevision;
+    /** The last entry that was queued before {@link #rules} applied. It can add a session, so the scan waits for it. */
+    private long lastUncheckedSequence;
+
+    private int sessionCursor;
+    private @Nullable Runnable onReady;
+
+    AccessReconciler(PartitionContext context, PairReplica replica, Sequencer sequencer) {
+        this.context = context;
+        this.replica = replica;
+        this.sequencer = sequencer;
+        journaledRevision = findJournaledRevision(replica);
+        rules = context.getAccessRules();
+        startScan();
+    }
+
+    /** Runs task once commands may be admitted: at once if the log has the catalog's revision. */
+    void runWhenReady(Runnable task) {
+        if (rules.revision() == journaledRevision && replica.getRulesVersion() == Records.RULES_VERSION) {
+            task.run();
+        } else {
+            onReady = task;
+            advanceScan();
+        }
+    }
+
+    /** Call in each round. */
+    void advanceScan() {
+        if (phase == Phase.IDLE && context.getAccessRules().revision() > rules.revision()) {
+            rules = context.getAccessRules();
+            startScan();
+        }
+        if (phase == Phase.SCANNING
+                && replica.getAppliedSequence() >= lastUncheckedSequence
+                && sequencer.hasCapacity()) {
+            phase = Phase.QUERY_PENDING;
+            AccessRules queryRules = rules;
+            int cursor = sessionCursor;
+            replica.queryState(state -> scanSessions(state, queryRules, cursor), this::applyScanResult);
+        }
+    }
+
+    /** Queues the entries that make the matcher reject each denied command. Call it before queuing the commands. */
+    void checkCommands(DirectBuffer buffer, int offset, int entryCount) {
+        for (int index = 0; index < entryCount; index++) {
+            command.wrap(buffer, offset + index * Records.ENTRY_LENGTH);
+            if (rules.isSessionRevoked().test(command.sessionId())) {
+                enqueueCorrection(new Correction(EntryType.REVOKE_SESSION, command.sessionId(), command.accountId()));
+            } else if (rules.isAccountDisabled().test(command.accountId())
+                    && (command.entryType() == EntryType.NEW_ORDER || command.entryType() == EntryType.REPLACE)) {
+                enqueueCorrection(new Correction(EntryType.DISABLE_SESSION, command.sessionId(), command.accountId()));
+            }
+        }
+    }
+
+    void close() {
+        phase = Phase.CLOSED;
+    }
+
+    /** After a handoff, the end of the log is queued and not yet applied. */
+    private static long findJournaledRevision(PairReplica replica) {
+        RecordQueue entries = replica.getEntries();
+        AccessEntryDecoder entry = new AccessEntryDecoder();
+        for (long sequence = entries.getNextSequence() - 1; sequence > replica.getAppliedSequence(); sequence--) {
+            entry.wrap(entries.getBuffer(sequence), entries.getOffset(sequence));
+            if (entry.entryType() == EntryType.ACCESS_REVISION) {
+                return entry.revision();
+            }
+        }
+        return replica.getAccessRevision();
+    }
+
+    private void startScan() {
+        if (rules.revision() >= journaledRevision) {
+            phase = Phase.SCANNING;
+            sessionCursor = 0;
+            lastUncheckedSequence = replica.getEntries().getNextSequence() - 1;
+        }
+    }
+
+    /** Runs on the matching thread. */
+    private static ScanResult scanSessions(PairState state, AccessRules rules, int cursor) {
+        List<Correction> corrections = new ArrayList<>();
+        int nextCursor = state.visitUnrevokedSessions(cursor, SESSIONS_PER_QUERY, (sessionId, accountId, disabled) -> {
+            if (rules.isSessionRevoked().test(sessionId)) {
+                corrections.add(new Correction(EntryType.REVOKE_SESSION, sessionId, accountId));
+            } else if (rules.isAccountDisabled().test(accountId) != disabled) {
+                EntryType entryType = disabled ? EntryType.ENABLE_SESSION : EntryType.DISABLE_SESSION;
+                corrections.add(new Correction(entryType, sessionId, accountId));
+            }
+        });
+        return new ScanResult(corrections, nextCursor);
+    }
+
+    private void applyScanResult(ScanResult result) {
+        if (phase == Phase.CLOSED) {
+            return;
+        }
+        result.corrections().forEach(this::enqueueCorrection);
+        phase = result.nextCursor() - sessionCursor < SESSIONS_PER_QUERY ? Phase.IDLE : Phase.SCANNING;
+        sessionCursor = result.nextCursor();
+        if (phase == Phase.IDLE) {
+            finishScan();
+        }
+    }
+
+    private void finishScan() {
+        if (rules.revision() > journaledRevision) {
+            journaledRevision = rules.revision();
+            sequencer.enqueueEntries(sequencer.getControlEntries().encodeAccessRevision(journaledRevision), 0, 1);
+        }
+        Runnable task = onReady;
+        onReady = null;
+        if (task != null) {
+            task.run();
+        }
+    }
+
+    private void enqueueCorrection(Correction correction) {
+        // An epoch can end between the two entries. In this order, the next scan repeats both.
+        if (correction.entryType() == EntryType.DISABLE_SESSION) {
+            enqueueEntry(EntryType.CANCEL_ACCOUNT, 0, correction.accountId());
+        }
+        enqueueEntry(correction.entryType(), correction.sessionId(), correction.accountId());
+    }
+
+    private void enqueueEntry(EntryType entryType, int sessionId, int accountId) {
+        sequencer.enqueueEntries(
+                sequencer.getControlEntries().encodeAccessChange(entryType, sessionId, accountId), 0, 1);
+    }
+}

@@ -1,0 +1,94 @@
+package io.beacon.simulation;
+
+import io.beacon.coordinator.AdminService;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.TradingStatus;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Revokes keys, disables accounts and halts pairs. From the success of such a request until the opposite request is
+ * sent, no entry may accept or fill an order of that key, account or pair, unless it was applied before the success.
+ */
+final class TradingRestrictions {
+    private enum Scope {
+        SESSION,
+        ACCOUNT,
+        PAIR
+    }
+
+    private record Target(Scope scope, int identifier) {}
+
+    private final Simulation simulation;
+    private final Map<Target, Integer> removalCounts = new HashMap<>();
+    /** For each confirmed restriction, the applied sequence of each pairId at its confirmation. */
+    private final Map<Target, Map<Integer, Long>> confirmedSequences = new HashMap<>();
+
+    TradingRestrictions(Simulation simulation) {
+        this.simulation = simulation;
+    }
+
+    /** Returns null if no leader accepts the request, like the next two methods. */
+    @Nullable
+    Response revokeKey(int sessionId) {
+        return sendRequest(new Target(Scope.SESSION, sessionId), true, admin -> admin.revokeKey(sessionId));
+    }
+
+    @Nullable
+    Response setAccountDisabled(int accountId, boolean disabled) {
+        return sendRequest(
+                new Target(Scope.ACCOUNT, accountId), disabled, admin -> admin.setAccountDisabled(accountId, disabled));
+    }
+
+    @Nullable
+    Response setTradingStatus(int pairId, TradingStatus status) {
+        return sendRequest(
+                new Target(Scope.PAIR, pairId),
+                status != TradingStatus.OPEN,
+                admin -> admin.setTradingStatus(pairId, status));
+    }
+
+    void checkOutcome(OutcomeDecoder outcome, int pairId) {
+        boolean placesOrder = outcome.entryType() == EntryType.NEW_ORDER || outcome.entryType() == EntryType.REPLACE;
+        if (outcome.outcomeType() == OutcomeType.FILL
+                || (placesOrder && outcome.outcomeType() == OutcomeType.ACCEPTED)) {
+            checkTarget(new Target(Scope.SESSION, outcome.sessionId()), pairId, outcome);
+            checkTarget(new Target(Scope.ACCOUNT, outcome.accountId()), pairId, outcome);
+            checkTarget(new Target(Scope.PAIR, pairId), pairId, outcome);
+        }
+    }
+
+    private void checkTarget(Target target, int pairId, OutcomeDecoder outcome) {
+        Map<Integer, Long> sequences = confirmedSequences.get(target);
+        if (sequences != null && outcome.entrySequence() > sequences.getOrDefault(pairId, 0L)) {
+            throw new Violation("an order was accepted or filled after a confirmed restriction: " + target + ", pairId="
+                    + pairId + ", confirmedSequence=" + sequences.get(pairId) + ", " + outcome);
+        }
+    }
+
+    private @Nullable Response sendRequest(
+            Target target, boolean restricts, Function<AdminService, CompletableFuture<?>> request) {
+        int removalCount = removalCounts.merge(target, restricts ? 0 : 1, Integer::sum);
+        if (!restricts) {
+            confirmedSequences.remove(target);
+        }
+        return simulation.cluster.callAdmin(
+                admin -> new Response(request.apply(admin).thenRun(() -> {
+                    if (restricts && removalCounts.getOrDefault(target, 0) == removalCount) {
+                        simulation.coverage.countEvent("confirmed restriction: " + target.scope());
+                        confirmedSequences.putIfAbsent(target, simulation.monitor.copyAppliedSequences());
+                    }
+                })));
+    }
+
+    record Response(CompletableFuture<?> result) {
+        boolean isSuccess() {
+            return result.isDone() && !result.isCompletedExceptionally();
+        }
+    }
+}
