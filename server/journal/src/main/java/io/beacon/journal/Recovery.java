@@ -155,9 +155,10 @@ final class Recovery {
         if (peers.get(1 - peerIndex).lost) {
             return peers.get(1 - peerIndex).member.getName() + " is already declared lost";
         }
-        if (storage.isIncomplete() && !acceptDataLoss) {
-            return "the disk of " + self.getName() + " was empty or damaged, so committed entries may exist only on "
-                    + peer.member.getName();
+        if ((storage.isIncomplete() || storage.isRestored()) && !acceptDataLoss) {
+            return "the disk of " + self.getName()
+                    + (storage.isIncomplete() ? " was empty or damaged" : " was restored from a backup")
+                    + ", so committed entries may exist only on " + peer.member.getName();
         }
         LOG.warn("{} recovers without {}, which was declared lost", self.getName(), peer.member.getName());
         peer.lost = true;

@@ -123,6 +123,19 @@ class DiscardedHistoryTest {
     }
 
     @Test
+    void shouldRequireConsentToDeclareLostOnRestoredDisk() throws IOException {
+        group.killReplica(2);
+        group.killReplica(0);
+        new JournalFiles(group.getDisk(0).openDisk(), 0).createMarker(JournalFiles.RESTORED_MARKER_PATH);
+        group.startReplica(0);
+        group.world.runFor(SECOND);
+
+        assertThat(group.declareLost(2, 0, false).detail()).contains("restored from a backup");
+        assertThat(group.declareLost(2, 0, true).accepted()).isTrue();
+        commitEpochs();
+    }
+
+    @Test
     void shouldNotApplyDeclarationToLaterRecovery() {
         group.killReplica(2);
         group.restartReplica(0);

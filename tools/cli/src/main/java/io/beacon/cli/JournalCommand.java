@@ -112,7 +112,7 @@ final class JournalCommand {
 
         @Option(
                 names = "--accept-data-loss",
-                description = "Proceed although another replica's disk was empty or damaged.")
+                description = "Proceed although another replica's disk was empty, damaged or restored.")
         boolean acceptDataLoss;
 
         @Mixin
