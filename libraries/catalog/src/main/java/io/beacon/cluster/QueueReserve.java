@@ -16,10 +16,17 @@ public final class QueueReserve {
     private final RecordQueue.ChunkPool pool;
     private final Worker worker;
     private final int minFreeRecordCount;
+    private final long maxRecordCount;
     private boolean reserving;
 
-    /** Touches initialRecordCount records at once. A minFreeRecordCount of 0 turns later reservations off. */
-    public QueueReserve(RecordQueue.ChunkPool pool, Worker worker, int initialRecordCount, int minFreeRecordCount) {
+    /** Touches initialRecordCount records at once. A minFreeRecordCount of 0 turns later reservations off. No reservation takes the pool beyond maxRecordCount. */
+    public QueueReserve(
+            RecordQueue.ChunkPool pool,
+            Worker worker,
+            int initialRecordCount,
+            int minFreeRecordCount,
+            long maxRecordCount) {
+        this.maxRecordCount = maxRecordCount;
         this.pool = pool;
         this.worker = worker;
         this.minFreeRecordCount = minFreeRecordCount;
@@ -31,11 +38,12 @@ public final class QueueReserve {
     /** Starts to fill the reserve if it is short. Queues that are long also grow fast, so it grows with them. */
     public void refill() {
         long requiredCount = Math.max(minFreeRecordCount, pool.getUsedRecordCount() / 2);
-        if (reserving || minFreeRecordCount == 0 || pool.getFreeRecordCount() >= requiredCount) {
+        long remainingCount = maxRecordCount - pool.getUsedRecordCount() - pool.getFreeRecordCount();
+        if (reserving || remainingCount <= 0 || minFreeRecordCount == 0 || pool.getFreeRecordCount() >= requiredCount) {
             return;
         }
         reserving = true;
-        int recordCount = (int) Math.min(requiredCount, STEP_RECORD_COUNT);
+        int recordCount = (int) Math.min(Math.min(requiredCount, remainingCount), STEP_RECORD_COUNT);
         AtomicReference<ByteBuffer> memory = new AtomicReference<>();
         worker.submit(() -> memory.set(pool.allocateMemory(recordCount)), failure -> {
             pool.addMemory(Objects.requireNonNull(memory.get()));

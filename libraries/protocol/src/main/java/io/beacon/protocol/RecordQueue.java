@@ -164,6 +164,13 @@ public final class RecordQueue {
         nextSequence = Math.min(sequence, nextSequence);
     }
 
+    /** Returns the partly used chunk of an empty queue to the pool. */
+    public void releaseIfEmpty() {
+        if (firstSequence == nextSequence) {
+            reset(nextSequence);
+        }
+    }
+
     private UnsafeBuffer getTailChunk() {
         long chunkNumber = nextSequence >> chunkShift;
         if (chunkNumber == endChunkNumber) {

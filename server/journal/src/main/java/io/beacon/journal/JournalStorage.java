@@ -96,7 +96,8 @@ final class JournalStorage {
         openBatch = StateRecords.createBatch(settings.maxBatchBytes());
         sealedBatch = StateRecords.createBatch(settings.maxBatchBytes());
         int reserveCount = settings.segmentBytes() / 2 / ENTRY_LENGTH;
-        entryReserve = new QueueReserve(state.getPool(), environment.createWorker("memory-reserve"), 0, reserveCount);
+        entryReserve = new QueueReserve(
+                state.getPool(), environment.createWorker("memory-reserve"), 0, reserveCount, Long.MAX_VALUE);
         entryReserve.refill();
         walWorker = environment.createInlineWorker("journal-wal");
         archiveJobs = new BackgroundJobs(environment, "journal-archive", settings, this::isNearLimit);

@@ -68,6 +68,9 @@ public final class PairReplica {
 
     /** Passes the entries that have committed since the last call to the matcher, without copying them. */
     public void submitCommittedEntries() {
+        // One chunk for each of many idle copies would exceed the shares.
+        entries.releaseIfEmpty();
+        outcomes.releaseIfEmpty();
         while (submittedSequence < committedSequence) {
             long sequence = submittedSequence + 1;
             int entryCount = entries.getContiguousCount(sequence, committedSequence);

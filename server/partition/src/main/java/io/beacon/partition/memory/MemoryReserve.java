@@ -31,6 +31,7 @@ public final class MemoryReserve {
     private final Demand demand;
     private final Worker worker;
     private final List<QueueReserve> queueReserves = new ArrayList<>();
+    private final MemoryBudget budget;
     private final long budgetBytes;
     private final long baseBytes;
     private final long idleBytes;
@@ -47,6 +48,7 @@ public final class MemoryReserve {
         this.allocator = allocator;
         this.demand = demand;
         worker = environment.createWorker("memory-reserve");
+        this.budget = budget;
         budgetBytes = budget.pageBytes();
         baseBytes = Math.min(settings.reserveMebibytes() * MEBIBYTE, budgetBytes);
         long spareBytes = Math.min(settings.spareReserveMebibytes() * MEBIBYTE, budgetBytes);
@@ -56,8 +58,8 @@ public final class MemoryReserve {
     public void reserveQueues(RecordQueue.ChunkPool entryPool, RecordQueue.ChunkPool outcomePool) {
         int recordCount = (int) (idleBytes / MEBIBYTE) * RECORDS_PER_MEBIBYTE;
         int minFreeCount = (int) (baseBytes / MEBIBYTE) * RECORDS_PER_MEBIBYTE / 2;
-        queueReserves.add(new QueueReserve(entryPool, worker, recordCount / 2, minFreeCount / 2));
-        queueReserves.add(new QueueReserve(outcomePool, worker, recordCount, minFreeCount));
+        queueReserves.add(new QueueReserve(entryPool, worker, recordCount / 2, minFreeCount / 2, budget.entryCount()));
+        queueReserves.add(new QueueReserve(outcomePool, worker, recordCount, minFreeCount, budget.outcomeCount()));
     }
 
     /** Makes an idle partition ready for a pair of this size, so that its migration does not wait for page faults. */
