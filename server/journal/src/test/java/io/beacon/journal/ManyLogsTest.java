@@ -2,14 +2,17 @@ package io.beacon.journal;
 
 import static io.beacon.journal.SimulatedGroup.SECOND;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks that a replica's memory and messages do not grow with the number of logs or epochs. */
 class ManyLogsTest {
@@ -31,9 +34,7 @@ class ManyLogsTest {
 
     @Test
     void shouldRecoverFromPeerWhoseLogsExceedOneFrameAndAdmitOnlyPairsAtLimit() {
-        SimulatedGroup group = new SimulatedGroup(
-                1, new JournalSettings(2048, 16 << 10, 256 << 10, 64 << 10, 4096, 0, 16, 4096, 200, 4));
-        group.waitUntilReady();
+        SimulatedGroup group = startGroupForManyLogs();
         new ScriptedWriter(group, 2).createEmptyLogs(1, Acceptor.MAX_LOG_COUNT);
         group.restartReplica(0);
         group.waitUntilReady();
@@ -45,6 +46,21 @@ class ManyLogsTest {
         group.world.runFor(3 * SECOND);
         assertThat(sessionWriter.started).isFalse();
         assertThat(group.getDegradedReason(1)).contains("maxLogCount=700000");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a log is never deleted", withExceptions = BrokenPromiseException.class)
+    void shouldAdmitSessionLogWhenTheOtherLogsAreUnused() {
+        SimulatedGroup group = startGroupForManyLogs();
+        for (int replicaIndex = 0; replicaIndex < 3; replicaIndex++) {
+            new ScriptedWriter(group, 2).createEmptyLogs(replicaIndex, Acceptor.MAX_LOG_COUNT);
+        }
+        SimulatedClient client = new SimulatedClient(group, 0);
+        client.takeOver(7).commitEntries(1);
+
+        SimulatedClient.Writer sessionWriter = client.startTakeover(JournalClient.FIRST_SESSION_LOG_ID);
+        group.world.runFor(3 * SECOND);
+        checkPromise(sessionWriter.started, "degradedReason=" + group.getDegradedReason(1));
     }
 
     @Test
@@ -92,5 +108,12 @@ class ManyLogsTest {
                     .isEqualTo(List.copyOf(expectedRows.values()));
             assertThat(pages).hasSizeLessThanOrEqualTo(2 * expectedRows.size() / IndexPage.MAX_ROW_COUNT + 1);
         }
+    }
+
+    private static SimulatedGroup startGroupForManyLogs() {
+        SimulatedGroup group = new SimulatedGroup(
+                1, new JournalSettings(2048, 16 << 10, 256 << 10, 64 << 10, 4096, 0, 16, 4096, 200, 4));
+        group.waitUntilReady();
+        return group;
     }
 }

@@ -34,12 +34,16 @@ final class SimulatedClient {
     }
 
     SimulatedClient(SimulatedGroup group, int partitionId, Catalog catalog) {
+        this(group, partitionId, catalog, JournalClientSettings.createSmall());
+    }
+
+    SimulatedClient(SimulatedGroup group, int partitionId, Catalog catalog, JournalClientSettings settings) {
         this.group = group;
         this.partitionId = partitionId;
         hostName = "partition-" + partitionId;
         incarnation = group.createEntryId();
         process = group.world.startProcess(hostName, environment -> {});
-        client = new JournalClient(process.getEnvironment(), catalog, 0, JournalClientSettings.createSmall());
+        client = new JournalClient(process.getEnvironment(), catalog, 0, settings);
     }
 
     boolean isRunning() {

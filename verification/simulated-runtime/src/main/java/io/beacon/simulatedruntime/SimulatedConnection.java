@@ -216,7 +216,11 @@ final class SimulatedConnection implements Connection {
     /** Schedules an arrival that follows all earlier ones. */
     private long drawArrivalNanos() {
         long nowNanos = network.events.getNowNanos();
-        lastArrivalNanos = Math.max(lastArrivalNanos, nowNanos + network.drawLatencyNanos());
+        long delayNanos = getProcess()
+                .getHost()
+                .delayNanosByDestination
+                .getOrDefault(getPeerProcess().getHost(), 0L);
+        lastArrivalNanos = Math.max(lastArrivalNanos, nowNanos + delayNanos + network.drawLatencyNanos());
         scheduleArrival(lastArrivalNanos - nowNanos);
         return lastArrivalNanos;
     }

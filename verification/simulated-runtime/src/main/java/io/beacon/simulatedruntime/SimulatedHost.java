@@ -1,8 +1,10 @@
 package io.beacon.simulatedruntime;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** A machine with one disk, one wall clock and any number of processes. */
@@ -12,6 +14,9 @@ public final class SimulatedHost {
 
     /** The hosts to which nothing from this host is delivered. Never iterated. */
     final Set<SimulatedHost> cutDestinations = new HashSet<>();
+
+    /** The latency that data from this host has in addition to the network's. Never iterated. */
+    final Map<SimulatedHost, Long> delayNanosByDestination = new HashMap<>();
 
     private final SimulatedWorld world;
     private final String name;

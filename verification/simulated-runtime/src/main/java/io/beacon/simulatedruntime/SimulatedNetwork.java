@@ -61,6 +61,12 @@ public final class SimulatedNetwork {
         maxSpikeNanos = maxNanos;
     }
 
+    /** Adds delayNanos to the latency of data in each direction between two hosts. It does not delay a connect. */
+    public void setLinkDelayNanos(String firstHost, String secondHost, long delayNanos) {
+        requireHost(firstHost).delayNanosByDestination.put(requireHost(secondHost), delayNanos);
+        requireHost(secondHost).delayNanosByDestination.put(requireHost(firstHost), delayNanos);
+    }
+
     /** Sets how many bytes per direction may be written and unread. The default is 256 KiB. */
     public void setSocketBufferBytes(int bytes) {
         socketBufferBytes = bytes;

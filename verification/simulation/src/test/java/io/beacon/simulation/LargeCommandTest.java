@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,11 +11,13 @@ import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands that visit a whole book. The sweep takes about 3 s, longer than a migration's progress timeout. */
 class LargeCommandTest {
@@ -79,6 +82,22 @@ class LargeCommandTest {
 
         assertThat(rejectionCount).hasValue(0);
         run.verifyRecovery();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an admitted command waits for the whole sweep",
+            withExceptions = BrokenPromiseException.class)
+    void shouldRespondWithinBoundToAnOrderBehindASweep() {
+        fillBook();
+        setRoundDelayNanos(MILLISECOND);
+        CommandFlow flow = new CommandFlow(run, 0);
+        flow.sendPeriodically(CommandFlow.UNFILLED_ORDER, 1, 5 * MILLISECOND);
+        assertThat(flow.measureMaxLatencyMillis(200 * MILLISECOND)).isLessThan(50);
+
+        sendSweep();
+        long latencyMillis = flow.measureMaxLatencyMillis(1_000 * MILLISECOND);
+        checkPromise(latencyMillis < 50, "latencyMillis=" + latencyMillis);
     }
 
     private void fillBook() {

@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
@@ -14,9 +15,11 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A book that outgrows partitions with a few mebibytes of direct memory. */
 class MemoryLimitTest {
@@ -100,6 +103,42 @@ class MemoryLimitTest {
         fillBook();
 
         assertThat(run.trader.getRefusalCount()).isBetween(5_000L, 20_000L);
+    }
+
+    @Test
+    void shouldRegenerateOutcomesWithoutAFeedIfASecondBookFits() {
+        assertThat(measureLaggingGatewayLatencyMillis(16 * LIMIT_BYTES)).isLessThan(5_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the second book exceeds the page budget", withExceptions = BrokenPromiseException.class)
+    void shouldRegenerateOutcomesWithoutAFeedOnAFullPartition() {
+        long latencyMillis = measureLaggingGatewayLatencyMillis(LIMIT_BYTES);
+        checkPromise(latencyMillis < 5_000, "latencyMillis=" + latencyMillis);
+    }
+
+    /** Fills both books, stops the feed, and cuts a gateway off for longer than the owner retains outcomes. */
+    private long measureLaggingGatewayLatencyMillis(long limitBytes) {
+        restartWithLimit(run.cluster.catalog.getMembers(Role.PARTITION), limitBytes);
+        run.cluster.callAdmin(admin -> admin.setPolicyEnabled(false));
+        Member owner = run.cluster.findOwner(PAIR_ID);
+        assertThat(run.cluster.findOwner(OTHER_PAIR_ID)).isEqualTo(owner);
+        fillBook();
+        for (int index = 0; index < 5_000; index++) {
+            run.trader.sendCommand(createOrder(OTHER_PAIR_ID, index));
+            run.world.runFor(MILLISECOND / 20);
+        }
+        CommandFlow busyFlow = new CommandFlow(run, 0);
+        CommandFlow laggingFlow = new CommandFlow(run, 1);
+        busyFlow.sendPeriodically(CommandFlow.UNKNOWN_ORDER_CANCEL, 2, 20 * MILLISECOND);
+        run.injectFault(run.cluster.getMember(Role.FEED, 0), NodeFault.KILL, 100 * SECOND);
+        run.injectFault(run.cluster.getMember(Role.GATEWAY, 1), NodeFault.CUT, 5 * SECOND, List.of(owner));
+        run.world.runFor(7 * SECOND);
+
+        laggingFlow.sendPeriodically(CommandFlow.UNKNOWN_ORDER_CANCEL, 1, 50 * MILLISECOND);
+        long latencyMillis = laggingFlow.measureMaxLatencyMillis(8 * SECOND);
+        assertThat(busyFlow.trader.getLongestResultNanos()).isLessThan(50 * MILLISECOND);
+        return latencyMillis;
     }
 
     private void restartWithLimit(List<Member> partitions, long limitBytes) {

@@ -95,6 +95,12 @@ final class ScriptedRun {
         simulation.injector.injectFault(member, fault, durationNanos, peers);
     }
 
+    /** Pauses the member for pauseNanos of every intervalNanos, as a CPU quota or a contended host does. */
+    void pausePeriodically(Member member, long pauseNanos, long intervalNanos) {
+        injectFault(member, NodeFault.PAUSE, pauseNanos);
+        simulation.injector.scheduleAction(intervalNanos, () -> pausePeriodically(member, pauseNanos, intervalNanos));
+    }
+
     /** Runs the action when a migration first enters the phase. Returns whether that has happened. */
     BooleanSupplier runAtPhase(MigrationPhase expectedPhase, Runnable action) {
         AtomicBoolean reached = new AtomicBoolean();

@@ -1,17 +1,16 @@
 package io.beacon.simulation;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.coordinator.admin.MigrationRecord;
-import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.MigrationPhase;
-import io.beacon.protocol.codec.OrderType;
-import io.beacon.protocol.codec.SelfTradePrevention;
-import io.beacon.protocol.codec.Side;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Migrations of a pair at 4,000 orders/s to a target that starts 1.5 s behind and replays slowly. The figures of
@@ -24,22 +23,11 @@ class ThrottleTest {
 
     private static final int SNAPSHOT_BYTES_PER_SECOND = computeSnapshotRate();
 
-    /** Leaves the book, and so the duration of a snapshot, unchanged. */
-    private static final Trader.Command UNFILLED_ORDER = new Trader.Command(
-            ScriptedRun.PAIR_ID,
-            EntryType.NEW_ORDER,
-            Side.BUY,
-            OrderType.IMMEDIATE_OR_CANCEL,
-            SelfTradePrevention.CANCEL_TAKER,
-            2_000_000,
-            1,
-            1,
-            0);
-
     private record Result(MigrationRecord migration, long refusalCount) {}
 
     private final ScriptedRun run = new ScriptedRun(1, createPlan(SNAPSHOT_BYTES_PER_SECOND));
     private final SimulatedProcess target = run.cluster.getProcess(run.target);
+    private Trader.Command command = CommandFlow.UNFILLED_ORDER;
     private boolean loadRunning = true;
     private boolean cutOver;
 
@@ -78,6 +66,17 @@ class ThrottleTest {
 
         assertThat(result.migration().progress().abortReason()).isEqualTo("NO_PROGRESS");
         assertThat(result.refusalCount()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the throttle never refuses cancels", withExceptions = BrokenPromiseException.class)
+    void shouldConvergeWhileCancelsExceedTheReplayRate() {
+        command = CommandFlow.UNKNOWN_ORDER_CANCEL;
+        // A cancel costs at least half the work of an order, so the target replays at most 75% of the demand.
+        MigrationRecord migration = migratePair(() -> limitReplay(0.375)).migration();
+        assertThat(migration.progress().abortReason()).isIn("NONE", "NO_PROGRESS");
+        checkPromise(
+                migration.isCompleted(), "abortReason=" + migration.progress().abortReason());
     }
 
     @Test
@@ -130,7 +129,7 @@ class ThrottleTest {
     private void sendOrdersPeriodically() {
         if (loadRunning) {
             for (int count = 0; count < DEMAND_PER_SECOND / 1000; count++) {
-                run.trader.sendCommand(UNFILLED_ORDER);
+                run.trader.sendCommand(command);
             }
             run.world.schedule(MILLISECOND, this::sendOrdersPeriodically);
         }

@@ -1,0 +1,10 @@
+# Admission bounds neither cancels nor the queues of journals and gateways
+
+- **Status:** Open; no fix was attempted.
+- **Found by:** the project's own notes, K19.
+- **Symptom:** Cancels alone exceed a pair's capacity, or its journal group or a gateway is saturated. Commands wait for over 50 ms,
+  also during a cutover, and so do their sessions' later results on other pairs.
+- **Cause:** Credits bound only the orders that a partition has to match.
+- **Test:** `CutoverLatencyTest.shouldMeetBoundWhileCancelsSaturateTheSource`,
+  `CutoverLatencyTest.shouldMeetBoundWithASaturatedJournal`, expected to fail. The p99 is 174 and 285 ms, against 3 and 16 ms at lower
+  rates. A saturated gateway has no test, because simulated work takes no time there.

@@ -1,0 +1,10 @@
+# The cutover bound is missed on a source that is short of CPU time
+
+- **Status:** Open; no fix was attempted.
+- **Found by:** the project's own notes, K2.
+- **Symptom:** A pair migrates from a saturated partition that is paused for about 20 ms at a time, as under a CPU quota. The cutover's
+  p99 exceeds 50 ms.
+- **Cause:** Probably that an admitted command needs several rounds of the source, each of which can wait for a pause, and cannot be
+  refused once it is forwarded.
+- **Test:** `CutoverLatencyTest.shouldMeetBoundOnASaturatedSourceWithACpuQuota`, expected to fail. The p99 is 477 ms with 5 ms of CPU
+  time in each 25 ms, and 6 ms without pauses. The misses of the `venue` scenarios on separate machines have no test.

@@ -1,0 +1,84 @@
+package io.beacon.simulation;
+
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static io.beacon.simulation.Choices.MICROSECOND;
+import static io.beacon.simulation.Choices.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Member;
+import io.beacon.protocol.codec.MigrationPhase;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The p99 of the time to an ack or refusal, for the commands that are outstanding during a cutover. */
+class CutoverLatencyTest {
+    private final ScriptedRun run = new ScriptedRun(
+            1,
+            TestPlans.createPlan(
+                    "partition: {slice_work_units: 16, round_work_units: 16, checkpoint_entry_count: 1048576}"));
+
+    @Test
+    void shouldMeetBoundOnASaturatedSource() {
+        limitSourceRate();
+        verifyCutoverBound(CommandFlow.UNFILLED_ORDER, 60);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "admitted commands wait through several pauses",
+            withExceptions = BrokenPromiseException.class)
+    void shouldMeetBoundOnASaturatedSourceWithACpuQuota() {
+        limitSourceRate();
+        run.pausePeriodically(run.source, 20 * MILLISECOND, 25 * MILLISECOND);
+        verifyCutoverBound(CommandFlow.UNFILLED_ORDER, 60);
+    }
+
+    @Test
+    @ExpectedToFail(value = "admission never refuses a cancel", withExceptions = BrokenPromiseException.class)
+    void shouldMeetBoundWhileCancelsSaturateTheSource() {
+        limitSourceRate();
+        verifyCutoverBound(CommandFlow.UNKNOWN_ORDER_CANCEL, 60);
+    }
+
+    @Test
+    void shouldMeetBoundWithASlowJournal() {
+        slowJournalSyncs();
+        verifyCutoverBound(CommandFlow.UNFILLED_ORDER, 5);
+    }
+
+    @Test
+    @ExpectedToFail(value = "credits do not bound the journal's queue", withExceptions = BrokenPromiseException.class)
+    void shouldMeetBoundWithASaturatedJournal() {
+        slowJournalSyncs();
+        verifyCutoverBound(CommandFlow.UNFILLED_ORDER, 100);
+    }
+
+    /** The source then applies about 40 work units per millisecond. */
+    private void limitSourceRate() {
+        run.cluster.getProcess(run.source).setRoundDelayNanos(400 * MICROSECOND);
+    }
+
+    private void slowJournalSyncs() {
+        for (Member journal : run.journals) {
+            run.cluster.getDisk(journal).setSyncLatencyNanos(5 * MILLISECOND, 5 * MILLISECOND);
+        }
+    }
+
+    private void verifyCutoverBound(Trader.Command command, int commandsPerMillisecond) {
+        run.cluster.callAdmin(admin -> admin.setPolicyEnabled(false));
+        CommandFlow flow = new CommandFlow(run, 0);
+        flow.sendPeriodically(command, commandsPerMillisecond, MILLISECOND);
+        run.world.runFor(450 * MILLISECOND);
+
+        AtomicLong startNanos = new AtomicLong();
+        AtomicLong endNanos = new AtomicLong();
+        run.runAtPhase(MigrationPhase.CUTOVER, () -> startNanos.set(run.world.getMonotonicNanos()));
+        run.runAtPhase(MigrationPhase.COMPLETED, () -> endNanos.set(run.world.getMonotonicNanos()));
+        assertThat(run.waitUntilFinished(run.startMigration()).isCompleted()).isTrue();
+        run.world.runFor(200 * MILLISECOND);
+        long p99Millis = flow.computePercentileMillis(99, startNanos.get(), endNanos.get());
+        checkPromise(p99Millis < 50, "p99Millis=" + p99Millis);
+    }
+}

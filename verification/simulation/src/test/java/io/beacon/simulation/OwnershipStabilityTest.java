@@ -1,0 +1,66 @@
+package io.beacon.simulation;
+
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static io.beacon.simulation.Choices.MILLISECOND;
+import static io.beacon.simulation.Choices.SECOND;
+import static io.beacon.simulation.ScriptedRun.PAIR_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.AdminService;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A pair keeps its owner when a change of owner cannot help. */
+class OwnershipStabilityTest {
+    @Test
+    @ExpectedToFail(
+            value = "an unconfirmed handoff excludes its target only for 10 s",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotRepeatAReturnToAHomePartitionThatStaysSlow() {
+        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlan("partition: {handoff_timeout_millis: 50}"));
+        run.injectFault(run.source, NodeFault.KILL, SECOND);
+        run.world.runFor(3 * SECOND);
+        assertThat(run.cluster.findOwner(PAIR_ID)).isNotNull().isNotEqualTo(run.source);
+
+        run.cluster.getProcess(run.source).setRoundDelayNanos(40 * MILLISECOND);
+        run.world.runFor(45 * SECOND);
+        long abortCount = run.cluster.callAdmin(AdminService::getMigrations).stream()
+                .filter(migration -> migration.progress().abortReason().equals("HANDOFF_UNCONFIRMED"))
+                .count();
+        checkPromise(abortCount <= 1, "abortCount=" + abortCount);
+    }
+
+    @Test
+    void shouldKeepOwnerWhileAllPartitionsHaveShortSchedulingDelays() {
+        assertThat(countFencesWithSchedulingDelays(10)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the first stall causes a takeover before contention is known",
+            withExceptions = BrokenPromiseException.class)
+    void shouldKeepOwnerWhileAllPartitionsHaveLongSchedulingDelays() {
+        long fenceCount = countFencesWithSchedulingDelays(50);
+        checkPromise(fenceCount == 0, "fenceCount=" + fenceCount);
+    }
+
+    private static long countFencesWithSchedulingDelays(int delayMillis) {
+        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlan("coordinator: {recovery_target_millis: 0}"));
+        run.world.runFor(25 * SECOND); // The gateways' timeout decays to its minimum.
+        for (int gatewayIndex = 0; gatewayIndex < 2; gatewayIndex++) {
+            new CommandFlow(run, gatewayIndex).sendPeriodically(CommandFlow.UNFILLED_ORDER, 1, 4 * MILLISECOND);
+        }
+        run.world.runFor(SECOND);
+
+        LivenessCheck check = new LivenessCheck(run.simulation);
+        for (Member partition : run.cluster.catalog.getMembers(Role.PARTITION)) {
+            run.pausePeriodically(partition, delayMillis * MILLISECOND, 300 * MILLISECOND);
+            run.world.runFor(100 * MILLISECOND);
+        }
+        run.world.runFor(5 * SECOND);
+        return check.getFenceCount();
+    }
+}
