@@ -6,5 +6,6 @@
   uncommitted, so fills could starve a cancel.
 - **Fix:** A limited session converts outcomes 4 KiB at a time; the waiting ones are charged to the gateway's buffer budget, as
   for other protocols. Input waits only for the commit of earlier answers.
-- **Test:** `TenfoldLoadTest.shouldReportAFillOfEveryOrderAndServeACancelOnAFullThread`. Its earlier case with five sessions had
+- **Test:** `SessionMemoryTest.shouldServeTheCancelOfALimitedSessionDuringContinuousFills` and
+  `TenfoldLoadTest.shouldReportAFillOfEveryOrderAndServeACancelOnAFullThread`. Its earlier case with five sessions had
   already been restored, and passes.

@@ -241,6 +241,12 @@ class Matcher:
         require_condition((account_id, client_order_id) in self.client_orders, UNKNOWN_ORDER)
         return self.client_orders[account_id, client_order_id]
 
+    def find_order_to_change(self, entry, account_id):
+        order = self.find_order(account_id, entry.client_order_id)
+        if entry.side and self.rules_version >= 3:
+            require_condition((order.side, order.session_id) == (entry.side, entry.session_id), UNKNOWN_ORDER)
+        return order
+
     def iterate_makers(self, side, price):
         """Yields the opposite orders within the limit, best first. A price of 0 has no limit."""
         for _, maker in reversed(self.books[p.BUY + p.SELL - side]):
@@ -357,14 +363,14 @@ class Matcher:
             self.emit_report(p.CANCELLED, taker, 0, reason=UNFILLED, remaining_quantity=0)
 
     def cancel_order(self, entry, account_id):
-        order = self.find_order(account_id, entry.client_order_id)
+        order = self.find_order_to_change(entry, account_id)
         self.remove_order(order)
         self.emit_ack(placement=1, **order.get_fields(remaining_quantity=0))
         if order.session_id != entry.session_id:
             self.emit_report(p.CANCELLED, order, 1, reason=REQUESTED, remaining_quantity=0)
 
     def replace_order(self, entry, account_id):
-        order = self.find_order(account_id, entry.client_order_id)
+        order = self.find_order_to_change(entry, account_id)
         require_condition(entry.related_id >= 0, INVALID_CLIENT_ORDER_ID)
         self.validate_amounts(entry.price, entry.quantity)
         require_condition(entry.quantity > order.filled_quantity, QUANTITY_NOT_ABOVE_FILLED)

@@ -14,7 +14,7 @@ final class CancelHandler extends CommandHandler {
 
     @Override
     boolean applyCommandOutOfLine(long entry, int sessionIndex, long session, long locator) {
-        int index = findNamedOrder(entry, sessionIndex, session, locator);
+        int index = findTargetOrder(entry, sessionIndex, session, locator);
         OutcomeReason reason = controls.checkCancelAllowed();
         if (reason != NONE || index == NO_RECORD) {
             return rejectEntry(entry, session, reason != NONE ? reason : OutcomeReason.UNKNOWN_ORDER);

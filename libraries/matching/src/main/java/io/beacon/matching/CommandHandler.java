@@ -1,6 +1,9 @@
 package io.beacon.matching;
 
+import static io.beacon.matching.RecordPool.NO_RECORD;
+
 import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.Side;
 
 /**
  * Applies one kind of command of docs/matching-rules.md to admitted entries. Work that depends on the size of the book is
@@ -32,6 +35,19 @@ abstract class CommandHandler {
     final int findNamedOrder(long entry, int sessionIndex, long session, long locator) {
         return book.findOrder(
                 locator, sessionIndex, SessionTable.getAccountId(session), EntryRecord.getClientOrderId(entry));
+    }
+
+    /** Returns the order of a CANCEL or REPLACE, or NO_RECORD. An entry with a side reaches only its own session's orders. */
+    final int findTargetOrder(long entry, int sessionIndex, long session, long locator) {
+        int index = findNamedOrder(entry, sessionIndex, session, locator);
+        int side = EntryRecord.getSide(entry);
+        if (side == Side.NONE.value() || index == NO_RECORD || controls.getRulesVersion() < 3) {
+            return index;
+        }
+        long order = book.getAddress(index);
+        return OrderRecord.getSide(order) == side && OrderRecord.getSessionIndex(order) == sessionIndex
+                ? index
+                : NO_RECORD;
     }
 
     /** Returns false, because the entry is complete. */

@@ -24,7 +24,7 @@ final class ReplaceHandler extends CommandHandler {
 
     @Override
     boolean applyCommandOutOfLine(long entry, int sessionIndex, long session, long locator) {
-        int index = findNamedOrder(entry, sessionIndex, session, locator);
+        int index = findTargetOrder(entry, sessionIndex, session, locator);
         OutcomeReason reason = controls.checkTradingAllowed();
         if (reason == NONE) {
             reason = index == NO_RECORD ? OutcomeReason.UNKNOWN_ORDER : checkReplace(entry, book.getAddress(index));

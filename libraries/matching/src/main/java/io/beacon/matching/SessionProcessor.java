@@ -58,6 +58,10 @@ final class SessionProcessor {
             outcomes.appendControl(entry, OutcomeReason.ACCOUNT_MISMATCH);
             return;
         }
+        if (SessionTable.hasLaterLogin(session, nonce)) {
+            outcomes.appendControl(entry, OutcomeReason.DISCONNECTED);
+            return;
+        }
         int previousGeneration = getGeneration(SessionTable.getRequestSequence(session));
         int previousGatewayId = SessionTable.getGatewayId(session);
         long requestSequence = createRequestSequence(previousGeneration + 1, 0);

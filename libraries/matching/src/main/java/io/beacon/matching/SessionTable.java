@@ -154,6 +154,12 @@ final class SessionTable extends RecordPool {
         return (getInt(session + FLAGS) & FLAG_HAS_NONCE) != 0 && getLong(session + LOGIN_NONCE) == nonce;
     }
 
+    /** Negative nonces are ordered, and all others are not. */
+    static boolean hasLaterLogin(long session, long nonce) {
+        long lastNonce = getLong(session + LOGIN_NONCE);
+        return lastNonce < 0 && nonce < lastNonce;
+    }
+
     static boolean isRevoked(long session) {
         return (getInt(session + FLAGS) & FLAG_REVOKED) != 0;
     }

@@ -116,6 +116,11 @@ final class EntryGenerator {
         if (random.nextInt(1_000_000) < profile.disruptionPerMillion()) {
             return convertToDisruption(entry, session);
         }
+        if ((entry.buffer().getByte(0) == EntryType.CANCEL.value()
+                        || entry.buffer().getByte(0) == EntryType.REPLACE.value())
+                && entryCount % 8 != 0) {
+            entry.side(Side.NONE); // With a side, it would reach only its own session's orders.
+        }
         if (random.nextInt(20) == 0) {
             invalidateField(entry, session);
         }
@@ -183,7 +188,7 @@ final class EntryGenerator {
             case 6 -> {
                 startLogin(session);
                 entry.accountId(random.nextInt(4) == 0 ? -1 : session % profile.accountCount());
-                yield entry.entryType(EntryType.SESSION_LOGIN).clientOrderId(random.nextInt(3));
+                yield entry.entryType(EntryType.SESSION_LOGIN).clientOrderId(random.nextInt(6) - 3);
             }
             case 7 -> entry.entryType(random.nextBoolean() ? EntryType.EPOCH_START : EntryType.SEAL);
             case 8, 9 -> {

@@ -66,6 +66,7 @@ final class CursorCheck {
         }
         if (rebuild != null) {
             rebuildsByPairId.remove(pairId);
+            divergedPairIds.remove(pairId);
             onRebuilt.accept(rebuild);
         }
         return true;

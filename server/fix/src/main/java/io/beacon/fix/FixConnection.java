@@ -54,6 +54,7 @@ final class FixConnection implements ConnectionHandler {
     private boolean readPaused;
     private boolean closed;
     private boolean failed;
+    private boolean framingFailed;
 
     FixConnection(FixAcceptor acceptor) {
         this.acceptor = acceptor;
@@ -70,6 +71,9 @@ final class FixConnection implements ConnectionHandler {
 
     @Override
     public void onFrame(Connection source, DirectBuffer buffer, int offset, int length) {
+        if (framingFailed) {
+            return;
+        }
         framer.appendBytes(buffer, offset, length);
         if (session != null) {
             session.recordInput();
@@ -107,7 +111,7 @@ final class FixConnection implements ConnectionHandler {
             failed = true;
             acceptor.sessionCache.exceptionCount++;
             LOG.warn("closing a FIX connection after an exception: sessionId={}", connectedSessionId, e);
-            abortConnection("UNAVAILABLE retryable=true: the gateway had an internal error");
+            closeConnection();
         }
     }
 
@@ -165,14 +169,19 @@ final class FixConnection implements ConnectionHandler {
         requireNonNull(connection).send(new UnsafeBuffer(message.getBytes(ISO_8859_1)), message.length());
     }
 
-    /** Closes with a Logout that cannot be stored. Its MsgSeqNum is 0, so that it uses none of the session's numbers. */
+    /**
+     * Closes without a Logout, because none can be stored. QuickFIX counts a Logout as the next message whatever its MsgSeqNum, so
+     * it would never request the stored message with that number.
+     */
     void abortConnection(String text) {
-        if (closed) {
-            return;
+        if (!closed) {
+            LOG.info("disconnecting sessionId={}: {}", connectedSessionId, text);
+            closeConnection();
         }
-        if (session != null) {
-            LOG.info("disconnecting sessionId={}: {}", session.getSessionId(), text);
-        }
+    }
+
+    /** Reports an error that the client must correct. The Logout's MsgSeqNum is 0, because it is part of no session. */
+    private void refuseLogon(String text) {
         if (!clientCompId.isEmpty()) {
             Message logout = QuickFixSessions.createMessage(MsgType.LOGOUT);
             Message.Header header = logout.getHeader();
@@ -194,7 +203,7 @@ final class FixConnection implements ConnectionHandler {
     }
 
     private void processInput() {
-        while (!closed) {
+        while (!closed && !framingFailed) {
             InboundMessage message = heldMessage == null ? readMessage() : heldMessage;
             if (message == null) {
                 break;
@@ -241,7 +250,12 @@ final class FixConnection implements ConnectionHandler {
                 closeConnection();
             }
         } catch (FixFramer.FramingException e) {
-            abortConnection("PROTOCOL_ERROR retryable=false: " + e.getMessage());
+            if (session == null) {
+                closeConnection();
+            } else {
+                session.logOut("PROTOCOL_ERROR retryable=false: " + e.getMessage());
+                framingFailed = true;
+            }
         }
         return null;
     }
@@ -258,7 +272,7 @@ final class FixConnection implements ConnectionHandler {
             LogonChecks.checkLogon(logon, acceptor.settings.compId());
             if (!requireNonNull(connection).tryAdmit(OUTPUT_BUDGET_BYTES)) {
                 throw new LogonHandler.LogonException(
-                        "UNAVAILABLE retryable=true: the gateway has its maximum number of connections", true);
+                        "UNAVAILABLE retryable=true: the gateway has its maximum number of connections", false);
             }
             if (!acceptor.connectedSessionIds.add(sessionId)) {
                 throw new LogonHandler.LogonException("the session has another connection to this gateway", false);
@@ -270,7 +284,7 @@ final class FixConnection implements ConnectionHandler {
                 LOG.info("refusing a Logon: sessionId={}: {}", sessionId, e.getMessage());
             }
             if (e.reported) {
-                abortConnection(String.valueOf(e.getMessage()));
+                refuseLogon(String.valueOf(e.getMessage()));
             } else {
                 closeConnection();
             }

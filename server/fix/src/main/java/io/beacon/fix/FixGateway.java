@@ -126,7 +126,7 @@ public final class FixGateway {
             AccessLists access = context.accessSource().get();
             if (access == null) {
                 throw new LogonException(
-                        "UNAVAILABLE retryable=true: the gateway has not reached a partition yet", true);
+                        "UNAVAILABLE retryable=true: the gateway has not reached a partition yet", false);
             }
             if (access.revokedSessionIds().contains(identity.sessionId())) {
                 throw new LogonException("KEY_REVOKED retryable=false: sessionId=" + identity.sessionId(), true);

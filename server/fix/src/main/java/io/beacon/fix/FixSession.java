@@ -10,32 +10,19 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quickfix.ApplicationAdapter;
-import quickfix.FieldException;
 import quickfix.FieldNotFound;
-import quickfix.IncorrectDataFormat;
-import quickfix.IncorrectTagValue;
-import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.MessageUtils;
-import quickfix.RejectLogon;
 import quickfix.Responder;
 import quickfix.Session;
 import quickfix.SessionID;
 import quickfix.UnsupportedMessageType;
-import quickfix.field.BeginSeqNo;
-import quickfix.field.EndSeqNo;
-import quickfix.field.GapFillFlag;
 import quickfix.field.HeartBtInt;
-import quickfix.field.MsgSeqNum;
+import quickfix.field.MassCancelRequestType;
 import quickfix.field.MsgType;
 import quickfix.field.NewSeqNo;
 import quickfix.field.NextExpectedMsgSeqNum;
-import quickfix.field.RefMsgType;
-import quickfix.field.RefSeqNum;
-import quickfix.field.RefTagID;
 import quickfix.field.SenderCompID;
-import quickfix.field.SessionRejectReason;
-import quickfix.field.Text;
 
 /**
  * An authenticated connection's session layer: QuickFIX/J's protocol state machine, with its store in a {@link
@@ -53,6 +40,7 @@ final class FixSession {
     private final FixConnection connection;
     private final JournalClient journal;
     private final int sessionId;
+    private final int commitTimeoutMillis;
     private final InboundMessage logon;
     private final StoredSession stored;
 
@@ -62,15 +50,14 @@ final class FixSession {
     private final Session protocol;
     private final FixApplication application;
     private final HeartbeatTimer heartbeats;
-    private EarlyMessages earlyMessages = new EarlyMessages();
+    private final MessageInput input;
 
     /** The log entry whose commit the next message of a memory-limited session awaits, or 0 until it is chosen. */
     private long awaitedSequence;
 
-    /** The first missing number while QuickFIX/J answers an early message as if it were next, and otherwise 0. */
-    private int gapStartNumber;
-
     private int closingMillis;
+    private int commitWaitMillis;
+    private long lastCommittedSequence;
     private long journalSilenceMillis;
     private boolean logonAnswered;
     private boolean stateLoaded;
@@ -80,6 +67,7 @@ final class FixSession {
         this.connection = connection;
         this.sessionId = sessionId;
         this.logon = logon;
+        commitTimeoutMillis = acceptor.settings.logonTimeoutMillis();
         journal = acceptor.logonHandler.getJournal();
         journal.probeWriterLinks();
         stored = acceptor.sessionCache.openSession(journal, sessionId);
@@ -97,6 +85,7 @@ final class FixSession {
                         logon.isSetField(NextExpectedMsgSeqNum.FIELD) ? "Y" : "N"),
                 new ProtocolCallbacks(),
                 unusedId -> store);
+        input = new MessageInput(this, protocol, store);
         heartbeats = new HeartbeatTimer(protocol, acceptor::getMonotonicNanos);
         stored.attachSession(this, acceptor.gatewayIndex, acceptor.incarnation);
     }
@@ -125,7 +114,7 @@ final class FixSession {
     long getHeapBytes() {
         return logon.getHeapBytes()
                 + connection.getHeldMessageBytes()
-                + earlyMessages.getHeapBytes()
+                + input.getHeapBytes()
                 + application.getHeapBytes()
                 + output.getHeapBytes();
     }
@@ -187,23 +176,13 @@ final class FixSession {
                 && log.getUncommittedBytes() < MAX_BACKLOG_BYTES
                 && output.getQueuedBytes() + output.getHeldBytes() < MAX_BACKLOG_BYTES
                 && !(message.getType().equals(MsgType.LOGON) && output.isResendActive())
-                && (MessageUtils.isAdminMessage(message.getType()) || application.canAcceptMessage());
+                && (MessageUtils.isAdminMessage(message.getType()) || application.canAcceptMessage())
+                && (!isMassCancelOfAllPairs(message) || stored.tryAdmitLargeRequest());
     }
 
-    /** Returns the message that waited for a gap and is now next. */
     @Nullable
     InboundMessage pollEarlyMessage() {
-        while (!closing) {
-            int expectedNumber = store.getNextTargetMsgSeqNum();
-            EarlyMessages.Entry entry = earlyMessages.pollEntry(expectedNumber);
-            if (entry == null) {
-                break;
-            } else if (entry.message() != null) {
-                return entry.message();
-            }
-            store.setNextTargetMsgSeqNum(Math.incrementExact(expectedNumber));
-        }
-        return null;
+        return input.pollEarlyMessage();
     }
 
     void processMessage(InboundMessage message) {
@@ -214,11 +193,15 @@ final class FixSession {
                 logOut(String.valueOf(e.getMessage()));
                 return;
             }
-            earlyMessages = new EarlyMessages();
+            input.discardEarlyMessages();
             output.onSequenceReset();
         }
-        sequenceMessage(message);
+        input.sequenceMessage(message);
         awaitedSequence = 0;
+    }
+
+    boolean isClosing() {
+        return closing;
     }
 
     /** Commits what this round has produced. Returns true if other pollers now have work. */
@@ -237,14 +220,22 @@ final class FixSession {
         return workCreated;
     }
 
-    /** A client is not silent while this gateway does not read its messages, unless the client does not read either. */
+    /** A client is not silent while this gateway resends or does not read its messages, unless the client does not read either. */
     void onTick(boolean inputHeld, boolean outputStalled) {
         application.onTick();
         if (!logonAnswered) {
             checkJournal();
+        } else if (advanceCommitWait() >= (closing ? JOURNAL_TIMEOUT_MILLIS : commitTimeoutMillis)) {
+            // Not even a Logout can be stored, and another gateway may reach the journal.
+            LOG.info("disconnecting sessionId={}: no commit for waitMillis={}", sessionId, commitWaitMillis);
+            connection.closeConnection();
+            return;
         }
         if (!logonAnswered || output.isSuspended()) {
             return;
+        }
+        if ((inputHeld || output.isResendActive()) && !outputStalled) {
+            heartbeats.recordInput();
         }
         if (closing) {
             // Requests that precede a Logout get a tick to be submitted. Cancel-on-disconnect waits no longer for the
@@ -253,7 +244,7 @@ final class FixSession {
             if (closingMillis > FixAcceptor.TICK_MILLIS) {
                 application.close();
             }
-        } else if (stateLoaded && (!inputHeld || outputStalled) && heartbeats.advanceSilence()) {
+        } else if (stateLoaded && heartbeats.advanceSilence()) {
             LOG.info(
                     "disconnecting sessionId={}: no message for timeoutMillis={}",
                     sessionId,
@@ -262,11 +253,8 @@ final class FixSession {
         } else if (!output.isResendActive()) {
             heartbeats.sendHeartbeatIfDue(inputHeld || !stateLoaded);
             runProtocolTimers();
-            // A message of the client's resend may itself be garbled or dropped.
-            if (!inputHeld
-                    && earlyMessages.advanceStalledTime(store.getNextTargetMsgSeqNum(), FixAcceptor.TICK_MILLIS)
-                            > heartbeats.getTimeoutMillis()) {
-                requestResend();
+            if (!inputHeld) {
+                input.repeatStalledRequest(heartbeats.getTimeoutMillis());
             }
         }
     }
@@ -280,6 +268,14 @@ final class FixSession {
         } catch (IOException e) {
             LOG.warn("cannot close the QuickFIX/J session: sessionId={}", sessionId, e);
         }
+    }
+
+    /** Returns for how long entries have waited without any commit. */
+    private int advanceCommitWait() {
+        boolean waiting = log.getUncommittedBytes() > 0 && log.getCommittedSequence() == lastCommittedSequence;
+        lastCommittedSequence = log.getCommittedSequence();
+        commitWaitMillis = waiting ? commitWaitMillis + FixAcceptor.TICK_MILLIS : 0;
+        return commitWaitMillis;
     }
 
     private void checkJournal() {
@@ -301,7 +297,7 @@ final class FixSession {
                 store.getNextTargetMsgSeqNum(),
                 store.getNextSenderMsgSeqNum());
         protocol.setResponder(new ProtocolResponder());
-        sequenceMessage(logon);
+        input.sequenceMessage(logon);
         if (!protocol.isLoggedOn()) {
             closeAfterOutput();
         }
@@ -332,94 +328,17 @@ final class FixSession {
         return log.getUncommittedBytes() == 0 || log.getCommittedSequence() >= awaitedSequence;
     }
 
+    private static boolean isMassCancelOfAllPairs(InboundMessage message) {
+        return message.getType().equals(MsgType.ORDER_MASS_CANCEL_REQUEST)
+                && message.getValue(MassCancelRequestType.FIELD).equals("7");
+    }
+
     private boolean hasSequenceGap() {
-        return earlyMessages.hasGap(store.getNextTargetMsgSeqNum());
+        return input.hasSequenceGap();
     }
 
     private Resend createResend(LogMessageStore.Range range, boolean duplicate) {
         return new Resend(protocol.getSessionID(), range, duplicate, connection::writeText);
-    }
-
-    /** A Logout and a SequenceReset that is no gap fill ignore a gap. A Logon and a ResendRequest are answered before it ends. */
-    private void sequenceMessage(InboundMessage message) {
-        int expectedNumber = store.getNextTargetMsgSeqNum();
-        String type = message.getType();
-        if (message.getSequenceNumber() <= expectedNumber
-                || type.equals(MsgType.LOGOUT)
-                || (type.equals(MsgType.SEQUENCE_RESET)
-                        && !message.getValue(GapFillFlag.FIELD).equals("Y"))) {
-            executeMessage(message);
-            return;
-        }
-        boolean answered = type.equals(MsgType.LOGON) || type.equals(MsgType.RESEND_REQUEST);
-        if (answered) {
-            store.setNextTargetMsgSeqNum(message.getSequenceNumber());
-            gapStartNumber = expectedNumber;
-            executeMessage(message);
-            gapStartNumber = 0;
-            store.setNextTargetMsgSeqNum(expectedNumber);
-        }
-        if (closing) {
-            return;
-        }
-        earlyMessages.addMessage(message, answered, isMemoryLimited());
-        if (earlyMessages.isOverflowing()) {
-            logOut("PROTOCOL_ERROR retryable=false: no resend of MsgSeqNum=" + expectedNumber);
-        } else if (type.equals(MsgType.LOGON) && message.isSetField(NextExpectedMsgSeqNum.FIELD)) {
-            earlyMessages.recordResendRequest(); // The answer's NextExpectedMsgSeqNum is the request.
-        } else if (!earlyMessages.isResendRequested(expectedNumber)) {
-            requestResend();
-        }
-    }
-
-    private void executeMessage(InboundMessage message) {
-        store.setCurrentMessageNumber(message.getSequenceNumber());
-        FieldException violation = message.findViolation();
-        if (violation != null && message.getHeader().isSetField(MsgSeqNum.FIELD)) {
-            rejectMessage(message, violation);
-            return;
-        }
-        try {
-            protocol.next(message);
-        } catch (FieldNotFound
-                | RejectLogon
-                | IncorrectDataFormat
-                | IncorrectTagValue
-                | UnsupportedMessageType
-                | InvalidMessage
-                | IOException e) {
-            // QuickFIX/J answers every error of the client itself. The exception's text may quote the API key.
-            IllegalStateException failure = new IllegalStateException("cannot process MsgSeqNum="
-                    + message.getSequenceNumber() + ": " + e.getClass().getName());
-            failure.setStackTrace(e.getStackTrace());
-            throw failure;
-        }
-    }
-
-    private void rejectMessage(InboundMessage message, FieldException violation) {
-        Message reject = QuickFixSessions.createMessage(MsgType.REJECT);
-        reject.setInt(RefSeqNum.FIELD, message.getSequenceNumber());
-        if (!message.getType().isEmpty()) {
-            reject.setString(RefMsgType.FIELD, message.getType());
-        }
-        if (violation.isFieldSpecified()) {
-            reject.setInt(RefTagID.FIELD, violation.getField());
-        }
-        reject.setInt(SessionRejectReason.FIELD, violation.getSessionRejectReason());
-        reject.setString(Text.FIELD, violation.getMessage());
-        store.incrNextTargetMsgSeqNum();
-        sendMessage(reject);
-        if (violation.getSessionRejectReason() == SessionRejectReason.SENDINGTIME_ACCURACY_PROBLEM) {
-            logOut("PROTOCOL_ERROR retryable=false: " + violation.getMessage());
-        }
-    }
-
-    private void requestResend() {
-        Message request = QuickFixSessions.createMessage(MsgType.RESEND_REQUEST);
-        request.setInt(BeginSeqNo.FIELD, store.getNextTargetMsgSeqNum());
-        request.setInt(EndSeqNo.FIELD, 0);
-        sendMessage(request);
-        earlyMessages.recordResendRequest();
     }
 
     private void runProtocolTimers() {
@@ -454,8 +373,8 @@ final class FixSession {
 
         @Override
         public void toAdmin(Message message, SessionID id) {
-            if (gapStartNumber != 0 && message.isSetField(NextExpectedMsgSeqNum.FIELD)) {
-                message.setInt(NextExpectedMsgSeqNum.FIELD, gapStartNumber);
+            if (input.getGapStartNumber() != 0 && message.isSetField(NextExpectedMsgSeqNum.FIELD)) {
+                message.setInt(NextExpectedMsgSeqNum.FIELD, input.getGapStartNumber());
             }
         }
 

@@ -9,7 +9,10 @@ interface LogonHandler {
     final class LogonException extends Exception {
         private static final long serialVersionUID = 1;
 
-        /** Whether the client gets a Logout. The session protocol requires silence toward a wrong identity. */
+        /**
+         * Whether the client gets a Logout. The session protocol requires silence toward a wrong identity; for a
+         * fault of the cluster, see {@link FixConnection#abortConnection}.
+         */
         final boolean reported;
 
         LogonException(String message, boolean reported) {

@@ -38,8 +38,10 @@ final class PairRebuild {
     /** Returns false, with no effect, for an outcome that followed the loss and has not been reported. */
     boolean tryApplyOutcome(OutcomeDecoder outcome) {
         long lostTimestampNanos = state.getCursorTimestampNanos(pairId);
-        if (outcome.sequence() >= lostCursor
-                || (lostTimestampNanos != 0 && outcome.timestampNanos() > lostTimestampNanos)) {
+        if (outcome.sequence() > lostCursor
+                || (lostTimestampNanos == 0
+                        ? outcome.sequence() == lostCursor
+                        : outcome.timestampNanos() > lostTimestampNanos)) {
             return false;
         }
         lastSequence = outcome.sequence();

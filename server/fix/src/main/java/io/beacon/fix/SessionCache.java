@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored sessions of one thread, and their memory budget. A session {@linkplain #isAboveShare above its share} stops
@@ -38,6 +39,7 @@ final class SessionCache {
 
     private final Set<StoredSession> queuedLoads = new LinkedHashSet<>();
     private final Set<StoredSession> runningLoads = new LinkedHashSet<>();
+    private @Nullable StoredSession largeRequestSession;
     private long usedBytes;
     private long discardableBytes;
     private long checkpointBytes;
@@ -62,6 +64,9 @@ final class SessionCache {
 
     void removeSession(StoredSession session) {
         sessionsById.remove(session.sessionId);
+        if (session.equals(largeRequestSession)) {
+            largeRequestSession = null;
+        }
         endLoad(session);
     }
 
@@ -104,6 +109,16 @@ final class SessionCache {
         return isNearlyFull()
                 ? requiredBytes > maxBytes / settings.maxConnectionCount() || variableBytes > freeBytes / 4
                 : requiredBytes > maxBytes / 2;
+    }
+
+    /** Admits a message that becomes a request per pair. A nearly full thread has one of them unanswered at a time. */
+    boolean tryAdmitLargeRequest(StoredSession session) {
+        StoredSession previous = largeRequestSession;
+        if (isNearlyFull() && previous != null && previous.isAttached() && previous.state.hasUnansweredMassCancel()) {
+            return false;
+        }
+        largeRequestSession = session;
+        return true;
     }
 
     boolean isRequiredMemoryAboveBudget() {

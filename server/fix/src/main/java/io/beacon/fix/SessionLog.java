@@ -60,6 +60,7 @@ final class SessionLog implements LogWriter.Listener {
     private List<Runnable> transactionActions = new ArrayList<>();
     private @Nullable LogWriter writer;
     private @Nullable LogReader reader;
+    private long writerEpoch;
     private int recordFieldsStart;
     private long checkpointSequence = 1;
     private long checkpointEntryCount;
@@ -105,6 +106,11 @@ final class SessionLog implements LogWriter.Listener {
     /** Returns the sequence that the first entry of the open transaction will have. */
     long getTransactionSequence() {
         return getWriter().getNextSequence();
+    }
+
+    /** Each logon has a higher one than all earlier logons. */
+    long getWriterEpoch() {
+        return writerEpoch;
     }
 
     long getCommittedSequence() {
@@ -208,6 +214,7 @@ final class SessionLog implements LogWriter.Listener {
 
     @Override
     public void onStart(long epoch, long epochStartSequence, DirectBuffer entry, int offset) {
+        writerEpoch = epoch;
         owner.runGuarded(owner::onTakeover);
     }
 

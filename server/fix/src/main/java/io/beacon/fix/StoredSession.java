@@ -146,6 +146,11 @@ final class StoredSession implements SessionLog.Owner {
                 : log.getMemoryBytes() + session.getHeapBytes();
     }
 
+    boolean tryAdmitLargeRequest() {
+        updateCharge();
+        return cache.tryAdmitLargeRequest(this);
+    }
+
     boolean canWriteCheckpoint() {
         return cache.canWriteCheckpoint();
     }

@@ -11,6 +11,7 @@ import io.beacon.gateway.GatewayShard;
 import io.beacon.gateway.PairCursor;
 import io.beacon.gateway.Session;
 import io.beacon.gateway.SessionTransport;
+import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
@@ -60,6 +61,7 @@ final class TradingSession implements FixApplication, SessionTransport {
     private final Deque<Runnable> waitingEvents = new LinkedList<>();
 
     private @Nullable Session core;
+    private boolean loginOrdered = true;
     private boolean resuming;
     private int resumeSilenceMillis;
 
@@ -175,6 +177,15 @@ final class TradingSession implements FixApplication, SessionTransport {
     }
 
     @Override
+    public long selectLoginNonce(long positiveRandomNonce) {
+        long term = Epochs.getTerm(session.getLog().getWriterEpoch());
+        // The registry then orders logons as their log does.
+        return loginOrdered
+                ? Long.MIN_VALUE | term << 31 | (positiveRandomNonce & Integer.MAX_VALUE)
+                : positiveRandomNonce;
+    }
+
+    @Override
     public long selectCursor(int pairId, long requestedCursor, long chainEnd) {
         return cursorCheck.selectCursor(pairId, requestedCursor, chainEnd);
     }
@@ -233,6 +244,15 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public void disconnect(DisconnectReason reason, boolean retryable, String text) {
+        if (reason == DisconnectReason.SUPERSEDED && requireNonNull(core).getGeneration() == 0) {
+            // A later logon has fenced the log, and the commit fails. If it succeeds, the registry's nonce is
+            // that of this logon's previous login, or of an epoch that the log has lost.
+            session.runUnlessClosing(() -> session.getLog().runWhenDurable(() -> {
+                loginOrdered = false;
+                session.runUnlessClosing(this::start);
+            }));
+            return;
+        }
         session.runUnlessClosing(() -> session.logOut(new Failure(reason.name(), retryable, text).formatText()));
     }
 

@@ -92,6 +92,10 @@ final class TradingState {
         return requests.size();
     }
 
+    boolean hasUnansweredMassCancel() {
+        return requests.stream().anyMatch(request -> request.type == Request.MASS_CANCEL);
+    }
+
     boolean isLastRequestAList() {
         return !requests.isEmpty() && requests.getLast().isListRequest();
     }

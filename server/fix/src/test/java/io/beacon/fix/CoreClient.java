@@ -18,10 +18,16 @@ final class CoreClient implements SessionTransport {
     private static final long UNIT_LOT_COUNT = 100_000_000;
 
     private final SimulatedVenue venue;
+    private final long loginNonce;
     private Session session;
     private boolean accepted;
 
     CoreClient(SimulatedVenue venue, String apiKey) {
+        this(venue, apiKey, 1);
+    }
+
+    CoreClient(SimulatedVenue venue, String apiKey, long loginNonce) {
+        this.loginNonce = loginNonce;
         this.venue = venue;
         runOnGateway(() -> {
             session = venue.shards.get(venue.getGateway(1)).openSession(this);
@@ -50,6 +56,11 @@ final class CoreClient implements SessionTransport {
     void closeSession() {
         venue.runForMillis(100);
         runOnGateway(session::close);
+    }
+
+    @Override
+    public long selectLoginNonce(long positiveRandomNonce) {
+        return loginNonce;
     }
 
     @Override

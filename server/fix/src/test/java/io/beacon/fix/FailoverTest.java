@@ -1,5 +1,7 @@
 package io.beacon.fix;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,7 +66,6 @@ class FailoverTest extends VenueTest {
         seller.expectMessage("150=F|14=1.00000000");
 
         venue.getProcess(venue.getGateway(0)).resume();
-        first.expectMessage("35=5|34=0|58=SUPERSEDED...");
         first.expectClose();
         seller.expectNoMessage();
     }
@@ -222,7 +223,10 @@ class FailoverTest extends VenueTest {
         venue.world.getNetwork().cut("gateway-1", "journal-0");
         venue.world.getNetwork().cut("gateway-1", "journal-1");
 
-        sendLogon(1, apiKey, 1, "").expectMessage("35=5|34=0|58=UNAVAILABLE retryable=true...");
+        RawClient client = sendLogon(1, apiKey, 1, "");
+        venue.runForMillis(1200);
+        assertThat(client.isClosed()).isTrue();
+        client.expectClose();
 
         logOn(1);
     }

@@ -1,9 +1,12 @@
 package io.beacon.fix;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +25,7 @@ class JournalLossTest extends VenueTest {
         placeOrder(first, "filled", BUY + "|44=3|38=20");
         placeOrder(first, "cancelled", BUY + "|44=2|38=1");
         placeOrder(first, "unchanged", BUY + "|44=1|38=1");
+        placeOrder(first, "other-pair", "55=ETH-USD|54=1|60=<TIME>|44=3|38=20");
         venue.runForMillis(1000);
         images = restoredMembers.stream()
                 .map(member -> getDisk(member).copyImage())
@@ -56,10 +60,34 @@ class JournalLossTest extends VenueTest {
         client = logOnAgain(1, client);
         client.sendMessage("F", "11=second-cancel|41=cancelled|" + BUY);
         client.expectMessage("150=4|44=2.00");
-        client.sendMessage("AF", "584=all|585=7");
+        client.sendMessage("AF", "584=all|585=1|55=BTC-USD");
         for (String clOrdId : List.of("filled", "unchanged", "new")) {
             client.expectMessage("911=3|11=" + clOrdId);
         }
+    }
+
+    @Test
+    void shouldReportEachFillOnceAfterLossesOnTwoPairs() {
+        String otherPair = "55=ETH-USD|60=<TIME>|44=3|";
+        placeOrder(first, "lost", BUY + "|44=1|38=1");
+        placeOrder(first, "also-lost", otherPair + "54=1|38=1");
+        restoreMembers();
+        RawClient seller = logOn(3);
+        for (int index = 0; index < 6; index++) {
+            placeOrder(seller, "ask-" + index, index < 3 ? SELL + "|44=3|38=1" : otherPair + "54=2|38=1");
+            seller.expectMessage("150=F");
+        }
+
+        RawClient client = logOnAgain(0, first);
+        List<String> reports = IntStream.range(0, 8)
+                .mapToObj(index -> client.expectMessage("35=8"))
+                .toList();
+
+        assertThat(reports).filteredOn(report -> report.contains("|150=F|")).hasSize(6);
+        assertThat(reports)
+                .filteredOn(report -> report.contains("|58=JOURNAL_LOSS|"))
+                .hasSize(2);
+        client.expectNoMessage();
     }
 
     @Test
@@ -122,6 +150,12 @@ class JournalLossTest extends VenueTest {
             getDisk(restoredMembers.get(index)).restoreImage(images.get(index));
         }
         restoredMembers.forEach(venue::startMember);
+        venue.runForMillis(10_000);
+        // Whether the coordinator has evidence depends on when it last stored a pair's newest entry.
+        if (venue.<Boolean>callAdmin(
+                admin -> admin.getStatus().problems().toString().contains("accept-loss"))) {
+            venue.waitUntil(venue.callAdmin(admin -> admin.acceptJournalLoss())::isDone);
+        }
         venue.waitUntil(() -> venue.callAdmin(
                 admin -> admin.getLeadership().leader() && admin.getStatus().ready()));
     }

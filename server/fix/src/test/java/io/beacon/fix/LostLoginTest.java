@@ -1,7 +1,11 @@
 package io.beacon.fix;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.beacon.cluster.Role;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LostLoginTest extends VenueTest {
     @Test
@@ -16,6 +20,52 @@ class LostLoginTest extends VenueTest {
         RawClient seller = logOn(2);
         placeOrder(seller, "ask", SELL + "|44=1|38=1|59=3");
         seller.expectMessage("150=4|58=UNFILLED");
+    }
+
+    @Test
+    void shouldKeepALogonWhenTheLoginOfAnEarlierOneArrivesAfterIt() {
+        String apiKey = venue.createKey(1, 1);
+        logOn(2);
+        venue.runForMillis(500);
+        venue.getProcess(venue.catalog.findMember(Role.COORDINATOR, 0)).kill();
+        venue.world.getNetwork().cut("gateway-0", "partition-0");
+        RawClient earlier = logOn(1);
+        RawClient later = sendLogon(1, apiKey, 2, "|8013=Y");
+        later.expectMessage("35=A");
+        placeOrder(later, "bid", BUY + "|44=1|38=1");
+        venue.world.getNetwork().heal("gateway-0", "partition-0");
+
+        venue.waitUntil(earlier::isClosed);
+        later.expectNoMessage();
+        later.sendMessage("F", "11=cancel|41=bid|" + BUY);
+        later.expectMessage("150=4|11=cancel");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldCloseASessionWhoseLogCannotCommit(boolean partitionsCut) {
+        RawClient client = logOn(1);
+        placeOrder(client, "bid", BUY + "|44=1|38=1");
+        venue.runForMillis(500);
+        venue.catalog.members().stream()
+                .filter(member -> member.role() == Role.JOURNAL || (partitionsCut && member.role() == Role.PARTITION))
+                .forEach(member -> venue.world.getNetwork().cut("gateway-0", member.host()));
+        client.sendMessage("F", "11=cancel|41=bid|" + BUY);
+        venue.runForMillis(500 + (partitionsCut ? 1000 : SETTINGS.logonTimeoutMillis()));
+        assertThat(client.isClosed()).isTrue();
+        client.expectClose();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-100_000, 100_000})
+    void shouldMeasureSilenceWithoutTheWallClock(int stepMillis) {
+        RawClient client = logOn(1);
+        venue.clockOffsetMillis = stepMillis;
+        venue.runForMillis(71_000);
+        assertThat(client.hasMessage("35=0")).isTrue();
+        assertThat(client.isClosed()).isFalse();
+        venue.runForMillis(2000);
+        assertThat(client.isClosed()).isTrue();
     }
 
     @Test

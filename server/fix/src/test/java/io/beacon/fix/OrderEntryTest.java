@@ -155,7 +155,7 @@ class OrderEntryTest extends VenueTest {
         List.of("coordinator-0", "partition-0", "partition-1")
                 .forEach(host -> venue.world.getNetwork().cut("gateway-1", host));
         venue.startMember(venue.getGateway(1));
-        sendLogon(1, venue.createKey(1, 1), 2, "").expectMessage("35=5|34=0|58=UNAVAILABLE retryable=true...");
+        sendLogon(1, venue.createKey(1, 1), 2, "").expectClose();
 
         venue.world.getNetwork().heal("gateway-1", "partition-0");
         venue.runForMillis(2000);

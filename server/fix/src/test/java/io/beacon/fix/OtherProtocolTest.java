@@ -2,6 +2,8 @@ package io.beacon.fix;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OtherProtocolTest extends VenueTest {
     private final String apiKey = venue.createKey(1, 1);
@@ -27,6 +29,40 @@ class OtherProtocolTest extends VenueTest {
         IntStream.rangeClosed(1, orderCount).forEach(index -> client.expectMessage("150=4|11=" + index));
         client.sendMessage("AF", "584=all|585=7");
         client.expectMessage("911=1|11=bid");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"F|11=request", "G|11=request|40=2|44=2|38=1"})
+    void shouldNotChangeAnotherSessionsOrderThatTookTheIdentifier(String request) {
+        CoreClient sibling = new CoreClient(venue, venue.createKey(2, 1));
+        sibling.renameOrder(Order.createClientOrderId(1, 1), 7);
+        first.expectMessage("150=5");
+        venue.getProcess(venue.getGateway(0)).pause();
+        first.sendMessage(request.substring(0, 1), request.substring(2) + "|41=bid|" + BUY);
+        venue.runForMillis(2);
+        sibling.renameOrder(7, 8);
+        sibling.placeBid(7);
+        venue.runForMillis(2);
+        venue.getProcess(venue.getGateway(0)).resume();
+
+        first.expectMessage("150=5|11=bid");
+        first.expectMessage("35=9|11=request|39=0|58=ORDER_CHANGED retryable=true...");
+        first.expectNoMessage();
+        first.sendMessage("F", "11=retry|41=bid|" + BUY);
+        first.expectMessage("150=4");
+        RawClient seller = logOn(3);
+        placeOrder(seller, "ask", SELL + "|44=1|38=1|59=3");
+        seller.expectMessage("150=F|31=1.00");
+    }
+
+    @Test
+    void shouldLogOnIfTheRegistryHasAnEpochThatTheSessionLogLacks() {
+        first.disconnect();
+        new CoreClient(venue, apiKey, -1).closeSession();
+        RawClient client = sendLogon(0, apiKey, first.nextNumber, "|8013=Y");
+        client.expectMessage("35=A");
+        client.sendMessage("F", "11=cancel|41=bid|" + BUY);
+        client.expectMessage("150=4|11=cancel");
     }
 
     @Test

@@ -2,8 +2,10 @@ package io.beacon.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -78,13 +80,45 @@ class SessionMemoryTest extends VenueTest {
             }
         }
 
-        sendLogon(0, venue.createKey(1, 1), 1, "|141=Y").expectMessage("35=5|" + LIMIT_TEXT + "...");
+        sendLogon(0, venue.createKey(1, 1), 1, "|141=Y").expectClose();
 
         assertThat(clients).noneMatch(RawClient::isClosed);
         restartGateways();
         largestClient = logOnAgain(1, 1);
         largestClient.sendMessage("F", "11=cancel|41=0|" + BUY);
         largestClient.expectMessage("150=4");
+    }
+
+    @Test
+    void shouldDelayMassCancelsOfAllPairsThatTogetherExceedTheBudget() {
+        int pairCount = 100;
+        for (int index = 2; index < pairCount; index++) {
+            AddPairRequest request = new AddPairRequest("NEW-" + index, null, null, null, null);
+            venue.waitUntil(venue.callAdmin(admin -> admin.addPair(request))::isDone);
+        }
+        List<RawClient> clients =
+                IntStream.rangeClosed(1, 8).mapToObj(this::logOn).toList();
+        venue.runForMillis(1000);
+        clients.forEach(client -> client.sendMessage("q", "11=all|530=7|60=<TIME>"));
+        for (RawClient client : clients) {
+            IntStream.range(0, pairCount).forEach(index -> client.expectMessage("35=r|531=7"));
+        }
+    }
+
+    @Test
+    void shouldServeTheCancelOfALimitedSessionDuringContinuousFills() {
+        RawClient client = logOn(1);
+        placeOrdersUntilLimit(client);
+        RawClient seller = logOnAgain(1, 2);
+        venue.world.getNetwork().setLatencyNanos(3_000_000, 3_100_000);
+        for (int index = 0; index < 300; index++) {
+            seller.sendMessage("D", "11=" + index + "|40=2|44=1|38=0.001|" + SELL);
+            venue.runForMillis(1);
+            if (index == 100) {
+                client.sendMessage("F", "11=cancel|41=1|" + BUY);
+            }
+        }
+        assertThat(client.hasMessage("11=cancel")).isTrue();
     }
 
     @Test

@@ -50,6 +50,10 @@ final class SimulatedVenue implements AutoCloseable {
     final ApiKeys apiKeys = new ApiKeys("test cluster secret".getBytes(ISO_8859_1));
     final SimulatedProcess clientProcess;
     final Map<Member, GatewayShard> shards = new HashMap<>();
+
+    /** Added to QuickFIX/J's wall clock. */
+    long clockOffsetMillis;
+
     private final Map<Member, SimulatedProcess> processes = new HashMap<>();
     private final InMemoryEnsemble ensemble = new InMemoryEnsemble();
     private final List<FixGateway> fixGateways = new ArrayList<>();
@@ -86,7 +90,7 @@ final class SimulatedVenue implements AutoCloseable {
         SystemTime.setTimeSource(new SystemTimeSource() {
             @Override
             public long getTime() {
-                return TimeUnit.NANOSECONDS.toMillis(world.getMonotonicNanos() + epochOffsetNanos);
+                return TimeUnit.NANOSECONDS.toMillis(world.getMonotonicNanos() + epochOffsetNanos) + clockOffsetMillis;
             }
 
             @Override

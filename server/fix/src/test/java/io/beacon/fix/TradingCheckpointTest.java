@@ -58,6 +58,27 @@ class TradingCheckpointTest {
         assertThat(state.getHeapBytes()).isLessThan(defaults.maxMemoryBytes() / defaults.maxConnectionCount() / 2);
     }
 
+    /** A current checkpoint starts with the fields of version 2. */
+    @Test
+    void shouldLimitTheOrdersOfOtherProtocolsInAVersion2Checkpoint() {
+        TradingState state = new TradingState(10, 1000);
+        for (int number = 1; number <= 1000; number++) {
+            Order order = new Order(number, 1, "" + number);
+            order.orderId = number;
+            state.orders.updateOrder(order);
+        }
+        state.orders.activateId("1", state.orders.findOpenOrder(1, 1));
+        RecordBuffer record = new RecordBuffer();
+        state.encodeState(record);
+        record.position = 0;
+        TradingState copy = new TradingState(10, 5);
+
+        copy.applyRecord(RecordType.TRADING_CHECKPOINT_V2, record);
+
+        assertThat(copy.orders.getOpenOrderCount()).isEqualTo(5);
+        assertThat(copy.orders.findOpenOrder(1, 1)).isSameAs(copy.orders.findById("1"));
+    }
+
     private static TradingState copyState(TradingState state, int retainedIdCount) {
         RecordBuffer record = new RecordBuffer();
         state.encodeState(record);

@@ -60,13 +60,16 @@ final class SessionLogin {
     void requestGeneration() {
         PairChannel registry = manager.getRouter().getRegistryChannel();
         CommandFields fields = manager.getControlFields().reset(EntryType.SESSION_LOGIN, 0, registry.getPairId());
-        fields.clientOrderId = resources.environment().getRandom().nextLong(1, Long.MAX_VALUE);
+        fields.clientOrderId = session.getTransport()
+                .selectLoginNonce(resources.environment().getRandom().nextLong(1, Long.MAX_VALUE));
         session.submitControlEntry(registry, fields);
     }
 
     void onRegistryOutcome(OutcomeDecoder outcome) {
         int generation = RequestSequences.getGeneration(outcome.requestSequence());
-        if (outcome.reason() != OutcomeReason.NONE) {
+        if (outcome.reason() == OutcomeReason.DISCONNECTED) {
+            session.disconnect(DisconnectReason.SUPERSEDED, "the registry has a later login");
+        } else if (outcome.reason() != OutcomeReason.NONE) {
             session.disconnect(
                     DisconnectReason.AUTHENTICATION_FAILED, "registry refused the login: reason=" + outcome.reason());
         } else if (request.previousGeneration() >= generation) {

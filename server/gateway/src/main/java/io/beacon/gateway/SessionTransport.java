@@ -15,6 +15,11 @@ public interface SessionTransport {
         return true;
     }
 
+    /** Returns the login's nonce. The registry refuses one below the session's last nonce if that is negative. */
+    default long selectLoginNonce(long positiveRandomNonce) {
+        return positiveRandomNonce;
+    }
+
     /** Returns the sequence after which a pair's replay starts. A result above chainEnd ends the login. */
     default long selectCursor(int pairId, long requestedCursor, long chainEnd) {
         return requestedCursor;

@@ -14,6 +14,7 @@ import java.util.Map;
 record Command(
         long requestSequence, int pairId, int enums, long clientOrderId, long price, long quantity, long relatedId) {
     private static final int ENTRY_TYPE_MASK = 0xFF;
+    private static final int SIDE_MASK = 0xFF00;
 
     static Command decodeRecord(HistoryRecord record) {
         return new Command(
@@ -32,6 +33,9 @@ record Command(
         boolean isAcceptedCancel = isAccepted && ack.entryType() == EntryType.CANCEL;
         boolean isAcceptedReplace = isAccepted && ack.entryType() == EntryType.REPLACE;
         int enums = ack.buffer().getInt(ack.offset());
+        if (ack.entryType() == EntryType.CANCEL || ack.entryType() == EntryType.REPLACE) {
+            enums &= ~SIDE_MASK; // A FIX gateway adds the order's side.
+        }
         return new Command(
                 ack.requestSequence(),
                 pairId,

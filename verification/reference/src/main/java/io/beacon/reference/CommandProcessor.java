@@ -23,6 +23,7 @@ final class CommandProcessor {
     private final OrderExecutor executor;
     private final OutcomePublisher publisher;
     private @Nullable PairLimits limits;
+    private int rulesVersion;
     private TradingRules rules = TradingRules.NONE;
     private TradingStatus tradingStatus = TradingStatus.OPEN;
 
@@ -36,6 +37,10 @@ final class CommandProcessor {
 
     void setLimits(PairLimits limits) {
         this.limits = limits;
+    }
+
+    void setRulesVersion(int rulesVersion) {
+        this.rulesVersion = rulesVersion;
     }
 
     void setRules(TradingRules rules) {
@@ -203,8 +208,16 @@ final class CommandProcessor {
         return order.isWithinBand(book.getBestMaker(order).price) ? OutcomeReason.NONE : OutcomeReason.PRICE_BAND;
     }
 
-    private OutcomeReason tryCancel(Session session) {
+    private @Nullable Order findNamedOrder(Session session) {
         Order order = book.findOrder(session.accountId, entry.clientOrderId());
+        if (order == null || rulesVersion < 3 || entry.side() == Side.NONE) {
+            return order;
+        }
+        return order.side == entry.side() && order.session == session ? order : null;
+    }
+
+    private OutcomeReason tryCancel(Session session) {
+        Order order = findNamedOrder(session);
         if (order == null) {
             return OutcomeReason.UNKNOWN_ORDER;
         }
@@ -218,7 +231,7 @@ final class CommandProcessor {
     }
 
     private OutcomeReason tryReplace(Session session, PairLimits pairLimits) {
-        Order order = book.findOrder(session.accountId, entry.clientOrderId());
+        Order order = findNamedOrder(session);
         if (order == null) {
             return OutcomeReason.UNKNOWN_ORDER;
         }

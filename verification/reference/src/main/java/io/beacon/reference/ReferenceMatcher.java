@@ -120,6 +120,12 @@ public final class ReferenceMatcher {
             publishControl(OutcomeReason.ACCOUNT_MISMATCH);
             return;
         }
+        if (session.lastLoginNonce != null
+                && session.lastLoginNonce < 0
+                && entry.clientOrderId() < session.lastLoginNonce) {
+            publishControl(OutcomeReason.DISCONNECTED);
+            return;
+        }
         int previousGeneration = session.getGeneration();
         int previousGatewayId = session.gatewayId;
         session.lastLoginNonce = entry.clientOrderId();
@@ -210,6 +216,7 @@ public final class ReferenceMatcher {
     private void applyConfiguration(ConfigurationEntryDecoder configuration) {
         publishControl(OutcomeReason.NONE);
         rulesVersion = configuration.rulesVersion();
+        commands.setRulesVersion(rulesVersion);
         commands.setLimits(new PairLimits(
                 configuration.maxPrice(),
                 configuration.minQuantity(),
