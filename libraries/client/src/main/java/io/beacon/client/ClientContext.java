@@ -73,7 +73,7 @@ public final class ClientContext {
         this(
                 environment,
                 settings,
-                (address, handler) -> environment.connect(address, ConnectionKind.CLIENT, handler),
+                (address, handler) -> environment.connect(address, ConnectionKind.SERVER, handler),
                 true);
     }
 

@@ -105,7 +105,7 @@ public final class FeedClient implements AutoCloseable {
                 if (!subscription.isDone()) {
                     listener.accept(Report.copyOutcome(pairId, partitionId, epoch, outcome));
                 }
-            } catch (RuntimeException e) {
+            } catch (Exception e) {
                 subscription.completeExceptionally(e);
             }
         }

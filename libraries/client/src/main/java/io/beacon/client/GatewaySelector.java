@@ -40,7 +40,7 @@ final class GatewaySelector {
     private final RunClock clock;
     private final FailoverLink link;
     private final UnresolvedCommands unresolved;
-    private final boolean returnEnabled;
+    private final boolean movesEnabled;
     private int preferredIndex;
 
     /** The distance in the address list from the current gateway to the next one to compare it with. */
@@ -57,13 +57,14 @@ final class GatewaySelector {
     private long returnNanos;
     private long lastReturnNanos = RunClock.NEVER;
     private long returnDelayNanos = MIN_RETURN_DELAY_NANOS;
+    private long lastReturnDelayNanos;
 
-    /** returnEnabled is false with cancel-on-disconnect, because a new login then cancels the session's orders. */
-    GatewaySelector(ClientContext context, FailoverLink link, UnresolvedCommands unresolved, boolean returnEnabled) {
+    /** movesEnabled is false with cancel-on-disconnect, because a new login then cancels the session's orders. */
+    GatewaySelector(ClientContext context, FailoverLink link, UnresolvedCommands unresolved, boolean movesEnabled) {
         this.context = context;
         this.link = link;
         this.unresolved = unresolved;
-        this.returnEnabled = returnEnabled;
+        this.movesEnabled = movesEnabled;
         clock = context.clock;
     }
 
@@ -74,7 +75,7 @@ final class GatewaySelector {
     void onLogin() {
         slowStartNanos = RunClock.NEVER;
         candidateOffset = 1;
-        if (clock.getNanos() - lastReturnNanos > 2 * MAX_RETURN_DELAY_NANOS) {
+        if (link.getAddressIndex() == preferredIndex) {
             returnDelayNanos = MIN_RETURN_DELAY_NANOS;
         }
         scheduleReturn();
@@ -82,7 +83,7 @@ final class GatewaySelector {
 
     /** Runs at each tick while the session is logged in. */
     void onTick() {
-        if (!context.supportsProbes || link.getAddressCount() == 1) {
+        if (!movesEnabled || !context.supportsProbes || link.getAddressCount() == 1) {
             return;
         }
         boolean resultsDelayed = unresolved.getFirstRequestSequence() < previousEndSequence;
@@ -95,7 +96,7 @@ final class GatewaySelector {
             confirmingProbeCount = 0;
             rejectedCandidateCount = 0;
             link.measureRoundTrip();
-        } else if (returnEnabled && link.getAddressIndex() != preferredIndex && clock.getNanos() >= returnNanos) {
+        } else if (link.getAddressIndex() != preferredIndex && clock.getNanos() >= returnNanos) {
             checkPreferredGateway();
         }
     }
@@ -131,6 +132,11 @@ final class GatewaySelector {
             confirmingProbeCount++;
         }
         if (confirmingProbeCount == REQUIRED_PROBE_COUNT) {
+            if (link.getAddressIndex() == preferredIndex
+                    && clock.getNanos() - lastReturnNanos <= 2 * MAX_RETURN_DELAY_NANOS) {
+                // A gateway that its returning sessions overload gets them back ever more rarely.
+                returnDelayNanos = Math.min(2 * lastReturnDelayNanos, MAX_RETURN_DELAY_NANOS);
+            }
             link.moveTo(candidateIndex, link.getAddress() + " is slower than " + link.getAddress(candidateIndex));
         } else if (rejectedCandidateCount == MAX_CANDIDATE_COUNT
                 || clock.hasElapsed(slowStartNanos, SUSPICION_TIMEOUT_MILLIS)) {
@@ -145,9 +151,8 @@ final class GatewaySelector {
         if (preferred.isReady()
                 && !preferred.isSlowerThan(current, MIN_SLOW_RESPONSE_NANOS)
                 && unresolved.getCount() == 0) {
-            // A gateway that fails or becomes slow after each return gets its sessions back ever more rarely.
             lastReturnNanos = clock.getNanos();
-            returnDelayNanos = Math.min(2 * returnDelayNanos, MAX_RETURN_DELAY_NANOS);
+            lastReturnDelayNanos = returnDelayNanos;
             link.moveTo(preferredIndex, "returning to " + link.getAddress(preferredIndex));
         } else if (clock.hasElapsed(returnNanos, RETURN_TIMEOUT_MILLIS)) {
             scheduleReturn();

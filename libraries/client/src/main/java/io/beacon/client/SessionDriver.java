@@ -9,7 +9,6 @@ import io.beacon.protocol.codec.RefusalDecoder;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.NettyEnvironment;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +22,8 @@ final class SessionDriver implements SessionListener {
     private static final Logger LOG = LoggerFactory.getLogger(SessionDriver.class);
     private static final int MAX_COMMANDS_PER_POLL = 1024;
     private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** The time from a PairList to the next ListPairs. A gateway permits 100 per second. */
+    private static final long PAIR_LIST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final NettyEnvironment environment;
     private final ClientContext context;
@@ -32,9 +33,14 @@ final class SessionDriver implements SessionListener {
     /** Results arrive in the order in which the commands were sent. */
     private final ArrayDeque<CommandQueue.Command> sentCommands = new ArrayDeque<>();
 
-    private final List<CompletableFuture<List<Pair>>> pairRequests = new ArrayList<>();
+    private final ArrayDeque<CompletableFuture<List<Pair>>> pairRequests = new ArrayDeque<>();
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private @Nullable String failure;
+
+    /** The first pairRequests, which the outstanding ListPairs answers. Its list may be too old for later ones. */
+    private int sentPairRequestCount;
+
+    private boolean pairListIntervalRunning;
 
     SessionDriver(
             NettyEnvironment environment,
@@ -69,9 +75,7 @@ final class SessionDriver implements SessionListener {
 
     void requestPairs(CompletableFuture<List<Pair>> result) {
         pairRequests.add(result);
-        if (session.isLoggedIn()) {
-            session.requestPairList();
-        }
+        sendPairRequests();
     }
 
     /** Runs once, after the I/O thread's last callback. */
@@ -94,19 +98,23 @@ final class SessionDriver implements SessionListener {
 
     @Override
     public void onLogin(LoginAcceptedDecoder login) {
-        if (!pairRequests.isEmpty()) {
-            session.requestPairList();
-        }
+        sentPairRequestCount = 0;
+        sendPairRequests();
     }
 
     @Override
     public void onAck(long tag, ExecutionReportDecoder report) {
-        sentCommands.removeFirst().result().complete(deliverReport(report));
+        Report ack = copyReport(report);
+        try {
+            deliverReport(ack);
+        } finally {
+            sentCommands.removeFirst().result().complete(ack);
+        }
     }
 
     @Override
     public void onOrderReport(ExecutionReportDecoder report) {
-        deliverReport(report);
+        deliverReport(copyReport(report));
     }
 
     @Override
@@ -119,8 +127,14 @@ final class SessionDriver implements SessionListener {
     @Override
     public void onPairList(PairListDecoder message) {
         List<Pair> pairs = Pair.decodePairs(message);
-        pairRequests.forEach(request -> request.complete(pairs));
-        pairRequests.clear();
+        pairListIntervalRunning = true;
+        environment.schedule(PAIR_LIST_INTERVAL_NANOS, () -> {
+            pairListIntervalRunning = false;
+            sendPairRequests();
+        });
+        for (; sentPairRequestCount > 0; sentPairRequestCount--) {
+            pairRequests.removeFirst().complete(pairs);
+        }
     }
 
     @Override
@@ -152,13 +166,22 @@ final class SessionDriver implements SessionListener {
         return true;
     }
 
-    private Report deliverReport(ExecutionReportDecoder message) {
-        Report report = Report.copyOutcome(message.pairId(), message.partitionId(), message.epoch(), message.outcome());
+    private void sendPairRequests() {
+        if (session.isLoggedIn() && sentPairRequestCount == 0 && !pairListIntervalRunning && !pairRequests.isEmpty()) {
+            sentPairRequestCount = pairRequests.size();
+            session.requestPairList();
+        }
+    }
+
+    private static Report copyReport(ExecutionReportDecoder message) {
+        return Report.copyOutcome(message.pairId(), message.partitionId(), message.epoch(), message.outcome());
+    }
+
+    private void deliverReport(Report report) {
         try {
             listener.accept(report);
-        } catch (RuntimeException e) {
+        } catch (Exception e) {
             LOG.error("the report listener failed: pairId={}, sequence={}", report.pairId(), report.sequence(), e);
         }
-        return report;
     }
 }

@@ -134,6 +134,28 @@ class GatewaySelectorTest {
     }
 
     @Test
+    void shouldStayOnASlowGatewayWithCancelOnDisconnect() {
+        startSession(true);
+        first.responseMillis = 150;
+
+        runForMillis(60_000);
+
+        assertThat(loginGateways).containsExactly(first);
+    }
+
+    @Test
+    void shouldReturnWithin20SecondsAfterEachFailover() {
+        startSession(false);
+        for (int failoverCount = 1; failoverCount <= 4; failoverCount++) {
+            first.closeLogin();
+
+            runForMillis(21_000);
+
+            assertThat(loginGateways).hasSize(1 + 2 * failoverCount).endsWith(second, first);
+        }
+    }
+
+    @Test
     void shouldNotReturnAfterARequestedReconnect() {
         startSession(false);
         client.execute(() -> session.reconnect());

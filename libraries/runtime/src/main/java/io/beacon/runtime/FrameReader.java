@@ -125,7 +125,7 @@ final class FrameReader {
 
     private void clearPartial() {
         partialLength = 0;
-        if (kind == ConnectionKind.CLIENT && partialBytes.length > MAX_RETAINED_CLIENT_BYTES) {
+        if (kind != ConnectionKind.INTERNAL && partialBytes.length > MAX_RETAINED_CLIENT_BYTES) {
             releaseBuffer();
         }
     }

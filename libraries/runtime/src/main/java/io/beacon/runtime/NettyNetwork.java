@@ -265,7 +265,7 @@ final class NettyNetwork {
         ConnectionSetup setup = new ConnectionSetup(this, channel, server, handler, tls != null, getLinkKey(kind));
         ChannelFuture registration = registerChannel(channel, kind, setup, () -> handler);
         if (registration.isSuccess()) {
-            if (kind == ConnectionKind.CLIENT) {
+            if (kind == ConnectionKind.CLIENT || kind == ConnectionKind.SERVER) {
                 // The small read limit protects a server from its clients. A client must keep up with a busy stream.
                 channel.config().setRecvByteBufAllocator(internalReadAllocator);
             }

@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.Utf8FrameValidator;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
@@ -44,8 +45,13 @@ public final class WebSocketStream extends ChannelInboundHandlerAdapter implemen
         /** Receives one valid UTF-8 message. The array is valid only during the call. */
         void onText(byte[] bytes, int offset, int length);
 
-        /** Receives each ping, which has been answered, and each pong. */
+        /** Receives each ping, which has been answered, and each unsolicited pong. */
         default void onControlFrame() {}
+
+        /** Receives a pong for which a ping of this stream was outstanding. */
+        default void onRequestedPong() {
+            onControlFrame();
+        }
 
         /** The stream closes after this call, during which the listener can send a last message. */
         void onInvalidInput(ErrorCode code, String description);
@@ -98,6 +104,9 @@ public final class WebSocketStream extends ChannelInboundHandlerAdapter implemen
     private State state = State.HANDSHAKE;
     private WebSocketCloseStatus closeStatus = WebSocketCloseStatus.POLICY_VIOLATION;
     private long receivedBytes;
+    private long pingIntervalBytes = Long.MAX_VALUE;
+    private long bytesSincePing;
+    private long outstandingPingCount;
     private boolean inputFailed;
     private @Nullable Throwable listenerFailure;
 
@@ -109,10 +118,21 @@ public final class WebSocketStream extends ChannelInboundHandlerAdapter implemen
 
     /** Has no effect unless the handshake has completed and the stream is open. A client's bytes are overwritten. */
     public void sendText(byte[] bytes, int length) {
+        if (bytesSincePing >= pingIntervalBytes) {
+            sendPing();
+        }
+        bytesSincePing += length;
         sendFrame(TEXT_OPCODE, bytes, length);
     }
 
+    /** Puts a ping between the messages after each intervalBytes of text. */
+    public void setPingIntervalBytes(long intervalBytes) {
+        pingIntervalBytes = intervalBytes;
+    }
+
     public void sendPing() {
+        bytesSincePing = 0;
+        outstandingPingCount++;
         sendFrame(PING_OPCODE, new byte[0], 0);
     }
 
@@ -265,6 +285,9 @@ public final class WebSocketStream extends ChannelInboundHandlerAdapter implemen
             listener.onText(ByteBufUtil.getBytes(content), 0, content.readableBytes());
         } else if (frame instanceof BinaryWebSocketFrame) {
             rejectInput(WebSocketCloseStatus.INVALID_MESSAGE_TYPE, ErrorCode.PROTOCOL_ERROR, "messages must be text");
+        } else if (frame instanceof PongWebSocketFrame && outstandingPingCount > 0) {
+            outstandingPingCount--;
+            listener.onRequestedPong();
         } else {
             if (frame instanceof PingWebSocketFrame) {
                 sendFrame(PONG_OPCODE, ByteBufUtil.getBytes(content), content.readableBytes());

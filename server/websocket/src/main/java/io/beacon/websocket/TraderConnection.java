@@ -37,6 +37,9 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
 
     private static final int INVALID_COMMAND_BYTES = 256;
 
+    /** A ping waits behind all unread output, so a client with a long backlog needs pings within it to show that it reads. */
+    private static final int PING_INTERVAL_BYTES = 16 << 10;
+
     private final WebSocketAdapter adapter;
     private final JsonInput input;
     private final JsonOutput output;
@@ -61,6 +64,7 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
         pairListLimiter = new RateLimiter(MAX_PAIR_LISTS_PER_SECOND, nowNanos);
         stream = new WebSocketStream(
                 adapter.environment, Handshake.createForServer(adapter.settings.maxMessageBytes()), this);
+        stream.setPingIntervalBytes(PING_INTERVAL_BYTES);
         // The login timeout starts now, so it also bounds the handshake.
         session = adapter.shard.openSession(this);
     }
@@ -100,6 +104,11 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
         } catch (MessageException e) {
             disconnectForError(e);
         }
+    }
+
+    @Override
+    public void onRequestedPong() {
+        session.recordInput();
     }
 
     @Override

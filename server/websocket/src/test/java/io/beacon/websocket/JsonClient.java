@@ -25,6 +25,7 @@ final class JsonClient implements WebSocketStream.Listener {
     int heartbeatCount;
     int pongCount;
     boolean closed;
+    boolean pauseAfterEachRead;
 
     private final SimulatedVenue venue;
     private final WebSocketStream stream;
@@ -107,6 +108,9 @@ final class JsonClient implements WebSocketStream.Listener {
 
     @Override
     public void onText(byte[] bytes, int offset, int length) {
+        if (pauseAfterEachRead) {
+            stream.getConnection().setReadPaused(true);
+        }
         JsonNode message = parseJson(new String(bytes, offset, length, UTF_8));
         if (message.required("type").asText().equals("heartbeat")) {
             heartbeatCount++;
