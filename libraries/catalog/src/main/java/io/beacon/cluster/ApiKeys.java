@@ -68,6 +68,12 @@ public final class ApiKeys {
         return fingerprints.get(0);
     }
 
+    /** Returns whether state names an accepted secret. That of release 0.1.0 names none, and matches any. */
+    public synchronized boolean matchesSecret(KeyState state) {
+        loadSecrets();
+        return state.secretFingerprint().isEmpty() || fingerprints.contains(state.secretFingerprint());
+    }
+
     /** Returns whether state results from {@link #applySecrets} with the secrets that are now accepted. */
     public synchronized boolean isStateCurrent(KeyState state) {
         return state.secretFingerprint().equals(computeClusterFingerprint())

@@ -1,6 +1,7 @@
 package io.beacon.cluster;
 
 import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.runtime.ClusterIdentity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param feedCopyCount how many feed nodes store each pair
  * @param feedIndexesByPairId the feeds that store each pair, the preferred one first
  * @param tradingStatusesByPairId what the owners have reported, for pair lists; an absent pair is open
+ * @param clusterId never changes once the leader has committed it; until then {@link ClusterIdentity#NONE}
  */
 public record Catalog(
         long version,
@@ -28,7 +30,8 @@ public record Catalog(
         List<Integer> disabledAccountIds,
         KeyState keys,
         MemberChanges memberChanges,
-        Map<Integer, TradingStatus> tradingStatusesByPairId) {
+        Map<Integer, TradingStatus> tradingStatusesByPairId,
+        String clusterId) {
     public static final int JOURNAL_GROUP_SIZE = 3;
     public static final int MAX_PAIR_COUNT = 10_000;
     public static final int MAX_MEMBER_COUNT = 1_000;
@@ -39,10 +42,11 @@ public record Catalog(
     public static final long MIN_COMMITTED_VERSION = 2;
     public static final Catalog EMPTY = new Catalog(0, List.of(), List.of(), 0, List.of(), List.of());
 
-    /** A stored document may lack the last two components. */
+    /** A stored document may lack the last three components. */
     public Catalog {
         tradingStatusesByPairId = Objects.requireNonNullElse(tradingStatusesByPairId, Map.of());
         memberChanges = Objects.requireNonNullElse(memberChanges, MemberChanges.EMPTY);
+        clusterId = Objects.requireNonNullElse(clusterId, ClusterIdentity.NONE);
     }
 
     /** Creates the catalog of a cluster that has created no key. */
@@ -63,7 +67,32 @@ public record Catalog(
                 disabledAccountIds,
                 KeyState.EMPTY,
                 MemberChanges.EMPTY,
-                Map.of());
+                Map.of(),
+                ClusterIdentity.NONE);
+    }
+
+    public boolean hasClusterId() {
+        return !clusterId.equals(ClusterIdentity.NONE);
+    }
+
+    /** Returns whether this catalog replaces other. The versions of two clusters are not comparable. */
+    public boolean supersedes(Catalog other) {
+        return clusterId.equals(other.clusterId) ? version > other.version : !other.hasClusterId();
+    }
+
+    public Catalog withClusterId(String newClusterId) {
+        return new Catalog(
+                version,
+                members,
+                pairs,
+                feedCopyCount,
+                feedIndexesByPairId,
+                revokedSessionIds,
+                disabledAccountIds,
+                keys,
+                memberChanges,
+                tradingStatusesByPairId,
+                newClusterId);
     }
 
     public boolean isCommitted() {
@@ -81,7 +110,8 @@ public record Catalog(
                 disabledAccountIds,
                 keys,
                 memberChanges,
-                tradingStatusesByPairId);
+                tradingStatusesByPairId,
+                clusterId);
     }
 
     /** Sorts newMembers by role and index. */
@@ -99,7 +129,8 @@ public record Catalog(
                 disabledAccountIds,
                 keys,
                 memberChanges,
-                tradingStatusesByPairId);
+                tradingStatusesByPairId,
+                clusterId);
     }
 
     /** Adds the members that file proposes. It cannot undo a command, or move a journal replica that stores a log. */
@@ -125,7 +156,8 @@ public record Catalog(
                 disabledAccountIds,
                 keys,
                 changes,
-                tradingStatusesByPairId);
+                tradingStatusesByPairId,
+                clusterId);
     }
 
     public Catalog withPairs(List<PairDefinition> newPairs) {
@@ -139,7 +171,8 @@ public record Catalog(
                 disabledAccountIds,
                 keys,
                 memberChanges,
-                tradingStatusesByPairId);
+                tradingStatusesByPairId,
+                clusterId);
     }
 
     public Catalog withFeeds(int copyCount, Map<Integer, List<Integer>> assignments) {
@@ -153,7 +186,8 @@ public record Catalog(
                 disabledAccountIds,
                 keys,
                 memberChanges,
-                tradingStatusesByPairId);
+                tradingStatusesByPairId,
+                clusterId);
     }
 
     public Catalog withRevokedSessions(List<Integer> sessionIds) {
@@ -167,7 +201,8 @@ public record Catalog(
                 disabledAccountIds,
                 keys,
                 memberChanges,
-                tradingStatusesByPairId);
+                tradingStatusesByPairId,
+                clusterId);
     }
 
     public Catalog withDisabledAccounts(List<Integer> accountIds) {
@@ -181,7 +216,8 @@ public record Catalog(
                 accountIds,
                 keys,
                 memberChanges,
-                tradingStatusesByPairId);
+                tradingStatusesByPairId,
+                clusterId);
     }
 
     public Catalog withKeys(KeyState newKeys) {
@@ -195,7 +231,8 @@ public record Catalog(
                 disabledAccountIds,
                 newKeys,
                 memberChanges,
-                tradingStatusesByPairId);
+                tradingStatusesByPairId,
+                clusterId);
     }
 
     public Catalog withTradingStatuses(Map<Integer, TradingStatus> statuses) {
@@ -209,7 +246,8 @@ public record Catalog(
                 disabledAccountIds,
                 keys,
                 memberChanges,
-                statuses);
+                statuses,
+                clusterId);
     }
 
     public TradingStatus getTradingStatus(int pairId) {

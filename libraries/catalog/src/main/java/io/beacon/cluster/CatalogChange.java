@@ -34,7 +34,8 @@ public record CatalogChange(
         long accessRevision,
         @Nullable KeyState keys,
         @Nullable MemberChanges memberChanges,
-        @Nullable Map<Integer, TradingStatus> tradingStatusesByPairId) {
+        @Nullable Map<Integer, TradingStatus> tradingStatusesByPairId,
+        @Nullable String clusterId) {
 
     public static CatalogChange computeChange(Catalog base, Catalog target) {
         Map<Integer, List<Integer>> assignments = new TreeMap<>(target.feedIndexesByPairId());
@@ -62,7 +63,8 @@ public record CatalogChange(
                 base.memberChanges().equals(target.memberChanges()) ? null : target.memberChanges(),
                 base.tradingStatusesByPairId().equals(target.tradingStatusesByPairId())
                         ? null
-                        : target.tradingStatusesByPairId());
+                        : target.tradingStatusesByPairId(),
+                base.clusterId().equals(target.clusterId()) ? null : target.clusterId());
     }
 
     public Catalog applyTo(Catalog base) {
@@ -86,7 +88,8 @@ public record CatalogChange(
                         .withSessionIdLimit(sessionIdLimit)
                         .withAccessRevision(accessRevision),
                 requireNonNullElse(memberChanges, base.memberChanges()),
-                requireNonNullElse(tradingStatusesByPairId, base.tradingStatusesByPairId()));
+                requireNonNullElse(tradingStatusesByPairId, base.tradingStatusesByPairId()),
+                requireNonNullElse(clusterId, base.clusterId()));
     }
 
     private static <T> List<T> subtractList(List<T> elements, List<T> excluded) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.beacon.runtime.Address;
+import io.beacon.runtime.ClusterIdentity;
 import io.beacon.runtime.ClusterSecrets;
 import io.beacon.runtime.FreePorts;
 import io.beacon.runtime.LinkKey;
@@ -199,17 +200,23 @@ public final class ClusterFile {
 
     /** Returns what a command needs to connect to the nodes' internal and client ports. It reads no private key. */
     public NetworkSecurity createClientSecurity() {
-        return new NetworkSecurity(new LinkKey(readSecrets()), null, tls.createClientTls(), tls.encryptsLinks());
+        return createClientSecurity(catalog);
+    }
+
+    /** Links only with members of the cluster that storedCatalog names. */
+    public NetworkSecurity createClientSecurity(Catalog storedCatalog) {
+        LinkKey linkKey = new LinkKey(readSecrets(), ClusterIdentity.createForTool(storedCatalog.clusterId()));
+        return new NetworkSecurity(linkKey, null, tls.createClientTls(), tls.encryptsLinks());
     }
 
     /** Returns what a node needs. A role that has no TLS port reads no TLS file. */
     public NetworkSecurity createNodeSecurity(Member member) {
-        return createNodeSecurity(member, readSecrets());
+        return createNodeSecurity(member, readSecrets(), new ClusterIdentity(member.getName()));
     }
 
-    public NetworkSecurity createNodeSecurity(Member member, ClusterSecrets secrets) {
+    public NetworkSecurity createNodeSecurity(Member member, ClusterSecrets secrets, ClusterIdentity identity) {
         requireProtection(member.getInternalAddress());
-        LinkKey linkKey = new LinkKey(secrets);
+        LinkKey linkKey = new LinkKey(secrets, identity);
         return tls.isUsedBy(member.role())
                 ? new NetworkSecurity(linkKey, tls.createServerTls(member), tls.createClientTls(), tls.encryptsLinks())
                 : new NetworkSecurity(linkKey, null, null, false);

@@ -112,7 +112,7 @@ public final class CoordinatorClient {
     }
 
     private void onCatalogUpdate(Connection connection, Catalog received) {
-        if (received.version() > catalog.version()) {
+        if (received.supersedes(catalog)) {
             catalog = received.withMembersOf(fileCatalog);
             listener.onCatalog(catalog);
             sendHeartbeat();

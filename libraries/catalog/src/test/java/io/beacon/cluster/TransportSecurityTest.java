@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ClientTls;
+import io.beacon.runtime.ClusterIdentity;
+import io.beacon.runtime.ClusterSecrets;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
@@ -44,7 +46,9 @@ class TransportSecurityTest {
     private static final NetworkSecurity PLAINTEXT_NODE = new NetworkSecurity(LINK_KEY, null, null, false);
     private static final List<String> LOOPBACK = List.of(FreePorts.LOOPBACK_HOST);
     private static final Duration VALID = Duration.ofDays(1);
-    private static final int HELLO_LENGTH = 64;
+    private static final String CLUSTER_ID = "00000000000000aa";
+    private static final String OTHER_CLUSTER_ID = "00000000000000bb";
+    private static final int HELLO_LENGTH = 104;
     private static final int PROOF_LENGTH = 32;
 
     private final NettyEnvironment server = NettyEnvironment.start("server");
@@ -147,6 +151,42 @@ class TransportSecurityTest {
                 .asString()
                 .endsWith("expectedMember=" + expectedName + ", actualMember=journal-1");
         assertThat(serverHandlerCount).hasValue(0);
+    }
+
+    @Test
+    void shouldRefuseAMemberWithTheDataOfAnotherCluster() {
+        ClusterIdentity connector = createIdentity("journal-0", CLUSTER_ID);
+        startEchoServer(ConnectionKind.INTERNAL, createSecurity(createIdentity("journal-1", OTHER_CLUSTER_ID)));
+
+        assertForeignServerRefused(connector);
+        assertThat(serverHandlerCount).hasValue(0);
+    }
+
+    @Test
+    void shouldLinkAnEmptyMemberWithOnlyOneCluster() {
+        ClusterIdentity connector = createIdentity("journal-0", ClusterIdentity.NONE);
+        startEchoServer(ConnectionKind.INTERNAL, createSecurity(createIdentity("journal-1", CLUSTER_ID)));
+        connectClient(address, ConnectionKind.INTERNAL, createSecurity(connector))
+                .opened
+                .join();
+
+        server.setSecurity(createSecurity(createIdentity("journal-1", OTHER_CLUSTER_ID)));
+
+        assertForeignServerRefused(connector);
+    }
+
+    @Test
+    void shouldCloseAnAcceptedLinkOnceTheListenerLearnsThatItsClusterIsAnother() {
+        ClusterIdentity listener = createIdentity("journal-1", ClusterIdentity.NONE);
+        startEchoServer(ConnectionKind.INTERNAL, createSecurity(listener));
+        Recorder recorder = connectClient(
+                address, ConnectionKind.INTERNAL, createSecurity(createIdentity("feed-0", OTHER_CLUSTER_ID)));
+        Connection connection = recorder.opened.join();
+
+        listener.adoptClusterId(CLUSTER_ID);
+
+        recorder.ended.join();
+        assertThat(client.call(connection::isOpen).join()).isFalse();
     }
 
     @Test
@@ -279,6 +319,26 @@ class TransportSecurityTest {
         startEchoServer(ConnectionKind.INTERNAL, PLAINTEXT_NODE);
 
         assertRefused(ConnectionKind.INTERNAL, createTlsNode("ca", LOOPBACK, VALID), "does not use TLS");
+    }
+
+    private static ClusterIdentity createIdentity(String memberName, String clusterId) {
+        ClusterIdentity identity = new ClusterIdentity(memberName);
+        identity.adoptClusterId(clusterId);
+        return identity;
+    }
+
+    private static NetworkSecurity createSecurity(ClusterIdentity identity) {
+        return new NetworkSecurity(
+                new LinkKey(new ClusterSecrets("one secret".getBytes(UTF_8)), identity), null, null, false);
+    }
+
+    private void assertForeignServerRefused(ClusterIdentity connector) {
+        String expectedCause = "journal-1: its data belongs to another cluster than that of journal-0: clusterId="
+                + OTHER_CLUSTER_ID + ", expectedClusterId=" + CLUSTER_ID;
+        Recorder recorder = connectClient(address, ConnectionKind.INTERNAL, createSecurity(connector));
+        assertThat(CompletableFuture.anyOf(recorder.opened, recorder.failure).join())
+                .isEqualTo(expectedCause);
+        assertThat(connector.listRefusals()).containsExactly(expectedCause);
     }
 
     private void assertRefused(ConnectionKind kind, NetworkSecurity security, String expectedCause) {

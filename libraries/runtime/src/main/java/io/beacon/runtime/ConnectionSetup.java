@@ -41,7 +41,12 @@ final class ConnectionSetup {
                         linkKey,
                         listenAddress,
                         connector != null,
-                        bytes -> channel.writeAndFlush(Unpooled.wrappedBuffer(bytes)));
+                        bytes -> channel.writeAndFlush(Unpooled.wrappedBuffer(bytes)),
+                        () -> network.loop.execute(channel::close));
+        if (linkHandshake != null) {
+            LinkHandshake handshake = linkHandshake;
+            channel.closeFuture().addListener(closed -> handshake.onClosed());
+        }
     }
 
     boolean isComplete() {

@@ -11,7 +11,8 @@ import org.agrona.DirectBuffer;
 
 /**
  * One end of the mutual authentication of an internal connection. Each end sends MAGIC, its protocol version, a nonce,
- * the listening member's name and a proof. The listener sends its proof only after it has verified the connector's, and zeros if that was invalid.
+ * the listening member's name, its own name, its clusterId and a proof. The listener sends its proof only after
+ * it has verified the connector's, and zeros if that was invalid.
  */
 final class LinkHandshake {
     /**
@@ -25,18 +26,23 @@ final class LinkHandshake {
     private static final int NONCE_LENGTH = 32;
     private static final int NAME_OFFSET = NONCE_OFFSET + NONCE_LENGTH;
     private static final int NAME_LENGTH = 24;
-    private static final int HELLO_LENGTH = NAME_OFFSET + NAME_LENGTH;
+    private static final int SENDER_NAME_OFFSET = NAME_OFFSET + NAME_LENGTH;
+    private static final int CLUSTER_ID_OFFSET = SENDER_NAME_OFFSET + NAME_LENGTH;
+    private static final int HELLO_LENGTH = CLUSTER_ID_OFFSET + ClusterIdentity.ID_LENGTH;
 
     private final LinkKey key;
     private final Address listenAddress;
     private final boolean connector;
     private final Consumer<byte[]> output;
+    private final Runnable closeAction;
     private final byte[] ownHello;
     private final byte[] received = new byte[HELLO_LENGTH + Hmac.LENGTH];
     private int receivedLength;
     private boolean complete;
 
-    LinkHandshake(LinkKey key, Address listenAddress, boolean connector, Consumer<byte[]> output) {
+    LinkHandshake(
+            LinkKey key, Address listenAddress, boolean connector, Consumer<byte[]> output, Runnable closeAction) {
+        this.closeAction = closeAction;
         this.key = key;
         this.listenAddress = listenAddress;
         this.connector = connector;
@@ -46,11 +52,17 @@ final class LinkHandshake {
                 .put((byte) ('0' + PROTOCOL_VERSION))
                 .put(key.createNonce(NONCE_LENGTH))
                 .put(listenAddress.memberName().getBytes(US_ASCII))
+                .put(SENDER_NAME_OFFSET, key.getIdentity().getMemberName().getBytes(US_ASCII))
+                .put(CLUSTER_ID_OFFSET, key.getIdentity().getClusterId().getBytes(US_ASCII))
                 .array();
     }
 
     void sendHello() {
         output.accept(ownHello.clone());
+    }
+
+    void onClosed() {
+        key.getIdentity().removePeer(closeAction);
     }
 
     boolean isComplete() {
@@ -101,11 +113,21 @@ final class LinkHandshake {
                     + " or its cluster file has a different address for " + listenAddress);
         }
         verifyMemberName();
+        key.getIdentity()
+                .admitPeer(
+                        readText(SENDER_NAME_OFFSET, NAME_LENGTH),
+                        readText(CLUSTER_ID_OFFSET, ClusterIdentity.ID_LENGTH),
+                        connector,
+                        closeAction);
+    }
+
+    private String readText(int offset, int paddedLength) {
+        return new String(received, offset, paddedLength, US_ASCII).trim();
     }
 
     private void verifyMemberName() throws GeneralSecurityException {
         String ownName = listenAddress.memberName();
-        String peerName = new String(received, NAME_OFFSET, NAME_LENGTH, US_ASCII).trim();
+        String peerName = readText(NAME_OFFSET, NAME_LENGTH);
         if (!peerName.equals(ownName)) {
             throw new GeneralSecurityException("another member listens at " + listenAddress + ": expectedMember="
                     + (connector ? ownName : peerName) + ", actualMember=" + (connector ? peerName : ownName));

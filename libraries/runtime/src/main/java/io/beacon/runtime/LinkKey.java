@@ -11,13 +11,19 @@ public final class LinkKey {
 
     private final SecureRandom random = new SecureRandom();
     private final ClusterSecrets secrets;
+    private final ClusterIdentity identity;
 
     public LinkKey(byte[] clusterSecret) {
-        this(new ClusterSecrets(clusterSecret));
+        this(new ClusterSecrets(clusterSecret), ClusterIdentity.createForTool(ClusterIdentity.NONE));
     }
 
-    public LinkKey(ClusterSecrets secrets) {
+    public LinkKey(ClusterSecrets secrets, ClusterIdentity identity) {
         this.secrets = secrets;
+        this.identity = identity;
+    }
+
+    ClusterIdentity getIdentity() {
+        return identity;
     }
 
     byte[] createNonce(int length) {

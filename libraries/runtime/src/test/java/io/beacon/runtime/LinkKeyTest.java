@@ -19,7 +19,10 @@ class LinkKeyTest {
     }
 
     private static LinkKey createKey(String secrets) {
-        return new LinkKey(new ClusterSecrets(
-                secrets.chars().mapToObj(letter -> new byte[] {(byte) letter}).toList()));
+        return new LinkKey(
+                new ClusterSecrets(secrets.chars()
+                        .mapToObj(letter -> new byte[] {(byte) letter})
+                        .toList()),
+                new ClusterIdentity("journal-0"));
     }
 }

@@ -53,7 +53,7 @@ final class CatalogKeeper {
         LegacyCatalog legacy = StoredRecord.parseRecord(storeRecords, LEGACY_RECORD_KEY, LegacyCatalog.class);
         hasLegacyRecord = legacy != null;
         if (log.getCatalog().isCommitted()) {
-            context.adoptCatalog(log.getCatalog());
+            context.copies.adoptLogCatalog(log.getCatalog());
         } else if (legacy != null) {
             context.adoptCatalog(legacy.convertToCatalog());
         }
@@ -99,7 +99,7 @@ final class CatalogKeeper {
         problems = merge.conflicts();
         problems.forEach(LOG::error);
         Catalog next = applySecret(merge.catalog());
-        if (next.equals(getLatest())) {
+        if (next.equals(getLatest()) && next.hasClusterId()) {
             context.view.setCatalog(next);
             distributeCatalog.run();
             synchronizedOnce = true;

@@ -1,5 +1,6 @@
 package io.beacon.coordinator;
 
+import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.journal.JournalClient;
@@ -23,6 +24,7 @@ final class CoordinatorContext {
     final CoordinatorSettings settings;
     final RunClock clock;
     final ClusterView view;
+    final CatalogCopies copies;
     final FailureDetector failures;
 
     final LoadReports loadReports;
@@ -45,7 +47,12 @@ final class CoordinatorContext {
     /** Returns the client of a journal group, which the first call connects. */
     final IntFunction<JournalClient> journalSource;
 
-    CoordinatorContext(Environment environment, Catalog fileCatalog, Member member, CoordinatorSettings settings) {
+    CoordinatorContext(
+            Environment environment,
+            Catalog fileCatalog,
+            Member member,
+            ApiKeys apiKeys,
+            CoordinatorSettings settings) {
         this.member = member;
         keyNonceSource = environment.getRandom();
         this.fileCatalog = fileCatalog;
@@ -55,6 +62,7 @@ final class CoordinatorContext {
         leaderHeartbeats.recordResponse(); // A leader needs one timeout to connect.
         relayedLeaderHeartbeats = new PeerLiveness(clock);
         view = new ClusterView(fileCatalog, settings.policy(), clock);
+        copies = new CatalogCopies(view, apiKeys);
         failures = new FailureDetector(view, clock, settings);
 
         losses = new JournalLosses(view);
@@ -73,8 +81,6 @@ final class CoordinatorContext {
 
     /** Replaces the view's catalog by a newer one, which some leader has stored. */
     void adoptCatalog(Catalog catalog) {
-        if (catalog.version() > view.getCatalog().version()) {
-            view.setCatalog(catalog);
-        }
+        copies.adoptCatalog(catalog);
     }
 }

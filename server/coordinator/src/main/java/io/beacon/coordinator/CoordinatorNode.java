@@ -51,7 +51,7 @@ public final class CoordinatorNode {
             CoordinatorSettings settings) {
         this.environment = environment;
         this.store = store;
-        context = new CoordinatorContext(environment, catalog, member, settings);
+        context = new CoordinatorContext(environment, catalog, member, apiKeys, settings);
         connections = new NodeConnections(context, this::isLeading, this::scheduleRound);
         election = new LeaderElection(
                 environment, context, store, apiKeys, connections::distributeCatalog, this::runRound);

@@ -15,8 +15,11 @@ import io.beacon.runtime.ClusterSecrets;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.ServerTls;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A production coordinator: a {@link CoordinatorNode} with ZooKeeper and the admin API's HTTP server. */
@@ -24,6 +27,7 @@ public final class CoordinatorServer implements AutoCloseable {
     private final ZooKeeperStore store;
     private final ZooKeeperMonitor storeMonitor;
     private final AdminServer adminServer;
+    private final List<Supplier<List<String>>> problemSources = new ArrayList<>();
 
     private CoordinatorServer(ZooKeeperStore store, ZooKeeperMonitor storeMonitor, AdminServer adminServer) {
         this.store = store;
@@ -72,11 +76,20 @@ public final class CoordinatorServer implements AutoCloseable {
                 monitor,
                 environmentThread);
         ZooKeeperMonitor storeMonitor = new ZooKeeperMonitor(catalog.getMembers(Role.ZOOKEEPER), zooKeeperTls);
-        node.setStoreProblemSource(storeMonitor::listProblems);
+        CoordinatorServer server = new CoordinatorServer(store, storeMonitor, adminServer);
+        server.addProblemSource(storeMonitor::listProblems);
+        node.setStoreProblemSource(() -> server.problemSources.stream()
+                .flatMap(source -> source.get().stream())
+                .toList());
         node.setStoredCatalog(storedCatalog, catalogListener);
         node.setKeyNonceSource(new SecureRandom());
         node.start();
-        return new CoordinatorServer(store, storeMonitor, adminServer);
+        return server;
+    }
+
+    /** Adds the problems that source returns to the cluster's status. Call it on the environment's thread. */
+    public void addProblemSource(Supplier<List<String>> source) {
+        problemSources.add(source);
     }
 
     /** Leaves the election and stops the HTTP server. The caller closes the environment. */

@@ -67,6 +67,7 @@ final class ScriptedCluster {
     final Set<TakeoverOrder> takeoverOrders = new LinkedHashSet<>();
     final List<CoordinatorClient> gatewayShards = new ArrayList<>();
     Catalog fileCatalog = createCatalog();
+    byte[] secret = SECRET;
     /** Only a large pair has a standby, so that the others exercise recovery without one. */
     CoordinatorSettings settings = YamlFiles.applyOverrides(
             CoordinatorSettings.createDefault(),
@@ -111,7 +112,7 @@ final class ScriptedCluster {
                             environment,
                             fileCatalog,
                             member,
-                            new ApiKeys(SECRET),
+                            new ApiKeys(secret),
                             ensemble.connect(environment),
                             settings);
                     coordinators.put(member.index(), node);

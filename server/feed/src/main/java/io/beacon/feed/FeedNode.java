@@ -53,7 +53,7 @@ public final class FeedNode {
                 new CoordinatorClient(environment, initialCatalog, member, incarnation, events);
         events.coordinators = coordinators;
         OutcomeStore store = new OutcomeStore(environment, settings);
-        store.getLog().openSegments(apiKeys.computeClusterFingerprint(), () -> {
+        store.getLog().openSegments(initialCatalog.clusterId(), () -> {
             services = new Services(store, coordinators::getCatalog);
             coordinators.sendHeartbeat();
         });

@@ -71,12 +71,12 @@ final class SegmentLog {
     }
 
     /** Reports the blocks of earlier processes to the listener, then runs onOpened. */
-    void openSegments(String clusterFingerprint, Runnable onOpened) {
+    void openSegments(String clusterId, Runnable onOpened) {
         Disk disk = environment.getDisk();
         List<Long> found = new ArrayList<>();
         Worker.Task listFiles = () -> {
             found.addAll(SegmentFiles.listSegments(disk));
-            markers.openMarkers(disk, found, clusterFingerprint);
+            markers.openMarkers(disk, found, clusterId);
         };
         writeWorker.submit(listFiles, failure -> {
             logFailure("cannot list segments", failure);

@@ -1,5 +1,6 @@
 package io.beacon.feed;
 
+import io.beacon.runtime.ClusterIdentity;
 import io.beacon.runtime.Disk;
 import io.beacon.runtime.DiskFile;
 import java.io.IOException;
@@ -16,7 +17,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 final class StoreMarkers {
     private static final Pattern DISCARD_NAME = Pattern.compile("(\\d{12})-(\\d{1,10})-(\\d{1,9})\\.discarded");
-    private static final Pattern CLUSTER_NAME = Pattern.compile("(\\d{12})-(\\w+)\\.cluster");
+    private static final Pattern CLUSTER_NAME = Pattern.compile("(\\d{12})-(\\w+)\\.cluster-id");
 
     private record Discard(long segmentNumber, long position) {}
 
@@ -24,8 +25,8 @@ final class StoreMarkers {
     private long firstOwnSegmentNumber = Long.MAX_VALUE;
     private long nextSegmentNumber = 1;
 
-    /** Reads the markers, and marks later segments as those of the cluster with clusterFingerprint. */
-    void openMarkers(Disk disk, List<Long> segmentNumbers, String clusterFingerprint) throws IOException {
+    /** Reads the markers, and marks later segments as those of the cluster with clusterId. It adopts unmarked segments. */
+    void openMarkers(Disk disk, List<Long> segmentNumbers, String clusterId) throws IOException {
         long firstSegmentNumber = segmentNumbers.isEmpty() ? Long.MAX_VALUE : segmentNumbers.get(0);
         nextSegmentNumber = segmentNumbers.isEmpty() ? 1 : segmentNumbers.get(segmentNumbers.size() - 1) + 1;
         Matcher newestCluster = null;
@@ -41,12 +42,13 @@ final class StoreMarkers {
                 nextSegmentNumber = Math.max(nextSegmentNumber, Long.parseLong(cluster.group(1)) + 1);
             }
         }
-        if (newestCluster != null && newestCluster.group(2).equals(clusterFingerprint)) {
+        if (clusterId.equals(ClusterIdentity.NONE)) {
+            firstOwnSegmentNumber = 0;
+        } else if (newestCluster != null && newestCluster.group(2).equals(clusterId)) {
             firstOwnSegmentNumber = Long.parseLong(newestCluster.group(1));
         } else {
             firstOwnSegmentNumber = newestCluster == null ? 0 : nextSegmentNumber;
-            createMarker(
-                    disk, String.format(Locale.ROOT, "%012d-%s.cluster", firstOwnSegmentNumber, clusterFingerprint));
+            createMarker(disk, String.format(Locale.ROOT, "%012d-%s.cluster-id", firstOwnSegmentNumber, clusterId));
         }
     }
 
@@ -72,7 +74,7 @@ final class StoreMarkers {
         return false;
     }
 
-    /** Returns whether a feed with another cluster secret wrote the block. */
+    /** Returns whether a feed of another cluster wrote the block. */
     boolean isForeign(BlockLocation location) {
         return location.segmentNumber() < firstOwnSegmentNumber;
     }

@@ -98,7 +98,7 @@ final class StreamVerifier {
             if (found) {
                 resumeStream(entry);
             } else if (foreign) {
-                LOG.warn("discarding outcomes that were stored with another cluster secret: pairId={}", pairId);
+                LOG.warn("discarding outcomes of another cluster: pairId={}", pairId);
                 discardLostOutcomes();
             } else {
                 suspendStream();

@@ -1,5 +1,7 @@
 package io.beacon.journal;
 
+import io.beacon.cluster.ClusterMarkers;
+import io.beacon.runtime.ClusterIdentity;
 import io.beacon.runtime.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,6 +29,9 @@ public final class ArchiveDirectories {
         Path link = dataDirectory.resolve(JournalFiles.OFFLOAD_DIRECTORY);
         Path marker = target.resolve(
                 Path.of(Marker.KEPT_FILE_COUNT.formatPath(keptFileCount)).getFileName());
+        String clusterId =
+                ClusterMarkers.verifyMarker(dataDirectory.resolve(JournalFiles.WAL_DIRECTORY), ClusterIdentity.NONE);
+        var unused = ClusterMarkers.verifyMarker(target, clusterId);
         if (Files.exists(link, LinkOption.NOFOLLOW_LINKS)) {
             Files.move(findMarker(link, target), marker);
             FileDisk.forceDirectory(target);
@@ -37,6 +42,7 @@ public final class ArchiveDirectories {
         }
         try (FileDisk disk = FileDisk.open(target)) {
             requireSameOwner(dataDirectory, target);
+            ClusterMarkers.writeMarker(disk, ".", clusterId);
             disk.openFile(marker.getFileName().toString()).close();
             disk.syncDirectory("");
         }

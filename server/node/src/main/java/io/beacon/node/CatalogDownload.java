@@ -1,9 +1,8 @@
 package io.beacon.node;
 
+import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
-import io.beacon.cluster.SecretRotation;
-import io.beacon.runtime.ClusterSecrets;
 import io.beacon.runtime.NettyEnvironment;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -13,18 +12,19 @@ import org.jspecify.annotations.Nullable;
  * it may give a symbol another pair's identifier, and it lists no keys.
  */
 final class CatalogDownload implements CoordinatorClient.Listener {
-    private final ClusterSecrets secrets;
+    private final ApiKeys apiKeys;
     private final CompletableFuture<Catalog> received = new CompletableFuture<>();
     private volatile boolean roleStarted;
-    private volatile Catalog newestCatalog = Catalog.EMPTY;
+    private volatile Catalog newestCatalog;
 
-    private CatalogDownload(ClusterSecrets secrets) {
-        this.secrets = secrets;
+    private CatalogDownload(NodeContext context) {
+        apiKeys = context.createApiKeys();
+        newestCatalog = context.getCatalog();
     }
 
     /** Runs startRole at once if the stored catalog is usable, and otherwise later on another thread. */
     static void runWithCatalog(NodeContext context, Runnable startRole) {
-        CatalogDownload download = new CatalogDownload(context.getSecrets());
+        CatalogDownload download = new CatalogDownload(context);
         if (download.isUsable(context.getCatalog())) {
             startRole.run();
         } else {
@@ -50,13 +50,12 @@ final class CatalogDownload implements CoordinatorClient.Listener {
         if (roleStarted) {
             return null;
         }
-        return newestCatalog.isCommitted() && !isUsable(newestCatalog)
+        return !apiKeys.matchesSecret(newestCatalog.keys())
                 ? "waiting for a catalog that names this machine's secret; during a rotation, copy the staged secret here"
                 : "waiting for the catalog from a coordinator";
     }
 
     private void start(NodeContext context, Runnable startRole) {
-        newestCatalog = context.getCatalog();
         context.getMonitor().addProbe(this);
         NettyEnvironment environment = NettyEnvironment.start("catalog-download");
         environment.setSecurity(context.getSecurity());
@@ -74,13 +73,8 @@ final class CatalogDownload implements CoordinatorClient.Listener {
         context.supervise("catalog-download", failure);
     }
 
-    /** A catalog of release 0.1.0 has no fingerprint. */
+    /** A catalog of an earlier release has no clusterId, and so may be another cluster's. */
     private boolean isUsable(Catalog catalog) {
-        String recorded = catalog.keys().secretFingerprint();
-        return catalog.isCommitted()
-                && (recorded.isEmpty()
-                        || secrets.listAccepted().stream()
-                                .map(SecretRotation::computeFingerprint)
-                                .anyMatch(recorded::equals));
+        return catalog.hasClusterId() && apiKeys.matchesSecret(catalog.keys());
     }
 }

@@ -15,9 +15,7 @@ final class CoordinatorRole implements NodeRole {
 
     @Override
     public void start(NodeContext context) {
-        context.startEnvironment(
-                "coordinator",
-                environment -> CoordinatorServer.start(
+        context.startEnvironment("coordinator", environment -> CoordinatorServer.start(
                         environment,
                         environment::execute,
                         context.getDeclaredCatalog(),
@@ -28,6 +26,7 @@ final class CoordinatorRole implements NodeRole {
                         context.getSecurity().serverTls(),
                         context.createZooKeeperTls(),
                         context.getMonitor(),
-                        settings));
+                        settings)
+                .addProblemSource(context.getIdentity()::listRefusals));
     }
 }

@@ -3,14 +3,21 @@ package io.beacon.node;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.runtime.ClusterIdentity;
 import io.beacon.runtime.Disk;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,8 +30,13 @@ public final class LiveCatalog {
     private static final Logger LOG = LoggerFactory.getLogger(LiveCatalog.class);
     private static final long WRITE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private final Path directory;
+    private final ClusterIdentity identity;
     private final Consumer<Catalog> checkMembership;
     private volatile Catalog catalog;
+
+    /** Used only on the writer's worker. */
+    private boolean markersPending;
 
     // Used only on the thread of the writer's environment.
     private Catalog storedCatalog;
@@ -36,24 +48,41 @@ public final class LiveCatalog {
      *
      * @param checkMembership receives each later catalog once it is stored, or after a failing or stalled write
      */
-    LiveCatalog(Path directory, Catalog fileCatalog, Consumer<Catalog> checkMembership) throws IOException {
+    LiveCatalog(
+            Path directory, Catalog fileCatalog, Role role, ClusterIdentity identity, Consumer<Catalog> checkMembership)
+            throws IOException {
+        this.directory = directory;
+        this.identity = identity;
+        markersPending = role == Role.JOURNAL;
         this.checkMembership = checkMembership;
         Path file = directory.resolve(CatalogFile.FILE_NAME);
         catalog = Files.exists(file)
                 ? CatalogFile.readFile(file).withMembersOf(fileCatalog)
                 : DataLayout.applyRecordedPairs(directory, fileCatalog);
+        identity.adoptClusterId(DataLayout.readClusterId(directory, catalog));
         storedCatalog = catalog;
         previousIntervalCatalog = catalog;
     }
 
     /** Returns the newest committed catalog in the data directories of this machine, or null. */
     public static @Nullable Catalog findStoredCatalog(ClusterFile file) throws IOException {
-        Catalog newest = Catalog.EMPTY;
+        List<Catalog> copies = new ArrayList<>();
         for (Member member : file.getCatalog().members()) {
-            Catalog stored = readStoredCopy(file.getDataDirectory(member));
-            newest = stored.version() > newest.version() ? stored : newest;
+            copies.add(readStoredCopy(file.getDataDirectory(member)));
         }
+        Catalog newest = selectNewestCopy(copies);
         return newest.isCommitted() ? newest.withMembersOf(file.getCatalog()) : null;
+    }
+
+    /** Returns the newest copy of the cluster that most copies name, because a leftover directory may be another cluster's. */
+    static Catalog selectNewestCopy(List<Catalog> copies) {
+        Map<String, Long> countsByClusterId = copies.stream()
+                .filter(Catalog::hasClusterId)
+                .collect(Collectors.groupingBy(Catalog::clusterId, Collectors.counting()));
+        return copies.stream()
+                .max(Comparator.comparingLong((Catalog copy) -> countsByClusterId.getOrDefault(copy.clusterId(), 0L))
+                        .thenComparingLong(Catalog::version))
+                .orElse(Catalog.EMPTY);
     }
 
     /** Returns {@link Catalog#EMPTY} if directory has no readable copy. */
@@ -67,7 +96,8 @@ public final class LiveCatalog {
     }
 
     synchronized void adoptCatalog(Catalog received) {
-        if (received.version() > catalog.version()) {
+        identity.adoptClusterId(received.clusterId());
+        if (received.supersedes(catalog)) {
             catalog = received;
         }
     }
@@ -85,7 +115,7 @@ public final class LiveCatalog {
     }
 
     private void checkUnstoredCatalog(Worker worker, Disk disk) {
-        if (previousIntervalCatalog.version() > storedCatalog.version()) {
+        if (previousIntervalCatalog.supersedes(storedCatalog)) {
             checkMembership.accept(catalog);
             submitWrite(worker, disk);
         }
@@ -94,11 +124,11 @@ public final class LiveCatalog {
 
     private void submitWrite(Worker worker, Disk disk) {
         Catalog newest = catalog;
-        if (writing || newest.version() <= storedCatalog.version()) {
+        if (writing || !newest.supersedes(storedCatalog)) {
             return;
         }
         writing = true;
-        worker.submit(() -> CatalogFile.writeFile(disk, newest), failure -> {
+        worker.submit(() -> writeFiles(disk, newest), failure -> {
             writing = false;
             if (failure != null) {
                 LOG.error("cannot store the catalog: version={}, cause={}", newest.version(), failure.toString());
@@ -109,5 +139,13 @@ public final class LiveCatalog {
             checkMembership.accept(newest);
             submitWrite(worker, disk);
         });
+    }
+
+    private void writeFiles(Disk disk, Catalog newest) throws IOException {
+        if (markersPending && newest.hasClusterId()) {
+            DataLayout.markReplicaDirectories(directory, disk, newest.clusterId());
+            markersPending = false;
+        }
+        CatalogFile.writeFile(disk, newest);
     }
 }

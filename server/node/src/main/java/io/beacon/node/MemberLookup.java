@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -58,16 +57,16 @@ public final class MemberLookup {
                         member.getName().equals(memberName) && FreePorts.isFree(new Address(member.host(), 0)));
     }
 
-    private static Catalog findNewestCatalog(Path dataDirectory) {
+    /** Returns {@link Catalog#EMPTY} if no member in dataDirectory has a readable copy. */
+    public static Catalog findNewestCatalog(Path dataDirectory) {
         if (!Files.isDirectory(dataDirectory) || !Files.isReadable(dataDirectory)) {
             return Catalog.EMPTY;
         }
         try (Stream<Path> directories = Files.list(dataDirectory)) {
-            return directories
+            return LiveCatalog.selectNewestCopy(directories
                     .filter(MemberLookup::isMemberDirectory)
                     .map(MemberLookup::readCatalog)
-                    .max(Comparator.comparingLong(Catalog::version))
-                    .orElse(Catalog.EMPTY);
+                    .toList());
         } catch (IOException e) {
             throw new UncheckedIOException("cannot list " + dataDirectory + ": " + e, e);
         }

@@ -12,6 +12,7 @@ import io.beacon.monitoring.NodeMonitor;
 import io.beacon.monitoring.ReadAccess;
 import io.beacon.partition.MigrationObserver;
 import io.beacon.runtime.Address;
+import io.beacon.runtime.ClusterIdentity;
 import io.beacon.runtime.ClusterSecrets;
 import io.beacon.runtime.FileDisk;
 import io.beacon.runtime.Metric;
@@ -50,6 +51,7 @@ public final class NodeContext {
     private final FileDisk disk;
     private final NodeHooks hooks;
     private final ClusterSecrets secrets;
+    private final ClusterIdentity identity;
     private final NetworkSecurity security;
     private final LiveCatalog liveCatalog;
     private final CompletableFuture<String> failureMessage = new CompletableFuture<>();
@@ -60,9 +62,11 @@ public final class NodeContext {
         this.disk = disk;
         this.hooks = hooks;
         secrets = file.readSecrets();
-        security = file.createNodeSecurity(member, secrets);
+        identity = new ClusterIdentity(member.getName());
+        security = file.createNodeSecurity(member, secrets, identity);
         new SecretWatcher(file.getSecretFile(), secrets).start();
-        liveCatalog = new LiveCatalog(getDataDirectory(), file.getCatalog(), this::checkMembership);
+        liveCatalog =
+                new LiveCatalog(getDataDirectory(), file.getCatalog(), member.role(), identity, this::checkMembership);
     }
 
     /** Locks the member's data directory for the life of this process. */
@@ -131,6 +135,10 @@ public final class NodeContext {
 
     Catalog getDeclaredCatalog() {
         return file.getDeclaredCatalog();
+    }
+
+    ClusterIdentity getIdentity() {
+        return identity;
     }
 
     NetworkSecurity getSecurity() {

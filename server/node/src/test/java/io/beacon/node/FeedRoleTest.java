@@ -34,7 +34,10 @@ class FeedRoleTest {
                                 .add(environment),
                         NodeHooks.NONE.migrationObserver()));
         CompletableFuture<IllegalStateException> nodeFailure = CompletableFuture.supplyAsync(context::awaitFailure);
-        context.getLiveCatalog().adoptCatalog(file.getCatalog().withVersion(Catalog.MIN_COMMITTED_VERSION));
+        context.getLiveCatalog()
+                .adoptCatalog(file.getCatalog()
+                        .withVersion(Catalog.MIN_COMMITTED_VERSION)
+                        .withClusterId("0123456789abcdef"));
         new FeedRole(file).start(context);
 
         try (NettyEnvironment feed = environmentsByThreadName.get("feed").take()) {

@@ -4,10 +4,14 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Json;
+import io.beacon.cluster.Role;
+import io.beacon.runtime.ClusterIdentity;
 import io.beacon.runtime.FileDisk;
+import io.beacon.runtime.NettyEnvironment;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.io.IOException;
@@ -15,9 +19,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LiveCatalogTest {
     private static final Catalog CATALOG = Catalog.EMPTY.withVersion(1_000).withRevokedSessions(List.of(1234));
 
@@ -78,8 +89,50 @@ class LiveCatalogTest {
         assertThat(checkedCatalogs).contains(CATALOG);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"journal/wal", "journal/archive", "journal/offloaded", "checkpoints", ".catalog"})
+    void shouldRefuseAReplicaWithAPartOfAnotherCluster(String path) throws IOException {
+        Path own = createReplicaDirectory("00000000000000aa");
+        Path foreign = createReplicaDirectory("00000000000000bb");
+        assertThat(openReplica(own, catalog -> {}).getCatalog().clusterId()).isEqualTo("00000000000000aa");
+
+        Files.move(own.resolve(path), directory.resolve("removed"));
+        Files.move(foreign.resolve(path), own.resolve(path));
+
+        assertThatIllegalStateException()
+                .isThrownBy(() -> openReplica(own, catalog -> {}))
+                .withMessageContaining("the data of another cluster");
+    }
+
+    @Test
+    void shouldNotSelectTheNewerCopyOfALeftoverDirectory() {
+        Catalog own = CATALOG.withClusterId("00000000000000aa");
+        Catalog foreign = CATALOG.withClusterId("00000000000000bb").withVersion(2_000);
+
+        assertThat(LiveCatalog.selectNewestCopy(List.of(own.withVersion(999), foreign, own, Catalog.EMPTY)))
+                .isEqualTo(own);
+    }
+
+    private Path createReplicaDirectory(String clusterId) throws IOException {
+        Path root = directory.resolve(clusterId);
+        Files.createDirectories(root.resolve("journal/offloaded"));
+        CompletableFuture<Catalog> stored = new CompletableFuture<>();
+        LiveCatalog live = openReplica(root, stored::complete);
+        try (NettyEnvironment environment = NettyEnvironment.start("journal", root)) {
+            environment.execute(() -> live.createWriter(environment).accept(CATALOG.withClusterId(clusterId)));
+            while (!Files.exists(root.resolve(CatalogFile.FILE_NAME)) || !stored.isDone()) {
+                LockSupport.parkNanos(1_000_000);
+            }
+        }
+        return root;
+    }
+
+    private static LiveCatalog openReplica(Path root, Consumer<Catalog> checkMembership) throws IOException {
+        return new LiveCatalog(root, Catalog.EMPTY, Role.JOURNAL, new ClusterIdentity("journal-0"), checkMembership);
+    }
+
     private void receiveCatalog() throws IOException {
-        LiveCatalog live = new LiveCatalog(directory, Catalog.EMPTY, checkedCatalogs::add);
+        LiveCatalog live = openReplica(directory, checkedCatalogs::add);
         world.startProcess("node", environment -> live.createWriter(environment).accept(CATALOG));
         world.runFor(SECONDS.toNanos(3));
     }

@@ -107,7 +107,7 @@ final class JournalArchiveCommands {
             Catalog catalog = PairLookup.readCatalog(file);
             Map<String, JournalBackup.Manifest> manifests = new LinkedHashMap<>();
             try (NettyEnvironment environment = NettyEnvironment.start("backup")) {
-                environment.setSecurity(file.createClientSecurity());
+                environment.setSecurity(file.createClientSecurity(catalog));
                 for (JournalBackup.Manifest manifest :
                         new JournalBackup(directory).updateBackup(environment, catalog)) {
                     manifests.put(manifest.member(), manifest);

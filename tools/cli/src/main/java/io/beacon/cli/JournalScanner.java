@@ -50,7 +50,7 @@ final class JournalScanner implements AutoCloseable {
     JournalScanner(ClusterFile file, Catalog catalog, int timeoutSeconds) {
         this.catalog = catalog;
         this.timeoutSeconds = timeoutSeconds;
-        environment.setSecurity(file.createClientSecurity());
+        environment.setSecurity(file.createClientSecurity(catalog));
         checkpoints = new CheckpointClient(environment, () -> catalog, allocator);
     }
 

@@ -64,7 +64,7 @@ final class PairLookup {
     private static Catalog readCatalogLog(ClusterFile file, int timeoutSeconds) {
         CompletableFuture<Catalog> result = new CompletableFuture<>();
         try (NettyEnvironment environment = NettyEnvironment.start("catalog")) {
-            environment.setSecurity(file.createClientSecurity());
+            environment.setSecurity(file.createClientSecurity(MemberLookup.findNewestCatalog(file.getDataDirectory())));
             environment.execute(() -> new CatalogLogReader(environment, timeoutSeconds, result::complete)
                     .startReading(file.getCatalog()));
             // The environment terminates first only with an exception, which join throws.

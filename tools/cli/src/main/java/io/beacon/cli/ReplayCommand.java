@@ -60,7 +60,7 @@ final class ReplayCommand implements Callable<Integer> {
     private ReplayResult runCheck(ClusterFile file, Catalog catalog, PairDefinition pair, String apiKey) {
         CompletableFuture<ReplayResult> result = new CompletableFuture<>();
         try (NettyEnvironment environment = NettyEnvironment.start("replay")) {
-            environment.setSecurity(file.createClientSecurity());
+            environment.setSecurity(file.createClientSecurity(catalog));
             environment.execute(() ->
                     new ReplayCheck(environment, catalog, pair, apiKey, timeoutSeconds, result::complete).start());
             // The environment terminates first only with an exception, which join throws.

@@ -37,7 +37,7 @@ final class FaultInjector {
 
     /** Restarts members that stop by themselves: after a sync error, or in the middle of a disk operation. */
     void superviseMembers() {
-        for (Member member : cluster.catalog.members()) {
+        for (Member member : cluster.getCurrentCatalog().members()) {
             if (!stoppedMembers.contains(member)) {
                 cluster.startMember(member);
             }

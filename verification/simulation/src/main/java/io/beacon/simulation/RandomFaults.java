@@ -99,6 +99,10 @@ final class RandomFaults {
         return all;
     }
 
+    boolean hasFlippedBit(int group) {
+        return storage.hasFlippedBit(group);
+    }
+
     void copyOldState() {
         storage.copyImage(targets.pickMember(choices.drawPercent(75) ? Role.JOURNAL : Role.FEED));
         if (choices.drawPercent(20)) {

@@ -90,6 +90,11 @@ final class RandomScenario {
             simulation.coverage.countEvent("fault: persistent cuts and pauses");
             LivenessCheck check = new LivenessCheck(simulation);
             check.verifyLiveness(check.drawFaults());
+        } else if (choices.drawPercent(10)) {
+            int group = targets.pickGroup();
+            if (!faultKinds.hasFlippedBit(group)) {
+                new ReplicaReplacements(simulation).replaceRandomReplicas(group);
+            }
         }
     }
 

@@ -213,7 +213,7 @@ final class RecoveryCheck {
                 publishedCounts.put(pair.pairId(), simulation.monitor.getLastOutcomeSequence(pair.pairId()));
                 new ReplayCheck(
                                 environment,
-                                cluster.catalog,
+                                cluster.getCurrentCatalog(),
                                 pair,
                                 workload.createPrivilegedKey(),
                                 REPLAY_TIMEOUT_SECONDS,

@@ -16,6 +16,8 @@ import io.beacon.journal.JournalNode;
 import io.beacon.partition.MigrationObserver;
 import io.beacon.partition.PartitionNode;
 import io.beacon.protocol.codec.MigrationPhase;
+import io.beacon.runtime.ClusterIdentity;
+import io.beacon.runtime.ClusterSecrets;
 import io.beacon.runtime.Environment;
 import io.beacon.simulatedruntime.InMemoryEnsemble;
 import io.beacon.simulatedruntime.SimulatedDisk;
@@ -42,16 +44,19 @@ final class SimulatedCluster {
     final ClusterPlan plan;
     final Catalog catalog;
     final InMemoryEnsemble ensemble;
-    final ApiKeys apiKeys = new ApiKeys("simulated cluster secret".getBytes(StandardCharsets.UTF_8));
+    final ClusterSecrets secrets = new ClusterSecrets("simulated cluster secret".getBytes(StandardCharsets.UTF_8));
+    final ApiKeys apiKeys = new ApiKeys(secrets, () -> KeyState.EMPTY);
 
     private final Map<Member, SimulatedProcess> processes = new LinkedHashMap<>();
     private final Map<Member, JournalNode> journals = new LinkedHashMap<>();
     private final Map<Member, PartitionNode> partitions = new LinkedHashMap<>();
+    private final Map<Member, String> clusterIdsByFeed = new LinkedHashMap<>();
     private final Map<Member, Gateway> gateways = new LinkedHashMap<>();
     private final Map<Member, List<GatewayShard>> gatewayShards = new LinkedHashMap<>();
     private final Map<Member, CoordinatorNode> coordinators = new LinkedHashMap<>();
     private final List<MigrationObserver> migrationObservers = new ArrayList<>();
     private final DurabilityOracle durability;
+    private final Map<Integer, Member> movedReplicasByIndex = new LinkedHashMap<>();
 
     SimulatedCluster(SimulatedWorld world, ClusterPlan plan, long sessionTimeoutNanos, DurabilityOracle durability) {
         this.world = world;
@@ -87,6 +92,25 @@ final class SimulatedCluster {
         } else if (member.role() == Role.GATEWAY) {
             startGatewayShards(process, member);
         }
+    }
+
+    /** Ends a replica's process, and gives it the address of successor with an empty disk. The cluster file stays unchanged. */
+    void moveReplica(Member replaced, Member successor) {
+        getProcess(replaced).kill();
+        processes.remove(replaced);
+        movedReplicasByIndex.put(successor.index(), successor);
+        getDisk(successor).wipe();
+        getDisk(successor).setSyncObserver(bytes -> durability.recordSync(successor, bytes));
+        startMember(successor);
+    }
+
+    /** Returns the cluster file's catalog with the current address of each replica. */
+    Catalog getCurrentCatalog() {
+        return catalog.withMembers(catalog.members().stream()
+                .map(member -> member.role() == Role.JOURNAL
+                        ? movedReplicasByIndex.getOrDefault(member.index(), member)
+                        : member)
+                .toList());
     }
 
     Member getMember(Role role, int index) {
@@ -208,10 +232,21 @@ final class SimulatedCluster {
                 coordinators.put(member, node);
                 node.start();
             }
-            case FEED -> new FeedNode(environment, catalog, member, apiKeys, plan.feed()).start();
+            case FEED -> startFeed(environment, member);
             case GATEWAY -> gateways.put(member, new Gateway(environment, catalog, member, plan.gateway()));
             case ZOOKEEPER -> throw new IllegalArgumentException("cannot simulate member=" + member.getName());
         }
+    }
+
+    /** A real feed reads the clusterId from its copy of the catalog. */
+    private void startFeed(Environment environment, Member member) {
+        if (getDisk(member).listPaths().isEmpty()) {
+            clusterIdsByFeed.remove(member);
+        }
+        Catalog stored = catalog.withClusterId(clusterIdsByFeed.getOrDefault(member, ClusterIdentity.NONE));
+        FeedNode node = new FeedNode(environment, stored, member, apiKeys, plan.feed());
+        node.setCatalogListener(received -> clusterIdsByFeed.put(member, received.clusterId()));
+        node.start();
     }
 
     private void startGatewayShards(SimulatedProcess process, Member member) {

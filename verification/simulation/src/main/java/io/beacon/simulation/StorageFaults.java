@@ -54,6 +54,10 @@ final class StorageFaults {
         return damaged.equals(member);
     }
 
+    boolean hasFlippedBit(int group) {
+        return groupsWithFlippedBit.contains(group);
+    }
+
     void wipeDisk(Member member) {
         stopMember(member).wipe();
     }

@@ -72,6 +72,16 @@ class LostEntriesTest {
         assertFeedServesOnlyNewOrders(4);
     }
 
+    @Test
+    void shouldReportLossAfterSecretRotation() {
+        run.cluster.secrets.replaceSecrets(List.of(new byte[] {1}, run.cluster.secrets.getNewest()));
+        placeOrders(LOST_ORDER_ID, 4);
+
+        restoreJournal(member -> false);
+
+        assertStopped();
+    }
+
     /** The member is absent while the restored log grows past its position, so only the content differs. */
     @ParameterizedTest
     @CsvSource({"FEED, KILL", "FEED, PAUSE", "PARTITION, PAUSE", "GATEWAY, PAUSE"})
@@ -170,12 +180,11 @@ class LostEntriesTest {
         placeOrders(LOST_ORDER_ID, 4);
         restoreJournal(member -> false);
         emptyStore();
-        SimulatedDisk disk = run.cluster.getDisk(feed);
-        for (String path : disk.listPaths()) {
-            if (path.endsWith(".cluster")) {
-                disk.openDisk().renameFile(path, path.replaceFirst("-\\w+\\.", "-0123456789abcdef."));
-            }
-        }
+        run.cluster
+                .getDisk(feed)
+                .openDisk()
+                .openFile("outcomes/000000000000-0123456789abcdef.cluster-id")
+                .close();
 
         placeOrders(NEW_ORDER_ID, 4);
 

@@ -37,6 +37,7 @@ class SimulationTest {
                         "feed read for a lagging gateway",
                         "fault: owner paused for a minute",
                         "total resent entries filtered",
+                        "request: replica moved to a former address",
                         "total trades"))
                 .allSatisfy(event -> assertThat(summary.coverage().getEventCount(event))
                         .as(event)

@@ -35,7 +35,9 @@ final class DocumentLog implements LogWriter.Listener {
     private record PendingAppend(long lastSequence, Runnable onCommitted) {}
 
     /** 0x3F plus the format version, which is no EntryType. */
-    private static final int MARKER = 0x40;
+    private static final int MARKER = 0x41;
+
+    private static final int VERSION_1_MARKER = 0x40;
 
     private static final int TIMESTAMP_OFFSET = EntryDecoder.timestampNanosEncodingOffset();
     private static final int PAYLOAD_OFFSET = 2;
@@ -151,9 +153,9 @@ final class DocumentLog implements LogWriter.Listener {
         int marker = Byte.toUnsignedInt(entries.getByte(offset));
         if (marker > MARKER) {
             throw new IllegalStateException("unsupported format of a log: logId=" + logId
-                    + ", expectedVersion=1, actualVersion=" + (marker - MARKER + 1));
+                    + ", maxVersion=2, actualVersion=" + (marker - VERSION_1_MARKER + 1));
         }
-        if (marker < MARKER) {
+        if (marker < VERSION_1_MARKER) {
             document.reset(); // EPOCH_START: the previous writer may have stopped inside a document.
             return;
         }
