@@ -51,7 +51,24 @@ final class CatalogParser {
             addPairs(entry, "pairs");
         }
         requireRange("pairs", pairs.size() - 1, 1, MAX_PAIR_COUNT);
-        return new Catalog(0, List.copyOf(members), List.copyOf(pairs), document.feedCopyCount, List.of(), List.of());
+        return new Catalog(0, List.copyOf(members), List.copyOf(pairs), document.feedCopyCount, List.of(), List.of())
+                .withMemberChanges(new MemberChanges(listRestoredReplicas(), List.of()));
+    }
+
+    private List<Member> listRestoredReplicas() {
+        List<String> entries = new ArrayList<>();
+        document.journals.forEach(entry -> entries.add(entry.asText()));
+        for (String entry : document.restoredJournals) {
+            if (!entries.contains(entry)) {
+                throw createError(
+                        "restored_journals", "expected an entry of the list journals, found \"" + entry + "\"");
+            }
+        }
+        return members.stream()
+                .filter(member -> member.role() == Role.JOURNAL
+                        && member.index() < entries.size()
+                        && document.restoredJournals.contains(entries.get(member.index())))
+                .toList();
     }
 
     int countMembers(MemberGroup group) {

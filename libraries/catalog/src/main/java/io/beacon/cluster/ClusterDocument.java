@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.IntNode;
 import io.beacon.runtime.FreePorts;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,7 @@ final class ClusterDocument {
     public JsonNode zookeepers = IntNode.valueOf(3);
     public JsonNode coordinators = IntNode.valueOf(3);
     public JsonNode journals = IntNode.valueOf(3);
+    public List<String> restoredJournals = List.of();
     public JsonNode feeds = IntNode.valueOf(2);
     public JsonNode partitions = IntNode.valueOf(2);
     public JsonNode spares = IntNode.valueOf(1);

@@ -66,14 +66,14 @@ public final class MemberNumbering {
     /**
      * A file that has no address of a stored coordinator or journal replica moves the whole cluster, as after a restore on
      * other machines. The stored addresses may still belong to the original, so only a journal group that stores a log and
-     * that the file omits keeps them. For any other file, the result is stored.
+     * that the file omits keeps them. Any other file moves only its restored replicas.
      */
     public static Catalog applyRelocation(Catalog file, Catalog stored) {
         if (file.getJournalGroupCount() == 0
                 || file.members().stream()
                         .filter(member -> member.role() == Role.COORDINATOR || member.role() == Role.JOURNAL)
                         .anyMatch(member -> isAddressKnown(member, stored))) {
-            return stored;
+            return moveRestoredReplicas(file, stored);
         }
         int lastGroup = stored.pairs().stream()
                 .mapToInt(PairDefinition::journalGroup)
@@ -82,8 +82,32 @@ public final class MemberNumbering {
         List<Member> replicas = stored.getMembers(Role.JOURNAL).stream()
                 .filter(replica -> replica.index() / Catalog.JOURNAL_GROUP_SIZE <= lastGroup)
                 .toList();
-        return stored.withMemberChanges(MemberChanges.EMPTY)
+        return stored.withMemberChanges(file.memberChanges())
                 .withMembers(combineMembers(List.of(replicas, file.members())));
+    }
+
+    /** Returns the replicas of file that stored would ignore, because it has their logs at other addresses. */
+    public static List<Member> listIgnoredReplicas(Catalog file, Catalog unrelocated) {
+        Catalog stored = applyRelocation(file, unrelocated);
+        return file.getMembers(Role.JOURNAL).stream()
+                .filter(replica -> !isAddressKnown(replica, stored)
+                        && stored.hasLogs(replica.index() / Catalog.JOURNAL_GROUP_SIZE))
+                .toList();
+    }
+
+    /**
+     * The added members of file are its restored_journals, or come from a newer copy of the catalog. stored knows an address
+     * from then on, so no move is repeated.
+     */
+    private static Catalog moveRestoredReplicas(Catalog file, Catalog stored) {
+        Catalog moved = stored;
+        for (Member replica : file.memberChanges().added()) {
+            Member previous = stored.findMember(Role.JOURNAL, replica.index());
+            if (replica.role() == Role.JOURNAL && previous != null && !isAddressKnown(replica, stored)) {
+                moved = moved.changeMembers(List.of(previous), List.of(replica));
+            }
+        }
+        return moved;
     }
 
     /** See {@link Catalog#withMembersOf}. */

@@ -216,6 +216,11 @@ public final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
+    /** Opens an existing file without a lock on its directory. A write to the result fails. */
+    public static DiskFile openReadOnlyFile(Path file) throws IOException {
+        return new OpenFile(FileChannel.open(file, READ), () -> {});
+    }
+
     private record OpenFile(FileChannel channel, Runnable onClose) implements DiskFile {
         @Override
         public int read(ByteBuffer destination, long position) throws IOException {

@@ -72,8 +72,8 @@ class ForeignCatalogTest {
         cluster.waitUntilReady();
 
         assertThat(readCatalog().clusterId()).isEqualTo(own.clusterId());
-        assertThat(readCatalog().keys().secretFingerprint())
-                .isNotEqualTo(own.keys().secretFingerprint());
+        assertThat(cluster.gatewayShards.get(0).getCatalog().keys().secretFingerprint())
+                .isEqualTo(new ApiKeys(OTHER_SECRET).computeClusterFingerprint());
         assertThat(readCatalog().disabledAccountIds()).containsExactly(7);
     }
 

@@ -3,8 +3,11 @@ package io.beacon.journal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.ClusterMarkers;
 import io.beacon.cluster.Json;
 import io.beacon.cluster.Member;
+import io.beacon.protocol.Records;
+import io.beacon.replay.LogReader;
 import io.beacon.runtime.FileDisk;
 import io.beacon.runtime.NettyEnvironment;
 import java.io.IOException;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
 import org.agrona.collections.MutableLong;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A backup directory: for each journal group, the archive files of one replica, in a subdirectory with that replica's name.
@@ -28,6 +32,7 @@ public final class JournalBackup {
     public record Manifest(int formatVersion, String member, long lastFileId, String startTime) {}
 
     private static final int FORMAT_VERSION = 1;
+    private static final int READ_ENTRY_COUNT = 4096;
     private static final String MANIFEST_NAME = "backup.json";
     private static final String PENDING_MANIFEST_NAME = "backup.json.pending";
 
@@ -50,9 +55,10 @@ public final class JournalBackup {
      * other groups, so its files are copied last, and its manifest is replaced first.
      */
     public List<Manifest> updateBackup(NettyEnvironment environment, Catalog catalog) throws IOException {
+        var unused = verifyClusterId(catalog.clusterId());
         List<Manifest> manifests = new ArrayList<>();
         for (int group = catalog.getJournalGroupCount() - 1; group >= 0; group--) {
-            manifests.add(0, copyGroup(environment, catalog.getJournalGroup(group)));
+            manifests.add(0, copyGroup(environment, catalog.getJournalGroup(group), catalog.clusterId()));
         }
         for (Manifest manifest : manifests) {
             Path groupDirectory = directory.resolve(manifest.member());
@@ -63,6 +69,35 @@ public final class JournalBackup {
             FileDisk.forceDirectory(groupDirectory);
         }
         return manifests;
+    }
+
+    /** Passes every archived entry of a log of group to listener, in order. */
+    public void readLog(List<Member> group, int logId, LogReader.Listener listener) throws IOException {
+        Manifest manifest = readManifest(group);
+        Member origin = group.stream()
+                .filter(member -> member.getName().equals(manifest.member()))
+                .findAny()
+                .orElseThrow();
+        ArchiveReader reader = new ArchiveReader(
+                new JournalFiles(new ReadOnlyDisk(directory.resolve(origin.getName())), origin.index()));
+        ArchiveRange range = new ArchiveRange(manifest.lastFileId(), List.of());
+        long lastSequence = reader.readRow(manifest.lastFileId(), logId).lastSequence();
+        UnsafeBuffer entries = new UnsafeBuffer(new byte[READ_ENTRY_COUNT * Records.ENTRY_LENGTH]);
+        for (long sequence = 1; sequence <= lastSequence; ) {
+            int entryCount = reader.readEntries(
+                    logId, sequence, Math.min(lastSequence, sequence + READ_ENTRY_COUNT - 1), range, entries);
+            listener.onEntries(sequence, entries, 0, entryCount);
+            sequence += entryCount;
+        }
+    }
+
+    /** Applies {@link ClusterMarkers#verifyMarker} to the backups of all groups. */
+    String verifyClusterId(String expectedId) throws IOException {
+        String clusterId = expectedId;
+        for (String name : listMemberNames()) {
+            clusterId = ClusterMarkers.verifyMarker(directory.resolve(name), clusterId);
+        }
+        return clusterId;
     }
 
     /** Throws IllegalArgumentException if the directory has no complete backup of group. */
@@ -93,7 +128,7 @@ public final class JournalBackup {
     }
 
     /** Copies from the replica of the previous backup, or without one from the first replica that is complete. */
-    private Manifest copyGroup(NettyEnvironment environment, List<Member> group) throws IOException {
+    private Manifest copyGroup(NettyEnvironment environment, List<Member> group, String clusterId) throws IOException {
         String startTime = Instant.now().toString();
         List<Member> previousSources =
                 group.stream().filter(member -> hasFile(member, MANIFEST_NAME)).toList();
@@ -107,6 +142,7 @@ public final class JournalBackup {
                 Manifest manifest = new Manifest(FORMAT_VERSION, member.getName(), source.startBackup(), startTime);
                 try (FileDisk disk = FileDisk.open(directory.resolve(member.getName()))) {
                     copyNewFiles(source, new JournalFiles(disk, member.index()), manifest);
+                    ClusterMarkers.writeMarker(disk, ".", clusterId);
                 }
                 return manifest;
             } catch (BackupSource.SourceException e) {

@@ -1,8 +1,10 @@
 package io.beacon.journal;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.ClusterMarkers;
 import io.beacon.cluster.Member;
 import io.beacon.journal.JournalBackup.Manifest;
+import io.beacon.runtime.ClusterIdentity;
 import io.beacon.runtime.FileDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -30,6 +32,8 @@ public final class JournalRestore {
     public Manifest restoreReplica(Member replica, Path dataDirectory) throws IOException {
         Manifest manifest = backup.readManifest(catalog.getJournalGroup(replica.index() / Catalog.JOURNAL_GROUP_SIZE));
         requireCoveredByFirstGroup(manifest);
+        String clusterId = ClusterMarkers.verifyMarker(
+                dataDirectory.resolve(JournalFiles.WAL_DIRECTORY), backup.verifyClusterId(ClusterIdentity.NONE));
         try (FileDisk disk = FileDisk.open(dataDirectory)) {
             JournalFiles files = new JournalFiles(disk, replica.index());
             files.offloadedId().set(Marker.OFFLOADED_ID.readValue(files));
@@ -37,6 +41,8 @@ public final class JournalRestore {
                 return manifest;
             }
             beginRestore(files, dataDirectory);
+            ClusterMarkers.writeMarker(disk, JournalFiles.WAL_DIRECTORY, clusterId);
+            ClusterMarkers.writeMarker(disk, JournalFiles.ARCHIVE_DIRECTORY, clusterId);
             if (offload != null) {
                 ArchiveDirectories.configureOffload(
                         dataDirectory, offload.directory().resolve(replica.getName()), offload.keptFileCount());

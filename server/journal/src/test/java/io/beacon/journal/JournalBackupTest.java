@@ -85,6 +85,25 @@ class JournalBackupTest {
     }
 
     @Test
+    void shouldNameTheClusterInABackupAndInARestoredJournal() throws Exception {
+        String clusterId = "00000000000000aa";
+        updateBackup();
+        backup.updateBackup(client, file.getCatalog().withClusterId(clusterId));
+
+        assertThatThrownBy(() -> backup.updateBackup(client, file.getCatalog().withClusterId("00000000000000bb")))
+                .hasMessageContaining("the data of another cluster");
+        restoreReplica("journal-1", new JournalRestore.Offload(directory.resolve("large"), 2));
+        for (String name : List.of("wal", "archive", "offloaded")) {
+            assertThat(getRestoredDirectory("journal-1").resolve("journal/" + name + "/.cluster-" + clusterId))
+                    .exists();
+        }
+
+        Path marker = directory.resolve("backup/journal-3/.cluster-" + clusterId);
+        Files.move(marker, marker.resolveSibling(".cluster-00000000000000bb"));
+        assertThatThrownBy(() -> restoreReplica("journal-4", null)).hasMessageContaining("the data of another cluster");
+    }
+
+    @Test
     void shouldRepairDamagedFileThatBackupReads() throws Exception {
         commitEntry();
         new JournalBackup(directory.resolve("other")).updateBackup(client, file.getCatalog());

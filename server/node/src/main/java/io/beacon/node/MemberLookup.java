@@ -44,7 +44,7 @@ public final class MemberLookup {
         Catalog newest = findNewestCatalog(file.getDataDirectory());
         try {
             Catalog received = new AdminClient(file).getCatalogCopy();
-            newest = received.version() >= newest.version() ? received : newest;
+            newest = newest.supersedes(received) ? newest : received;
         } catch (AdminException e) {
             LOG.warn("cannot read the members from a coordinator: cause={}", e.getMessage());
         }

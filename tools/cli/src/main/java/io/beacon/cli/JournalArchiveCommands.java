@@ -147,6 +147,7 @@ final class JournalArchiveCommands {
                                     + name);
                 }
             }
+            RestoredMembers.verifyMembers(backup, file);
             Map<String, JournalBackup.Manifest> manifests = new LinkedHashMap<>();
             JournalRestore restore = new JournalRestore(
                     backup,

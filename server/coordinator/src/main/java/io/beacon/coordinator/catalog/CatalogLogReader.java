@@ -1,14 +1,9 @@
 package io.beacon.coordinator.catalog;
 
-import static io.beacon.protocol.Records.ENTRY_LENGTH;
-
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.CatalogChange;
-import io.beacon.cluster.Json;
 import io.beacon.journal.JournalClient;
 import io.beacon.replay.LogReader;
 import io.beacon.runtime.Environment;
-import java.io.ByteArrayOutputStream;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -21,8 +16,7 @@ public final class CatalogLogReader {
     private final long timeoutNanos;
     private final Consumer<Catalog> listener;
     private final long startNanos;
-    private final ByteArrayOutputStream document = new ByteArrayOutputStream();
-    private Catalog catalog = Catalog.EMPTY;
+    private final CatalogDecoder decoder = new CatalogDecoder();
     private long lastSequence;
     private long progressNanos;
 
@@ -42,19 +36,9 @@ public final class CatalogLogReader {
     }
 
     private void onEntries(long firstSequence, DirectBuffer entries, int offset, int entryCount) {
-        for (int index = 0; index < entryCount; index++) {
-            DocumentLog.decodeEntry(
-                    CatalogLog.LOG_ID, entries, offset + index * ENTRY_LENGTH, document, this::applyDocument);
-        }
+        decoder.onEntries(firstSequence, entries, offset, entryCount);
         lastSequence = firstSequence + entryCount - 1;
         progressNanos = environment.getMonotonicNanos();
-    }
-
-    private void applyDocument(String text) {
-        CatalogChange change = Json.parseJson(text, CatalogLog.Document.class).change();
-        if (change != null) {
-            catalog = change.applyTo(catalog);
-        }
     }
 
     private void checkProgress(LogReader reader) {
@@ -62,7 +46,7 @@ public final class CatalogLogReader {
         boolean complete = reader.computeStalenessNanos(lastSequence) <= nowNanos - startNanos;
         if (complete || nowNanos - progressNanos >= timeoutNanos) {
             reader.close();
-            listener.accept(complete ? catalog : Catalog.EMPTY);
+            listener.accept(complete ? decoder.getCatalog() : Catalog.EMPTY);
         } else {
             environment.schedule(POLL_INTERVAL_NANOS, () -> checkProgress(reader));
         }

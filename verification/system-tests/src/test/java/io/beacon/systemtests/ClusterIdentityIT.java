@@ -1,0 +1,149 @@
+package io.beacon.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.beacon.client.BeaconClient;
+import io.beacon.client.Order;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.cluster.YamlFiles;
+import io.beacon.protocol.codec.Side;
+import io.beacon.runtime.FreePorts;
+import io.beacon.systemtests.TestCommands.CommandResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 5, unit = TimeUnit.MINUTES)
+class ClusterIdentityIT {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final String CLUSTER = """
+            zookeepers: 1
+            coordinators: 1
+            feeds: 1
+            partitions: 1
+            spares: 0
+            pairs: [{symbol: BTC-USD}]
+            processes: {all: {heap_mebibytes: 128}}
+            settings: {partition: {warm_up_millis: 0}}
+            """;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void shouldRefuseTheJournalOfAnotherClusterUntilItIsEmptied() throws IOException {
+        Path foreignDirectory;
+        try (TestCluster staging = new TestCluster(CLUSTER, Files.createDirectory(directory.resolve("staging")))) {
+            staging.start();
+            placeOrders(staging, 9_001, 9_002, 9_003);
+            foreignDirectory = staging.file.getDataDirectory(staging.file.getMember("journal-2"));
+        }
+        try (TestCluster cluster = new TestCluster(CLUSTER, directory)) {
+            cluster.start();
+            placeOrders(cluster, 1_001);
+            String expectedBook = runCommand(cluster.file, "export", "book", "BTC-USD");
+            Member replica = cluster.file.getMember("journal-2");
+            Path replicaDirectory = cluster.file.getDataDirectory(replica);
+            cluster.processes.killMember(replica);
+            IoUtil.delete(replicaDirectory.toFile(), false);
+            Files.move(foreignDirectory, replicaDirectory);
+
+            cluster.processes.start();
+            cluster.processes.awaitReady(
+                    () -> {
+                        String reason = String.valueOf(cluster.admin.getNotReadyReason());
+                        return reason.contains("journal-2: its data belongs to another cluster") ? null : reason;
+                    },
+                    TIMEOUT);
+
+            assertThat(runCommand(cluster.file, "export", "book", "BTC-USD"))
+                    .contains("1001")
+                    .isEqualTo(expectedBook);
+            cluster.processes.killMember(replica);
+            IoUtil.delete(replicaDirectory.toFile(), false);
+            cluster.start();
+            assertThat(runCommand(cluster.file, "export", "book", "BTC-USD")).isEqualTo(expectedBook);
+        }
+    }
+
+    @Test
+    void shouldRestoreAtOtherAddressesOnlyIfTheClusterFileSaysSo() throws IOException {
+        String backup = directory.resolve("backup").toString();
+        try (TestCluster cluster = new TestCluster(CLUSTER, directory)) {
+            cluster.start();
+            placeOrders(cluster, 1_001);
+            runCommand(cluster.file, "journal", "backup", backup);
+            runCommand(
+                    cluster.file,
+                    "partition",
+                    "add",
+                    FreePorts.LOOPBACK_HOST,
+                    Integer.toString(FreePorts.findRange(Member.PORT_COUNT)));
+            Catalog original = cluster.admin.getCatalog();
+            cluster.processes.stop();
+            cluster.getMembers(Role.JOURNAL)
+                    .forEach(replica ->
+                            IoUtil.delete(cluster.file.getDataDirectory(replica).toFile(), false));
+            int firstPort = FreePorts.findRange(Catalog.JOURNAL_GROUP_SIZE * Member.PORT_COUNT);
+            List<String> addresses = IntStream.range(0, Catalog.JOURNAL_GROUP_SIZE)
+                    .mapToObj(index -> FreePorts.LOOPBACK_HOST + ":" + (firstPort + index * Member.PORT_COUNT))
+                    .toList();
+
+            setList(cluster.file, "journals", addresses);
+            CommandResult refusal = TestCommands.runCommand(cluster.file, "journal", "restore", backup);
+            assertThat(refusal.exitCode()).isNotZero();
+            assertThat(refusal.output()).contains("restored_journals");
+
+            setList(cluster.file, "restored_journals", addresses);
+            runCommand(cluster.file, "journal", "restore", backup);
+            runCommand(cluster.file, "cluster", "start");
+
+            Catalog restored = cluster.admin.getCatalog();
+            assertThat(restored.getMembers(Role.JOURNAL))
+                    .map(replica -> replica.getInternalAddress().toString())
+                    .isEqualTo(addresses);
+            assertThat(restored.clusterId()).isEqualTo(original.clusterId());
+            assertThat(restored.getMembers(Role.PARTITION)).hasSize(2).isEqualTo(original.getMembers(Role.PARTITION));
+            placeOrders(cluster, 1_002);
+            assertThat(runCommand(cluster.file, "export", "book", "BTC-USD")).contains("1001", "1002");
+        }
+    }
+
+    private static void setList(ClusterFile file, String key, List<String> values) throws IOException {
+        ObjectNode content = YamlFiles.parseTree(Files.readString(file.getPath()), "cluster");
+        values.forEach(content.putArray(key)::add);
+        Files.writeString(file.getPath(), content.toString());
+    }
+
+    private static String runCommand(ClusterFile file, String... arguments) {
+        CommandResult result = TestCommands.runCommand(file, arguments);
+        assertThat(result.exitCode()).as(result.output()).isZero();
+        return result.output();
+    }
+
+    private static void placeOrders(TestCluster cluster, long... clientOrderIds) {
+        String apiKey = cluster.admin.createKey(7, false).key();
+        try (BeaconClient client =
+                BeaconClient.connect(cluster.getClientAddresses(Role.GATEWAY), apiKey, report -> {})) {
+            for (long clientOrderId : clientOrderIds) {
+                Order order = Order.createLimitOrder(clientOrderId, Side.BUY, 100, 1);
+                assertThat(client.placeOrder(client.getPair("BTC-USD"), order)
+                                .join()
+                                .isAccepted())
+                        .isTrue();
+            }
+        }
+    }
+}
