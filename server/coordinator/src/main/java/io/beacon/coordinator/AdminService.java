@@ -332,9 +332,13 @@ public final class AdminService {
         return node != null && context.failures.isRunning(node);
     }
 
+    /** Until a replacement has committed, the view still has the replaced process under its index. */
     private boolean isFullyReady(Member member) {
         NodeView node = context.view.findNode(member.role().getCode(), member.index());
-        return node != null && context.failures.isReady(node) && node.degradedReason == null;
+        return node != null
+                && node.member.equals(member)
+                && context.failures.isReady(node)
+                && node.degradedReason == null;
     }
 
     private static Runnable createAcknowledger(CompletableFuture<Acknowledgement> result, String message) {

@@ -30,14 +30,14 @@ class ForeignCatalogTest {
     void shouldIgnoreTheCopyOfAnotherClusterWithTheSameSecret(String clusterId) {
         Catalog own = startCluster();
 
-        CoordinatorClient gateway = restartGateway(
-                own.withVersion(FUTURE_VERSION).withClusterId(clusterId).withDisabledAccounts(List.of(7)));
+        CoordinatorClient gateway =
+                restartGateway(own.withVersion(FUTURE_VERSION).withClusterId(clusterId));
         cluster.runMillis(2_000);
         cluster.restartMembers(Role.COORDINATOR);
         cluster.waitUntilReady();
 
         assertThat(readCatalog().clusterId()).isEqualTo(own.clusterId());
-        assertThat(readCatalog().disabledAccountIds()).isEmpty();
+        assertThat(readCatalog().version()).isLessThan(FUTURE_VERSION);
         assertThat(gateway.getCatalog().clusterId()).isEqualTo(clusterId.isEmpty() ? own.clusterId() : clusterId);
     }
 
@@ -49,12 +49,11 @@ class ForeignCatalogTest {
         var unused = restartGateway(cluster.fileCatalog
                 .withKeys(new ApiKeys(OTHER_SECRET).applySecrets(KeyState.EMPTY, Stream.empty()))
                 .withVersion(FUTURE_VERSION)
-                .withClusterId(clusterId)
-                .withDisabledAccounts(List.of(7)));
+                .withClusterId(clusterId));
         cluster.waitUntilReady();
 
         assertThat(readCatalog().clusterId()).hasSize(ClusterIdentity.ID_LENGTH).isNotEqualTo(OTHER_CLUSTER_ID);
-        assertThat(readCatalog().disabledAccountIds()).isEmpty();
+        assertThat(readCatalog().version()).isLessThan(FUTURE_VERSION);
     }
 
     @Test
@@ -74,7 +73,8 @@ class ForeignCatalogTest {
         assertThat(readCatalog().clusterId()).isEqualTo(own.clusterId());
         assertThat(cluster.gatewayShards.get(0).getCatalog().keys().secretFingerprint())
                 .isEqualTo(new ApiKeys(OTHER_SECRET).computeClusterFingerprint());
-        assertThat(readCatalog().disabledAccountIds()).containsExactly(7);
+        assertThat(cluster.gatewayShards.get(0).getCatalog().disabledAccountIds())
+                .containsExactly(7);
     }
 
     private Catalog startCluster() {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.cluster.Role;
 import io.beacon.runtime.Address;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,6 +25,17 @@ class ReplacedProcessTest {
         cluster.runMillis(30_000);
 
         assertThat(cluster.getStatus().problems()).contains("journal-2: has not connected");
+        assertThatThrownBy(() -> cluster.completeRequest(
+                        admin -> admin.replaceMember("journal-1", new Address("new-journal-1", 9_000))))
+                .hasMessageContaining("journal-2 is not running");
+    }
+
+    @Test
+    void shouldNotCountWhileItsReplacementIsBeingCommitted() {
+        CompletableFuture<?> first =
+                cluster.callAdmin(admin -> admin.replaceMember("journal-2", new Address("new-journal-2", 9_000)));
+
+        assertThat(first).isNotDone();
         assertThatThrownBy(() -> cluster.completeRequest(
                         admin -> admin.replaceMember("journal-1", new Address("new-journal-1", 9_000))))
                 .hasMessageContaining("journal-2 is not running");

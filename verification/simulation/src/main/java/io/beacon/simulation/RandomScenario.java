@@ -91,7 +91,7 @@ final class RandomScenario {
             LivenessCheck check = new LivenessCheck(simulation);
             check.verifyLiveness(check.drawFaults());
         } else if (choices.drawPercent(10)) {
-            int group = targets.pickGroup();
+            int group = choices.pickElement(cluster.catalog.pairs()).journalGroup();
             if (!faultKinds.hasFlippedBit(group)) {
                 new ReplicaReplacements(simulation).replaceRandomReplicas(group);
             }
