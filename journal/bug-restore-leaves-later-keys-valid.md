@@ -8,5 +8,6 @@
   clock, so a node's newer copy is still recovered. The keys that such a copy covers stay valid and revocable, with their revocations.
 - **Test:** `LostEntriesTest.shouldRevokeKeysCreatedAfterBackupAndNotReuseTheirSessions` and `shouldRecoverKeysAndRevocationsFromCopyThatReturnsAfterRestore`.
 - **Cost:** each restore uses 1,000,000 of the 500,000,000 identifiers.
-- **Limit:** a second restore from a backup that predates the first knows nothing of the first. It covers the keys created in between only
-  up to one per 2 s.
+- **Open:** a second restore from a backup that predates the first knows nothing of the first. It covers the keys created in between only
+  up to one per 2 s (`shouldRevokeKeysCreatedBetweenTwoRestoresOfOneBackup`). No range can cover them all; a key's signature would have to include
+  the generation that issued it.

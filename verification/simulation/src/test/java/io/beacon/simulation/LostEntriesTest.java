@@ -38,6 +38,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** All three journal disks are restored from old copies, while some node holds data derived from the lost entries. */
 class LostEntriesTest {
@@ -279,6 +281,19 @@ class LostEntriesTest {
         placeOrders(NEW_ORDER_ID, 4);
         assertThat(isKeyValid(newKey)).isTrue();
         assertThat(createKey().sessionId()).isEqualTo(newKey.sessionId() + 1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the second restore has no record of the first",
+            withExceptions = AssertionFailedError.class)
+    void shouldRevokeKeysCreatedBetweenTwoRestoresOfOneBackup() throws IOException {
+        restoreBackup(member -> false);
+        List<CreatedKey> lostKeys = Stream.generate(this::createKey).limit(100).toList();
+
+        restoreBackup(member -> false);
+
+        assertThat(isKeyValid(lostKeys.get(99))).isFalse();
     }
 
     @Test
