@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import protocol as p
 from protocol import Outcome
-from scans import ScanScheduler
+from scans import MAX_STEP_COUNT, ScanScheduler
 
 (INVALID_ENTRY_TYPE, PAIR_NOT_CONFIGURED, PAIR_HALTED, PAIR_CANCEL_ONLY, INVALID_SIDE, INVALID_ORDER_TYPE,
  INVALID_SELF_TRADE_PREVENTION, INVALID_CLIENT_ORDER_ID, INVALID_PRICE, INVALID_QUANTITY, NOTIONAL_OVERFLOW,
@@ -73,6 +73,7 @@ class Matcher:
         self.configuration, self.status, self.rules_version = None, OPEN, 1
         self.price_increment, self.quantity_increment, self.band_basis_points, self.last_trade_price = 1, 1, 0, 0
         self.sessions = {}
+        self.highest_nanos = self.largest_decrease_nanos = self.highest_before_decrease_nanos = 0
         self.account_orders = defaultdict(dict)  # accountId: {orderId: Order}, in the order of entering the book
         self.client_orders = {}  # (accountId, clientOrderId): Order
         self.books = {p.BUY: [], p.SELL: []}  # (priority, Order), best last
@@ -93,6 +94,7 @@ class Matcher:
 
     def emit_outcome(self, template, is_chained, **fields):
         self.sequence += 1
+        self.record_timestamp()
         if is_chained:
             session = self.sessions[fields.get("session_id", template.session_id)]
             fields["previous_session_sequence"], session.chain_end = session.chain_end, self.sequence
@@ -102,6 +104,13 @@ class Matcher:
         for name, value in fields.items():
             values[FIELD_INDEXES[name]] = value
         self.outcomes.append(Outcome._make(values))
+
+    def record_timestamp(self):
+        if self.entry.timestamp_nanos < self.highest_nanos:
+            self.largest_decrease_nanos = max(self.largest_decrease_nanos, self.highest_nanos - self.entry.timestamp_nanos)
+            self.highest_before_decrease_nanos = self.highest_nanos
+        else:
+            self.highest_nanos = self.entry.timestamp_nanos
 
     def emit_ack(self, **fields):
         self.emit_outcome(self.entry, True, outcome_type=p.ACCEPTED, **fields)
@@ -171,7 +180,10 @@ class Matcher:
         session.request_sequence, session.gateway_id = entry.request_sequence, entry.gateway_id
         session.cancel_on_disconnect = entry.cancel_on_disconnect == 1
         if entry.entry_type == p.SESSION_FENCE:
-            self.emit_outcome(entry, False, outcome_type=p.CONTROL, previous_session_sequence=session.chain_end)
+            self.record_timestamp()
+            decreases = dict(remaining_quantity=self.largest_decrease_nanos, filled_quantity=self.highest_before_decrease_nanos)
+            self.emit_outcome(entry, False, outcome_type=p.CONTROL, previous_session_sequence=session.chain_end,
+                              **(decreases if self.rules_version >= 3 else {}))
             if had_cancel_on_disconnect:
                 self.cancel_session_orders(entry.session_id)
         elif entry.entry_type == p.SESSION_END:
@@ -205,15 +217,16 @@ class Matcher:
         if self.emit_pending_reports(order) and entry.entry_type == p.REPLACE:
             self.emit_pending_reports(self.client_orders.get((account_id, entry.related_id)))
             side = order.side
-        if side in (p.BUY, p.SELL) and entry.price > 0:
+        if side in (p.BUY, p.SELL) and entry.price >= (0 if self.rules_version >= 3 else 1):
             while (maker := self.find_maker(side, entry.price)) and maker.pending_cancellation:
                 self.emit_pending_reports(maker)
         if entry.entry_type == p.NEW_ORDER and self.configuration:
-            self.scans.run_scan_while(account_id, lambda: self.is_account_full(account_id))
+            self.scans.run_scan_while(account_id, lambda: self.is_account_full(account_id), lambda: self.rules_version >= 3)
             if not self.is_account_full(account_id):
-                self.scans.run_queued_scans_while(self.is_book_full)
+                self.scans.run_queued_scans_while(self.is_book_full, self.rules_version >= 3)
         elif entry.entry_type == p.LIST_ORDERS and not entry.client_order_id:
-            self.scans.run_scan_while(account_id, lambda: True)
+            self.scans.run_scan_while(account_id, lambda: True,
+                                      lambda: self.rules_version >= 3 and len(self.account_orders[account_id]) <= MAX_STEP_COUNT)
 
     def is_account_full(self, account_id):
         return len(self.account_orders[account_id]) >= self.configuration["max_account_order_count"]
@@ -257,11 +270,19 @@ class Matcher:
     def find_maker(self, side, price):
         return next(self.iterate_makers(side, price), None)
 
+    def find_quote(self, taker_side):
+        """Returns the best opposite order that counts for the reference price."""
+        account_id = self.sessions[self.entry.session_id].account_id
+        return next((maker for maker in self.iterate_makers(taker_side, 0)
+                     if self.rules_version < 3 or not (maker.pending_cancellation or maker.account_id == account_id)), None)
+
     def compute_band(self, side, price):
         """Returns the prices at which an incoming order may trade. Rejects one that crosses only at other prices."""
         band = range(1 << 63)
         if (maker := self.find_maker(side, price)) and 1 <= self.band_basis_points <= 10_000:
-            bid, ask = self.find_maker(p.SELL, 0), self.find_maker(p.BUY, 0)
+            bid, ask = self.find_quote(p.SELL), self.find_quote(p.BUY)
+            if not (self.last_trade_price or bid or ask):
+                return band
             reference = self.last_trade_price or ((bid or ask).price + (ask or bid).price) // 2
             reference = max(bid.price if bid else 0, min(reference, ask.price if ask else reference))
             width = reference * self.band_basis_points // 10_000
@@ -319,7 +340,7 @@ class Matcher:
 
     def can_fill_order(self, taker, band):
         available_quantity = 0
-        has_count_limit = self.rules_version >= 2 and (
+        has_count_limit = self.rules_version == 2 and (
             len(self.account_orders[taker.account_id]) > MAX_CHECKED_ORDER_COUNT or self.scans.queued_account_ids)
         for index, maker in enumerate(self.iterate_makers(taker.side, taker.price)):
             if maker.price not in band or (has_count_limit and index == MAX_CHECKED_ORDER_COUNT):

@@ -62,14 +62,18 @@ class ScanScheduler:
             self.remaining_step_count -= 1
             self.run_scan(self.queued_account_ids.pop(0))
 
-    def run_scan_while(self, account_id: int, condition: Callable[[], bool]) -> None:
-        while self.remaining_step_count and self.is_running(account_id) and condition():
-            self.remaining_step_count -= 1
+    def try_take_step(self, is_free: bool) -> bool:
+        if is_free or not self.remaining_step_count:
+            return is_free
+        self.remaining_step_count -= 1
+        return True
+
+    def run_scan_while(self, account_id: int, condition: Callable[[], bool], is_step_free: Callable[[], bool]) -> None:
+        while self.is_running(account_id) and condition() and self.try_take_step(is_step_free()):
             self.run_step(account_id)
 
-    def run_queued_scans_while(self, condition: Callable[[], bool]) -> None:
-        while self.remaining_step_count and self.queued_account_ids and condition():
-            self.remaining_step_count -= 1
+    def run_queued_scans_while(self, condition: Callable[[], bool], is_step_free: bool) -> None:
+        while self.queued_account_ids and condition() and self.try_take_step(is_step_free):
             if self.is_running(self.queued_account_ids[0]):
                 self.run_step(self.queued_account_ids[0])
             else:

@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 
 /** The section "Scans" of docs/matching-rules.md. */
 final class AccountScans {
-    private static final int MAX_STEPS_PER_ENTRY = 1_024;
+    static final int MAX_STEPS_PER_ENTRY = 1_024;
 
     /** An order that has left the book, or has entered it again, is no longer in the pass. */
     private record Visit(Order order, long insertionNumber) {
@@ -34,7 +34,7 @@ final class AccountScans {
     private final Map<Integer, Scan> scansByAccountId = new HashMap<>();
     private final Set<Integer> queuedAccountIds = new LinkedHashSet<>();
     private EntryType entryType = EntryType.NULL_VAL;
-    private boolean stepLimited;
+    private int rulesVersion;
     private long remainingStepCount;
 
     AccountScans(OrderBook book, OutcomePublisher publisher) {
@@ -44,12 +44,12 @@ final class AccountScans {
 
     void beginEntry(EntryType entryType, int rulesVersion) {
         this.entryType = entryType;
-        stepLimited = rulesVersion >= 2;
-        remainingStepCount = stepLimited ? MAX_STEPS_PER_ENTRY : Long.MAX_VALUE;
+        this.rulesVersion = rulesVersion;
+        remainingStepCount = rulesVersion >= 2 ? MAX_STEPS_PER_ENTRY : Long.MAX_VALUE;
     }
 
-    boolean hasStepLimit() {
-        return stepLimited;
+    int getRulesVersion() {
+        return rulesVersion;
     }
 
     /** Returns false if the entry has no step left. */

@@ -72,24 +72,29 @@ final class CommandProcessor {
         if (entry.entryType() == EntryType.NEW_ORDER) {
             publishReportsOfCrossedOrders(entry.side());
             while (book.getAccountOrderCount(accountId) >= pairLimits.maxAccountOrderCount()) {
-                if (!scans.isScanning(accountId) || !scans.tryConsumeStep()) {
+                if (!scans.isScanning(accountId) || !tryTakeStep(true)) {
                     return;
                 }
                 scans.advanceScan(accountId);
             }
             while (book.getOrderCount() >= pairLimits.maxRestingOrderCount()
                     && scans.hasQueuedScans()
-                    && scans.tryConsumeStep()) {
+                    && tryTakeStep(true)) {
                 scans.advanceFirstQueuedScan();
             }
         } else if (entry.entryType() == EntryType.REPLACE && order != null) {
             publishReportsOfNamedOrder(accountId, entry.relatedId());
             publishReportsOfCrossedOrders(order.side);
         } else if (entry.entryType() == EntryType.LIST_ORDERS && entry.clientOrderId() == 0) {
-            while (scans.isScanning(accountId) && scans.tryConsumeStep()) {
+            while (scans.isScanning(accountId)
+                    && tryTakeStep(book.getAccountOrderCount(accountId) <= AccountScans.MAX_STEPS_PER_ENTRY)) {
                 scans.advanceScan(accountId);
             }
         }
+    }
+
+    private boolean tryTakeStep(boolean freeInVersion3) {
+        return (freeInVersion3 && rulesVersion >= 3) || scans.tryConsumeStep();
     }
 
     private void publishReportsOfNamedOrder(int accountId, long clientOrderId) {
@@ -100,11 +105,12 @@ final class CommandProcessor {
     }
 
     private void publishReportsOfCrossedOrders(Side side) {
-        while ((side == Side.BUY || side == Side.SELL) && entry.price() > 0) {
+        while ((side == Side.BUY || side == Side.SELL) && entry.price() >= (rulesVersion < 3 ? 1 : 0)) {
             Order maker = book.findBestOrder(side == Side.BUY ? Side.SELL : Side.BUY);
             if (maker == null
                     || !maker.isCancelled()
-                    || (side == Side.BUY ? maker.price > entry.price() : maker.price < entry.price())) {
+                    || (entry.price() != 0
+                            && (side == Side.BUY ? maker.price > entry.price() : maker.price < entry.price()))) {
                 return;
             }
             scans.publishPendingReports(maker);
@@ -204,7 +210,11 @@ final class CommandProcessor {
         if (order.orderType == OrderType.POST_ONLY) {
             return OutcomeReason.POST_ONLY_WOULD_TRADE;
         }
-        order.bandLimit = rules.computeBandLimit(order.side, book);
+        order.bandLimit = rules.computeBandLimit(
+                order.side,
+                book,
+                quote -> rulesVersion < 3
+                        || (!quote.isCancelled() && quote.session.accountId != order.session.accountId));
         return order.isWithinBand(book.getBestMaker(order).price) ? OutcomeReason.NONE : OutcomeReason.PRICE_BAND;
     }
 

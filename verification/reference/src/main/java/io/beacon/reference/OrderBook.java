@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -99,17 +100,28 @@ final class OrderBook {
         lastTradePrice = price;
     }
 
-    /** Returns the reference of the price band; 0 for an empty book that has never traded. */
-    long computeReferencePrice() {
-        if (lastTradePrice == 0 && !bids.isEmpty() && !asks.isEmpty()) {
-            return bids.firstKey() + (asks.firstKey() - bids.firstKey()) / 2;
+    /** Returns the reference of the price band from the orders that pass filter; 0 without such an order or a trade. */
+    long computeReferencePrice(Predicate<Order> filter) {
+        long bid = findBestPrice(Side.BUY, filter);
+        long ask = findBestPrice(Side.SELL, filter);
+        if (lastTradePrice == 0 && bid != 0 && ask != 0) {
+            return bid + (ask - bid) / 2;
         }
-        if (!bids.isEmpty() && bids.firstKey() > lastTradePrice) {
-            return bids.firstKey();
+        if (bid > lastTradePrice) {
+            return bid;
         }
-        return !asks.isEmpty() && (lastTradePrice == 0 || asks.firstKey() < lastTradePrice)
-                ? asks.firstKey()
-                : lastTradePrice;
+        return ask != 0 && (lastTradePrice == 0 || ask < lastTradePrice) ? ask : lastTradePrice;
+    }
+
+    private long findBestPrice(Side side, Predicate<Order> filter) {
+        for (PriceLevel level : getLevels(side).values()) {
+            for (Order order = level.getOldestOrder(); order != null; order = order.newerOrder) {
+                if (filter.test(order)) {
+                    return order.price;
+                }
+            }
+        }
+        return 0;
     }
 
     /** Considers only the first maxOrderCount opposite orders. */

@@ -71,7 +71,7 @@ final class OrderExecutor {
 
     private long getMaxCheckedOrderCount(Order taker) {
         boolean hasManyOrders = book.getAccountOrderCount(taker.session.accountId) > MAX_CHECKED_ORDER_COUNT;
-        return scans.hasStepLimit() && (hasManyOrders || scans.hasQueuedScans())
+        return scans.getRulesVersion() == 2 && (hasManyOrders || scans.hasQueuedScans())
                 ? MAX_CHECKED_ORDER_COUNT
                 : Long.MAX_VALUE;
     }

@@ -30,6 +30,7 @@ public final class ReferenceMatcher {
     /** In the order in which the pair first saw them. */
     private final List<Session> sessions = new ArrayList<>();
 
+    private TimestampHistory timestamps = TimestampHistory.EMPTY;
     private int rulesVersion;
 
     /** Applies the entry at offset and returns its outcomes; a duplicate has none. */
@@ -48,6 +49,7 @@ public final class ReferenceMatcher {
         entry.wrap(buffer, offset);
         publisher.beginEntry(entrySequence, listener);
         scans.beginEntry(entry.entryType(), rulesVersion);
+        long previousOutcomeSequence = getOutcomeSequence();
         switch (entry.entryType()) {
             case NEW_ORDER, CANCEL, REPLACE, MASS_CANCEL, LIST_ORDERS -> applyCommand(entrySequence);
             case SESSION_LOGIN -> applySessionLogin();
@@ -64,6 +66,9 @@ public final class ReferenceMatcher {
             case CONTINUE_SCANS -> applyContinueScans();
             case DISABLE_SESSION, ENABLE_SESSION, ACCESS_REVISION -> applyAccessEntry();
             case SBE_UNKNOWN, NULL_VAL -> publishControl(OutcomeReason.INVALID_ENTRY_TYPE);
+        }
+        if (getOutcomeSequence() > previousOutcomeSequence) {
+            timestamps = timestamps.addTimestamp(entry.timestampNanos());
         }
     }
 
@@ -142,7 +147,13 @@ public final class ReferenceMatcher {
         Session session = getOrCreateSession();
         boolean previousCancelOnDisconnect = session.cancelOnDisconnect;
         if (admitRequest(session)) {
-            publisher.beginHead(OutcomeType.CONTROL).previousSessionSequence(session.chainEndSequence);
+            TimestampHistory reported =
+                    rulesVersion < 3 ? TimestampHistory.EMPTY : timestamps.addTimestamp(entry.timestampNanos());
+            publisher
+                    .beginHead(OutcomeType.CONTROL)
+                    .previousSessionSequence(session.chainEndSequence)
+                    .remainingQuantity(reported.largestDecreaseNanos())
+                    .filledQuantity(reported.highestBeforeDecreaseNanos());
             publisher.publishOutsideChain();
             if (previousCancelOnDisconnect) {
                 cancelSessionOrders(session, OutcomeReason.DISCONNECTED);

@@ -3,6 +3,7 @@ package io.beacon.reference;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.Side;
 import java.math.BigInteger;
+import java.util.function.Predicate;
 
 /** The part of a TRADING_RULES entry that affects outcomes. */
 record TradingRules(long priceIncrement, long quantityIncrement, int priceBandBasisPoints) {
@@ -19,11 +20,13 @@ record TradingRules(long priceIncrement, long quantityIncrement, int priceBandBa
     }
 
     /** Returns the worst price at which an incoming order on side may trade. */
-    long computeBandLimit(Side side, OrderBook book) {
-        if (priceBandBasisPoints < 1 || priceBandBasisPoints > 10_000) {
+    long computeBandLimit(Side side, OrderBook book, Predicate<Order> quoteFilter) {
+        long referencePrice =
+                priceBandBasisPoints < 1 || priceBandBasisPoints > 10_000 ? 0 : book.computeReferencePrice(quoteFilter);
+        if (referencePrice == 0) {
             return side == Side.BUY ? Long.MAX_VALUE : 0;
         }
-        BigInteger reference = BigInteger.valueOf(book.computeReferencePrice());
+        BigInteger reference = BigInteger.valueOf(referencePrice);
         BigInteger width =
                 reference.multiply(BigInteger.valueOf(priceBandBasisPoints)).divide(BigInteger.valueOf(10_000));
         BigInteger limit = side == Side.BUY ? reference.add(width) : reference.subtract(width);
