@@ -1,9 +1,10 @@
 """Checks a market data subscriber's books and trades on one pair against the outcome stream."""
 import json
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 import protocol as p
+from matcher import DELISTED
 from recording import RECEIVED, SENT
 from session_check import DELIVERY_TIMEOUT_SECONDS
 
@@ -24,19 +25,53 @@ class StreamBook:
 
     def __init__(self):
         self.orders, self.levels, self.changed_levels = {}, Counter(), []
+        self.account_orders = defaultdict(dict)  # accountId: {orderId: sessionId}
+        self.session_heads = {}  # sessionId: the head outcome of its last applied entry
+        self.cancelled_order_ids = set()  # Those whose CANCELLED is pending.
 
     def change_level(self, level, quantity):
         self.levels[level] += quantity
         self.changed_levels.append(level)
 
+    def cancel_orders(self, account_id, side=0, session_id=None):
+        for order_id, owner_session_id in list(self.account_orders[account_id].items()):
+            level, quantity = self.orders[order_id]
+            if side in (0, level[0]) and session_id in (None, owner_session_id):
+                del self.orders[order_id], self.account_orders[account_id][order_id]
+                self.cancelled_order_ids.add(order_id)
+                self.change_level(level, -quantity)
+
+    def apply_cancellation(self, outcome):
+        """Removes the orders that the entry of `outcome` cancels at once, whenever their reports follow."""
+        kind, previous_head = (outcome.outcome_type, outcome.entry_type), self.session_heads.get(outcome.session_id)
+        if kind == (p.ACCEPTED, p.MASS_CANCEL):
+            self.cancel_orders(outcome.account_id, outcome.side)
+        elif kind == (p.CONTROL, p.CANCEL_ACCOUNT):
+            self.cancel_orders(outcome.account_id)
+        elif kind == (p.CONTROL, p.TRADING_STATUS) and outcome.side == DELISTED:
+            for account_id in self.account_orders:
+                self.cancel_orders(account_id)
+        elif previous_head and (kind in ((p.CONTROL, p.REVOKE_SESSION), (p.SESSION_SUPERSEDED, p.GATEWAY_LOST))
+                                or kind == (p.CONTROL, p.SESSION_FENCE) and previous_head.cancel_on_disconnect == 1
+                                or kind == (p.CONTROL, p.SESSION_END) and outcome.cancel_on_disconnect == 1):
+            self.cancel_orders(previous_head.account_id, session_id=outcome.session_id)
+        if kind[0] in (p.ACCEPTED, p.REJECTED) or kind in ((p.CONTROL, p.SESSION_FENCE), (p.CONTROL, p.SESSION_END)):
+            self.session_heads[outcome.session_id] = outcome
+
     def apply_outcome(self, outcome):
+        self.apply_cancellation(outcome)
         if not outcome.order_id or outcome.outcome_type in (p.OPEN_ORDER, p.REPLACED):
             return
+        if outcome.order_id in self.cancelled_order_ids:
+            self.cancelled_order_ids.remove(outcome.order_id)
+            return
+        session_id = self.account_orders[outcome.account_id].pop(outcome.order_id, outcome.session_id)
         if previous := self.orders.pop(outcome.order_id, None):
             self.change_level(previous[0], -previous[1])
         if outcome.placement and outcome.remaining_quantity:
             level = outcome.side, outcome.price
             self.orders[outcome.order_id] = level, outcome.remaining_quantity
+            self.account_orders[outcome.account_id][outcome.order_id] = session_id
             self.change_level(level, outcome.remaining_quantity)
 
 

@@ -1,6 +1,7 @@
 """The checks of market data."""
+import protocol as p
 from example_history import END_TIME, PAIR, HistoryTestCase, create_json_records
-from market_data_check import MarketDataCheck
+from market_data_check import MarketDataCheck, StreamBook
 from recording import RECEIVED, SENT
 
 
@@ -69,6 +70,17 @@ class MarketDataCheckTest(HistoryTestCase):
     def test_trade_has_wrong_side(self):
         self.trade["taker_side"] = "sell"
         self.assert_violation("market_data_trades")
+
+    def test_orders_leave_book_before_their_reports(self):
+        book = StreamBook()
+        ack = p.Outcome(outcome_type=p.ACCEPTED, entry_type=p.NEW_ORDER, account_id=1, side=p.BUY, price=9, placement=1)
+        for order_id in (1, 2):
+            book.apply_outcome(ack._replace(order_id=order_id, session_id=order_id, remaining_quantity=order_id, cancel_on_disconnect=1))
+        book.apply_outcome(p.Outcome(outcome_type=p.CONTROL, entry_type=p.SESSION_FENCE, account_id=1, session_id=1))
+        self.assertEqual(book.levels[p.BUY, 9], 2)
+        book.apply_outcome(ack._replace(entry_type=p.MASS_CANCEL))
+        book.apply_outcome(ack._replace(outcome_type=p.CANCELLED, order_id=1))
+        self.assertEqual(book.levels[p.BUY, 9], 0)
 
     def test_no_subscription(self):
         self.messages = []

@@ -201,7 +201,8 @@
 
   <!-- Gateway to feed: the outcomes of the session chain in (cursor, lastSequence], where lastSequence is in that
        chain. The answer is OutcomeBatch messages with subscriptionId = requestId, in ascending order; it ends after
-       maxOutcomeCount outcomes, or with cursor = lastSequence. An empty batch skips those before minTimestampNanos. -->
+       maxOutcomeCount outcomes, or with cursor = lastSequence. Unless minTimestampNanos is 0, one empty batch
+       skips those before the first that is not older than it. That one follows all that are older than stopTimestampNanos. -->
   <sbe:message name="ReadSessionOutcomes" id="111">
     <field name="pairId" id="1" type="int32"/>
     <field name="requestId" id="2" type="int32"/>
@@ -210,6 +211,7 @@
     <field name="lastSequence" id="5" type="int64"/>
     <field name="maxOutcomeCount" id="6" type="int32"/>
     <field name="minTimestampNanos" id="7" type="int64"/>
+    <field name="stopTimestampNanos" id="8" type="int64"/>
   </sbe:message>
 
   <!-- Consumer to partition: it needs no further outcomes of this subscription. -->

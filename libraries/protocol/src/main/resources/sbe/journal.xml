@@ -192,6 +192,8 @@
       <field name="ownerId" id="8" type="int64"/>
       <field name="committedSequence" id="9" type="int64"/>
       <field name="committedEpoch" id="10" type="int64"/>
+      <!-- The last entry, if it is of promisedEpoch and the sender votes; otherwise 0. -->
+      <field name="acceptedSequence" id="20" type="int64"/>
     </group>
   </sbe:message>
 

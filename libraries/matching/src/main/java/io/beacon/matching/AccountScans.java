@@ -16,6 +16,7 @@ import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.TradingStatus;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the section "Scans" of docs/matching-rules.md. A request marks an account's orders in constant time: a
@@ -32,6 +33,7 @@ final class AccountScans {
     private final ScanQueue queue;
     private final OutcomeWriter outcomes;
     private long cancellationHash;
+    private BookReader.@Nullable CancellationListener cancellationListener;
 
     // The other fields describe the current entry, which is budgetEntrySequence.
     private long budgetEntrySequence;
@@ -46,6 +48,10 @@ final class AccountScans {
         this.outcomes = outcomes;
         extensions = sessions.extensions;
         queue = book.scanQueue;
+    }
+
+    void setCancellationListener(BookReader.CancellationListener listener) {
+        cancellationListener = listener;
     }
 
     /** Returns whether the current entry has steps left to take. */
@@ -69,6 +75,11 @@ final class AccountScans {
         for (int cancelledSide = EntryRecord.BUY; cancelledSide <= EntryRecord.SELL; cancelledSide++) {
             if (side == EntryRecord.NO_SIDE || side == cancelledSide) {
                 storeCancellation(accountIndex, SessionExtensions.getCancellationOffset(cancelledSide), reason);
+                if (cancellationListener != null) {
+                    cancellationListener.onSideCancelled(
+                            SessionTable.getAccountId(sessions.getAddress(accountIndex)),
+                            cancelledSide == EntryRecord.BUY);
+                }
             }
         }
         requestScan(accountIndex);
@@ -76,7 +87,12 @@ final class AccountScans {
 
     void cancelSessionOrders(int sessionIndex, OutcomeReason reason) {
         storeCancellation(sessionIndex, SESSION_CANCELLATION, reason);
-        requestScan(SessionTable.getAccountIndex(sessions.getAddress(sessionIndex)));
+        long session = sessions.getAddress(sessionIndex);
+        if (cancellationListener != null) {
+            cancellationListener.onSessionCancelled(
+                    SessionTable.getAccountId(session), SessionTable.getSessionId(session));
+        }
+        requestScan(SessionTable.getAccountIndex(session));
     }
 
     /** The requester's account must not be scanning. */

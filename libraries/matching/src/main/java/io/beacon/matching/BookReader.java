@@ -1,5 +1,6 @@
 package io.beacon.matching;
 
+import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.matching.RecordPool.NO_RECORD;
 
 import java.lang.ref.Reference;
@@ -10,10 +11,18 @@ public final class BookReader {
         void visitOrder(boolean buy, long price, long remainingQuantity);
     }
 
+    /** Receives each cancellation of several orders while its entry is applied, before any of their reports. */
+    public interface CancellationListener {
+        void onSideCancelled(int accountId, boolean buy);
+
+        void onSessionCancelled(int accountId, int sessionId);
+    }
+
     private final PairState state;
     private final OrderBook book;
     private int nextSide = EntryRecord.BUY;
     private int nextOrder = NO_RECORD;
+    private int previousAccountOrder = NO_RECORD;
     private long visitedOrder;
 
     public BookReader(PairState state) {
@@ -21,9 +30,15 @@ public final class BookReader {
         book = state.getBook();
     }
 
+    /** Replaces the state's listener. */
+    public void setCancellationListener(CancellationListener listener) {
+        state.getScans().setCancellationListener(listener);
+    }
+
     /**
      * Visits the next maxOrderCount orders: the bids and then the asks, in priority order. Returns false once it has
-     * visited them all. No entry may be applied between the first call and the last.
+     * visited them all. It skips the orders that an account's scan has yet to report as cancelled, but not those of a delisted
+     * pair. No entry may be applied between the first call and the last.
      */
     public boolean visitNextOrders(int maxOrderCount, OrderVisitor visitor) {
         state.requireOpen();
@@ -36,7 +51,11 @@ public final class BookReader {
                     nextOrder = book.hasOrderWithin(nextSide, 0) ? book.getBestOrder(nextSide) : NO_RECORD;
                     nextSide++;
                 }
-                nextOrder = book.findNextOrder(visitRecord(nextOrder, visitor));
+                long order = book.getAddress(nextOrder);
+                if (!state.getScans().isCancelled(order)) {
+                    visitRecord(nextOrder, visitor);
+                }
+                nextOrder = book.findNextOrder(order);
             }
             return true;
         } finally {
@@ -57,7 +76,33 @@ public final class BookReader {
         }
     }
 
-    /** This and the next two methods describe the order that is being visited. Only a visitor may call them. */
+    /** Makes {@link #visitPreviousAccountOrder} start at the account's newest order. */
+    public void selectAccount(int accountId) {
+        state.requireOpen();
+        try {
+            int accountIndex = book.sessions.findAccount(accountId);
+            previousAccountOrder = accountIndex == NO_RECORD
+                    ? NO_RECORD
+                    : getInt(book.sessions.getAddress(accountIndex) + SessionTable.ACCOUNT_LAST_ORDER);
+        } finally {
+            Reference.reachabilityFence(state);
+        }
+    }
+
+    /** Visits one more order of the selected account, cancelled or not. No entry may have been applied since the selection. */
+    public void visitPreviousAccountOrder(OrderVisitor visitor) {
+        state.requireOpen();
+        if (previousAccountOrder == NO_RECORD) {
+            throw new IllegalStateException("the selected account has no further order: pairId=" + state.getPairId());
+        }
+        try {
+            previousAccountOrder = getInt(visitRecord(previousAccountOrder, visitor) + OrderRecord.PREVIOUS_IN_ACCOUNT);
+        } finally {
+            Reference.reachabilityFence(state);
+        }
+    }
+
+    /** This and the next three methods describe the order that is being visited. Only a visitor may call them. */
     public long getOrderId() {
         return OrderRecord.getOrderId(visitedOrder);
     }
@@ -68,6 +113,10 @@ public final class BookReader {
 
     public int getAccountId() {
         return book.getAccountId(visitedOrder);
+    }
+
+    public int getSessionId() {
+        return SessionTable.getSessionId(book.sessions.getAddress(OrderRecord.getSessionIndex(visitedOrder)));
     }
 
     /** Returns the order's address. */

@@ -21,6 +21,7 @@ final class EntryProcessor {
     private final IncomingOrder incomingOrder;
     private final AccountScans scans;
     private final PrecedingReports precedingReports;
+    private final ReferenceQuotes quotes;
     private final SessionProcessor sessionProcessor;
     private final NewOrderHandler newOrderHandler;
     private final CancelHandler cancelHandler;
@@ -41,9 +42,10 @@ final class EntryProcessor {
         this.book = book;
         this.outcomes = outcomes;
         prefetcher = new EntryPrefetcher(allocator, sessions, book);
-        incomingOrder = new IncomingOrder(controls, book, scans, outcomes);
         this.scans = scans;
         precedingReports = new PrecedingReports(controls, sessions, book, scans);
+        quotes = new ReferenceQuotes(controls, book, scans);
+        incomingOrder = new IncomingOrder(controls, book, scans, quotes, precedingReports, outcomes);
         sessionProcessor = new SessionProcessor(controls, sessions, scans, outcomes);
         newOrderHandler = new NewOrderHandler(controls, sessions, book, outcomes, incomingOrder);
         cancelHandler = new CancelHandler(controls, sessions, book, outcomes);
@@ -149,7 +151,7 @@ final class EntryProcessor {
     private int resumeHeldCommand(int workBudget) {
         int remainingBudget = workBudget;
         for (; remainingBudget > 0 && precedingReports.isActive(); remainingBudget--) {
-            if (book.scanQueue.isEmpty() || !precedingReports.tryStep()) {
+            if (!quotes.tryStep() && (book.scanQueue.isEmpty() || !precedingReports.tryStep())) {
                 long entry = precedingReports.releaseCommand();
                 int sessionIndex = sessionProcessor.findOrAddSession(entry);
                 long session = sessions.getAddress(sessionIndex);

@@ -15,7 +15,7 @@ final class FillOrKillCheck {
         UNFILLABLE
     }
 
-    /** The rules' limit on either the visited orders or the account's orders. */
+    /** The limit of rules version 2 on either the visited orders or the account's orders. */
     static final int MAX_ORDER_COUNT = 4_096;
 
     /** Reading the sums of a large tree without stale levels takes as long as visiting this many orders. */
@@ -90,7 +90,7 @@ final class FillOrKillCheck {
     private boolean tryEndVisit() {
         int ownOrderCount = getInt(account + SessionTable.ACCOUNT_ORDER_COUNT);
         if (visitedCount == MAX_ORDER_COUNT
-                && controls.getRulesVersion() >= 2
+                && controls.getRulesVersion() == 2
                 && (ownOrderCount > MAX_ORDER_COUNT || !book.scanQueue.isEmpty())) {
             return true;
         }

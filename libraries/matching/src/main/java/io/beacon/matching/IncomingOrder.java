@@ -17,6 +17,8 @@ final class IncomingOrder {
     private final OrderBook book;
     private final AccountScans scans;
     private final PriceBand priceBand;
+    private final ReferenceQuotes quotes;
+    private final PrecedingReports precedingReports;
     private final FillOrKillCheck fillOrKillCheck;
     private final OutcomeWriter outcomes;
     private final UnsafeBuffer record = new UnsafeBuffer(ByteBuffer.allocateDirect(OrderRecord.LENGTH));
@@ -30,7 +32,15 @@ final class IncomingOrder {
     /** Whether fillOrKillCheck has yet to decide. */
     private boolean checking;
 
-    IncomingOrder(PairControls controls, OrderBook book, AccountScans scans, OutcomeWriter outcomes) {
+    IncomingOrder(
+            PairControls controls,
+            OrderBook book,
+            AccountScans scans,
+            ReferenceQuotes quotes,
+            PrecedingReports precedingReports,
+            OutcomeWriter outcomes) {
+        this.quotes = quotes;
+        this.precedingReports = precedingReports;
         this.scans = scans;
         priceBand = controls.priceBand;
         fillOrKillCheck = new FillOrKillCheck(controls, book, scans, taker);
@@ -48,13 +58,26 @@ final class IncomingOrder {
     }
 
     /**
+     * Precedes trySetLimits. Returns false if the price band's quotes take further steps to find. The command, which must have
+     * changed nothing, is then held and applied again after them.
+     */
+    boolean tryFindQuotes(long entry, int sessionIndex, long session) {
+        if (!priceBand.isEnabled()
+                || quotes.tryFindPrices(outcomes.getEntrySequence(), SessionTable.getAccountId(session))) {
+            return true;
+        }
+        precedingReports.holdCommand(entry, sessionIndex);
+        return false;
+    }
+
+    /**
      * Fixes the limits of the next incoming order, before it changes the book. price is 0 for a MARKET order. Returns false
      * if the order crosses only outside the price band.
      */
     boolean trySetLimits(int side, long price) {
         makerSide = OrderBook.getOppositeSide(side);
         limitKey = price == 0 ? 0 : OrderBook.getKey(makerSide, price);
-        bandKey = priceBand.computeLimitKey(book, makerSide);
+        bandKey = priceBand.isEnabled() ? priceBand.computeLimitKey(quotes, makerSide) : 0;
         return book.hasOrderWithin(makerSide, bandKey) || !book.hasOrderWithin(makerSide, limitKey);
     }
 

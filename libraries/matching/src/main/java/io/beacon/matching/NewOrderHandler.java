@@ -57,6 +57,9 @@ final class NewOrderHandler extends CommandHandler {
     }
 
     private boolean startTakerOutOfLine(long entry, int sessionIndex, long session) {
+        if (!incomingOrder.tryFindQuotes(entry, sessionIndex, session)) {
+            return true;
+        }
         if (!incomingOrder.trySetLimits(EntryRecord.getSide(entry), EntryRecord.getPrice(entry))) {
             return rejectEntry(entry, session, OutcomeReason.PRICE_BAND);
         }

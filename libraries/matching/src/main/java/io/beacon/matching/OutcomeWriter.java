@@ -29,6 +29,7 @@ final class OutcomeWriter {
             (long) Placement.RESTING.value() << (OutcomeEncoder.placementEncodingOffset() * Byte.SIZE);
     private static final long ACCEPTED = packType(OutcomeType.ACCEPTED, OutcomeReason.NONE);
 
+    final TimestampBounds timestampBounds = new TimestampBounds();
     private final SessionTable sessions;
     private @Nullable RecordQueue queue;
     /** The addresses of the records that have been claimed from the queue and not written yet. */
@@ -171,6 +172,13 @@ final class OutcomeWriter {
         putLong(outcome + OutcomeEncoder.relatedIdEncodingOffset(), relatedId);
     }
 
+    void setTimestampBounds(long fenceOutcome) {
+        setRemainingQuantity(fenceOutcome, timestampBounds.getMaxDecreaseNanos());
+        putLong(
+                fenceOutcome + OutcomeEncoder.filledQuantityEncodingOffset(),
+                timestampBounds.getHighestBeforeDecreaseNanos());
+    }
+
     static void setRemainingQuantity(long outcome, long remainingQuantity) {
         putLong(outcome + OutcomeEncoder.remainingQuantityEncodingOffset(), remainingQuantity);
     }
@@ -181,12 +189,14 @@ final class OutcomeWriter {
 
     void writeFields(ByteBuffer fields) {
         fields.putLong(entrySequence).putLong(outcomeSequence).putLong(timestampNanos);
+        timestampBounds.writeFields(fields);
     }
 
     void readFields(ByteBuffer fields) {
         entrySequence = fields.getLong();
         outcomeSequence = fields.getLong();
         timestampNanos = fields.getLong();
+        timestampBounds.readFields(fields);
     }
 
     private long appendHead(long entry, OutcomeType type, OutcomeReason reason) {
@@ -212,6 +222,7 @@ final class OutcomeWriter {
     private long claimOutcome() {
         long outcome = nextOutcome;
         nextOutcome += OUTCOME_LENGTH;
+        timestampBounds.recordTimestamp(timestampNanos);
         putLong(outcome + OutcomeEncoder.timestampNanosEncodingOffset(), timestampNanos);
         putLong(outcome + OutcomeEncoder.sequenceEncodingOffset(), ++outcomeSequence);
         putLong(outcome + OutcomeEncoder.entrySequenceEncodingOffset(), entrySequence);

@@ -98,6 +98,11 @@ public final class PairState implements AutoCloseable {
         return new EntryMark(outcomeWriter.getEntrySequence(), outcomeWriter.getTimestampNanos());
     }
 
+    /** Covers every outcome so far, and changes with later ones. */
+    public TimestampBounds getTimestampBounds() {
+        return outcomeWriter.timestampBounds;
+    }
+
     /** Returns the sequence of the last outcome, which may belong to an incomplete entry. */
     public long getOutcomeSequence() {
         return outcomeWriter.getOutcomeSequence();
@@ -203,6 +208,10 @@ public final class PairState implements AutoCloseable {
     OrderBook getBook() {
         requireOpen();
         return book;
+    }
+
+    AccountScans getScans() {
+        return scans;
     }
 
     PageStore getStore() {

@@ -55,7 +55,10 @@ final class PrecedingReports {
                 index != NO_RECORD
                         && (tryReportOrder(book.findOrder(accountId, EntryRecord.getRelatedId(entry)))
                                 || tryReportCrossedOrder(OrderRecord.getSide(book.getAddress(index))));
-            case LIST_ORDERS -> EntryRecord.getClientOrderId(entry) == 0 && tryAdvanceScan(accountIndex);
+            case LIST_ORDERS ->
+                EntryRecord.getClientOrderId(entry) == 0
+                        && tryAdvanceScan(
+                                accountIndex, getAccountOrderCount(accountIndex) > AccountScans.MAX_STEPS_PER_ENTRY);
             default -> false;
         };
     }
@@ -66,7 +69,7 @@ final class PrecedingReports {
 
     private boolean tryReportCrossedOrder(int side) {
         long price = EntryRecord.getPrice(entry);
-        if (side < EntryRecord.BUY || side > EntryRecord.SELL || price <= 0 || !book.isCrossing(side, price)) {
+        if (side < EntryRecord.BUY || side > EntryRecord.SELL || !isCrossing(side, price)) {
             return false;
         }
         int index = book.getBestOrder(OrderBook.getOppositeSide(side));
@@ -77,10 +80,21 @@ final class PrecedingReports {
         return tryReportOrder(index);
     }
 
+    private boolean isCrossing(int side, long price) {
+        return price > 0
+                ? book.isCrossing(side, price)
+                : price == 0
+                        && controls.getRulesVersion() >= 3
+                        && book.hasOrderWithin(OrderBook.getOppositeSide(side), 0);
+    }
+
+    private int getAccountOrderCount(int accountIndex) {
+        return getInt(sessions.getAddress(accountIndex) + SessionTable.ACCOUNT_ORDER_COUNT);
+    }
+
     private boolean tryLowerOrderCounts(int accountIndex) {
-        int accountOrderCount = getInt(sessions.getAddress(accountIndex) + SessionTable.ACCOUNT_ORDER_COUNT);
-        OutcomeReason reason = controls.checkOrderCounts(accountOrderCount, book.getOrderCount());
-        if (reason == OutcomeReason.BOOK_FULL && !book.scanQueue.isEmpty() && scans.tryConsumeStep()) {
+        OutcomeReason reason = controls.checkOrderCounts(getAccountOrderCount(accountIndex), book.getOrderCount());
+        if (reason == OutcomeReason.BOOK_FULL && !book.scanQueue.isEmpty() && tryAdmitStep(false)) {
             if (scans.isScanning(book.scanQueue.getFirstAccount())) {
                 scans.advanceScan(book.scanQueue.getFirstAccount());
             } else {
@@ -88,11 +102,16 @@ final class PrecedingReports {
             }
             return true;
         }
-        return reason == OutcomeReason.ACCOUNT_ORDER_LIMIT && tryAdvanceScan(accountIndex);
+        return reason == OutcomeReason.ACCOUNT_ORDER_LIMIT && tryAdvanceScan(accountIndex, false);
     }
 
-    private boolean tryAdvanceScan(int accountIndex) {
-        boolean advancing = scans.isScanning(accountIndex) && scans.tryConsumeStep();
+    /** counted is whether the step counts toward the entry's limit. Before rules version 3, every step does. */
+    private boolean tryAdmitStep(boolean counted) {
+        return (!counted && controls.getRulesVersion() >= 3) || scans.tryConsumeStep();
+    }
+
+    private boolean tryAdvanceScan(int accountIndex, boolean counted) {
+        boolean advancing = scans.isScanning(accountIndex) && tryAdmitStep(counted);
         if (advancing) {
             scans.advanceScan(accountIndex);
         }

@@ -20,12 +20,22 @@ final class PriceBand {
         lastTradePrice = price;
     }
 
-    /** Returns the lowest key of makerSide at which an incoming order may trade now. */
-    long computeLimitKey(OrderBook book, int makerSide) {
-        if (widthBasisPoints == 0 || !book.hasOrderWithin(makerSide, 0)) {
+    boolean isEnabled() {
+        return widthBasisPoints != 0;
+    }
+
+    /** Returns whether order is a bid above the last trade or an ask below it, or there has been no trade. */
+    boolean canMoveReference(long order) {
+        return lastTradePrice == 0
+                || OrderBook.getOrderKey(order) > OrderBook.getKey(OrderRecord.getSide(order), lastTradePrice);
+    }
+
+    /** Returns the lowest key of makerSide at which an incoming order may trade now. Requires isEnabled(). */
+    long computeLimitKey(ReferenceQuotes quotes, int makerSide) {
+        long reference = computeReferencePrice(quotes.getPrice(EntryRecord.BUY), quotes.getPrice(EntryRecord.SELL));
+        if (reference == 0) {
             return 0;
         }
-        long reference = computeReferencePrice(book.getBestPrice(EntryRecord.BUY), book.getBestPrice(EntryRecord.SELL));
         long width = reference / BASIS_POINTS_PER_UNIT * widthBasisPoints
                 + reference % BASIS_POINTS_PER_UNIT * widthBasisPoints / BASIS_POINTS_PER_UNIT;
         return Math.max(0, OrderBook.getKey(makerSide, reference) - width);
@@ -44,7 +54,7 @@ final class PriceBand {
         lastTradePrice = fields.getLong();
     }
 
-    /** The price of an empty side is 0, and at most one side is empty. */
+    /** The price of a side without a quote is 0. Returns 0 if there is neither a trade nor a quote. */
     private long computeReferencePrice(long bestBid, long bestAsk) {
         if (lastTradePrice == 0) {
             return bestBid == 0 || bestAsk == 0 ? bestBid + bestAsk : (bestBid + bestAsk) >>> 1;

@@ -41,6 +41,8 @@ final class ReplaceHandler extends CommandHandler {
                     index, sessions.getAccount(sessionIndex, session), getNewClientOrderId(entry), price, quantity);
         } else if (OrderRecord.getOrderType(order) == POST_ONLY) {
             return rejectEntry(entry, session, OutcomeReason.POST_ONLY_WOULD_TRADE);
+        } else if (!incomingOrder.tryFindQuotes(entry, sessionIndex, session)) {
+            return true;
         } else if (!incomingOrder.trySetLimits(OrderRecord.getSide(order), price)) {
             return rejectEntry(entry, session, OutcomeReason.PRICE_BAND);
         } else {

@@ -32,6 +32,9 @@ final class SessionProcessor {
         if (admitEntry(entry, index, session)) {
             long outcome = outcomes.appendControl(entry, OutcomeReason.NONE);
             OutcomeWriter.setPreviousSessionSequence(outcome, SessionTable.getChainEnd(session));
+            if (controls.getRulesVersion() >= 3) {
+                outcomes.setTimestampBounds(outcome);
+            }
             if (hadCancelOnDisconnect) {
                 scans.cancelSessionOrders(index, OutcomeReason.DISCONNECTED);
             }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.ConfigurationEntryEncoder;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
@@ -48,7 +49,7 @@ class CommandCostTest {
     @CsvSource({"1, CANCEL_MAKER", "500, CANCEL_TAKER", "80000, CANCEL_MAKER", "80000, CANCEL_BOTH"})
     void shouldKillLargeAccountsOrderWithoutVisitingOrIndexingItsOrders(
             int priceCount, SelfTradePrevention prevention) {
-        applyEntry(Entries.createUnlimitedConfiguration());
+        applyEntry(Entries.createUnlimitedConfiguration(2));
         for (int index = 0; index < ORDER_COUNT; index++) {
             applyEntry(createSell(index < ORDER_COUNT / 2 ? 1 : 2, 1 + (long) index * priceCount / ORDER_COUNT, 1));
         }
@@ -63,6 +64,7 @@ class CommandCostTest {
     @Test
     void shouldKillOrderThatOnlyCancelledOrdersCouldFill() {
         createLargeAccount();
+        applyEntry(Entries.createUnlimitedConfiguration(2));
         applyEntry(createSell(2, 1, 1));
         applyEntry(createCommand(EntryType.MASS_CANCEL, 1));
         workBudget = 2 + FillOrKillCheck.MAX_ORDER_COUNT;
@@ -71,7 +73,13 @@ class CommandCostTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 4096, 50000, true", "2, 4097, 4096, true", "2, 4097, 4097, false", "1, 4097, 50000, true"})
+    @CsvSource({
+        "2, 4096, 50000, true",
+        "2, 4097, 4096, true",
+        "2, 4097, 4097, false",
+        "1, 4097, 50000, true",
+        "3, 4097, 50000, true"
+    })
     void shouldLimitFillOrKillOnlyIfBothTheAccountAndTheOrderAreLarge(
             int rulesVersion, int ownOrderCount, int quantity, boolean filled) {
         createLargeAccount();
@@ -100,7 +108,9 @@ class CommandCostTest {
     @CsvSource({"1, ACCOUNT_ORDER_LIMIT", "2, BOOK_FULL"})
     void shouldNotCompleteListForOrderAtLimit(int sessionId, String reason) {
         createLargeAccount();
-        applyEntry(Entries.createConfiguration(Long.MAX_VALUE, 1, ORDER_COUNT, ORDER_COUNT));
+        EntryEncoder configuration = Entries.createConfiguration(Long.MAX_VALUE, 1, ORDER_COUNT, ORDER_COUNT);
+        new ConfigurationEntryEncoder().wrap(configuration.buffer(), 0).rulesVersion((short) 2);
+        applyEntry(configuration);
         applyEntry(createCommand(EntryType.LIST_ORDERS, 1));
 
         assertThat(applyEntry(createSell(sessionId, 1, 1))).endsWith("REJECTED " + reason);

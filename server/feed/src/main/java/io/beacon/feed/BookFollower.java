@@ -12,6 +12,7 @@ import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.Placement;
 import io.beacon.protocol.codec.Side;
+import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.replay.CheckpointReplay;
 import io.beacon.replay.JournalReplayer;
 import io.beacon.replay.OutcomeSink;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows one pair from its newest checkpoint through its committed journal entries, and reports the anonymous effects:
- * changes of resting quantity, and trades. It depends on neither the pair's owner nor the feed's disk, so migrations,
+ * changes of the quantity that can trade, and trades. A cancelled order is removed with the entry that cancels it, even if
+ * its report follows later. It depends on neither the pair's owner nor the feed's disk, so migrations,
  * failovers and disk loss do not affect it. Used on one environment's thread.
  */
 public final class BookFollower {
@@ -41,6 +43,14 @@ public final class BookFollower {
     private @Nullable Replay replay;
     private boolean scanned;
 
+    /** A delisted pair's orders have been removed, so its later outcomes change nothing. */
+    private boolean emptied;
+
+    // The entry of the last head outcome.
+    private long headEntrySequence;
+    private int headEntryType;
+
+    private int ackSessionId;
     private long replacedPrice;
     private long replacedQuantity;
 
@@ -57,12 +67,24 @@ public final class BookFollower {
             return false;
         }
         if (!scanned) {
-            scanned = !replay.reader.visitNextOrders(SCAN_SLICE_ORDER_COUNT, listener::onQuantityChange);
+            emptied = replay.isDelisted();
+            scanned = emptied || !replay.reader.visitNextOrders(SCAN_SLICE_ORDER_COUNT, replay::addLoadedOrder);
+            return true;
+        }
+        if (replay.isDelisted() && !emptied) {
+            emptied = !replay.delistingReader.visitNextOrders(SCAN_SLICE_ORDER_COUNT, this::reportRemoval);
+            return true;
+        }
+        if (!replay.cancellations.isEmpty() && isBetweenEntries()) {
+            replay.cancellations.reportCancelledOrders(SCAN_SLICE_ORDER_COUNT);
             return true;
         }
 
         boolean applied = replay.replayer.submitEntries(Long.MAX_VALUE, SLICE_WORK_BUDGET, replay);
         replay.replayer.emitOutcomes(replay);
+        if (emptied) {
+            replay.cancellations.clearSelections();
+        }
         return applied;
     }
 
@@ -85,6 +107,11 @@ public final class BookFollower {
         return replay == null || replay.state.isBetweenEntries();
     }
 
+    /** Returns whether an entry that cancels several orders is partly reported. The book is then that of no sequence. */
+    public boolean isCancelling() {
+        return replay != null && (!replay.cancellations.isEmpty() || (replay.isDelisted() && !emptied));
+    }
+
     /** Returns the sequence of the last outcome whose effects have been reported. Requires isLoaded(). */
     public long getSequence() {
         return replay == null ? 0 : replay.state.getOutcomeSequence();
@@ -94,14 +121,24 @@ public final class BookFollower {
         checkpointReplay.close();
     }
 
-    private void applyOutcome() {
+    private void applyOutcome(PendingCancellations cancellations) {
         boolean resting = outcome.placement() == Placement.RESTING;
         switch (outcome.outcomeType()) {
-            case ACCEPTED -> applyAck(resting);
-            case RESTED -> reportChange(outcome.price(), outcome.remainingQuantity());
+            case ACCEPTED -> applyAck(cancellations, resting);
+            case CONTROL -> recordHead();
+            case RESTED -> {
+                reportChange(outcome.price(), outcome.remainingQuantity());
+                countOrder(cancellations, outcome.sessionId(), 1);
+            }
+            case REPLACED -> {
+                if (!resting) {
+                    moveRemovalToOwner(cancellations);
+                }
+            }
             case FILL -> {
                 if (resting) {
                     reportChange(outcome.price(), -outcome.quantity());
+                    countOrder(cancellations, outcome.sessionId(), outcome.remainingQuantity() == 0 ? -1 : 0);
                     listener.onTrade(
                             outcome.sequence(),
                             outcome.timestampNanos(),
@@ -112,8 +149,11 @@ public final class BookFollower {
             }
             case CANCELLED -> {
                 // With REQUESTED, it repeats the ack of a cancel for the session that placed the order.
-                if (resting && outcome.reason() != OutcomeReason.REQUESTED) {
+                if (outcome.reason() == OutcomeReason.REQUESTED) {
+                    moveRemovalToOwner(cancellations);
+                } else if (resting && !isPendingReport()) {
                     reportChange(outcome.price(), outcome.filledQuantity() - outcome.quantity());
+                    countOrder(cancellations, outcome.sessionId(), -1);
                 }
             }
             default -> {
@@ -122,33 +162,81 @@ public final class BookFollower {
         }
     }
 
-    private void applyAck(boolean resting) {
+    private void recordHead() {
+        headEntrySequence = outcome.entrySequence();
+        headEntryType = outcome.entryTypeRaw();
+    }
+
+    /** An earlier entry's report precedes the head outcome of the entry that yields it, or has another entryType. */
+    private boolean isPendingReport() {
+        return outcome.entrySequence() != headEntrySequence || outcome.entryTypeRaw() != headEntryType;
+    }
+
+    /** The preceding ack was counted for the requesting session, but the order belongs to that of this report. */
+    private void moveRemovalToOwner(PendingCancellations cancellations) {
+        countOrder(cancellations, ackSessionId, 1);
+        countOrder(cancellations, outcome.sessionId(), -1);
+    }
+
+    private void countOrder(PendingCancellations cancellations, int sessionId, int countChange) {
+        cancellations.changeOrderCount(outcome.accountId(), sessionId, outcome.side() == Side.BUY, countChange);
+    }
+
+    private void applyAck(PendingCancellations cancellations, boolean resting) {
+        recordHead();
+        ackSessionId = outcome.sessionId();
         if (outcome.entryType() == EntryType.REPLACE) {
             reportChange(replacedPrice, -replacedQuantity);
+            countOrder(cancellations, ackSessionId, -1);
         }
         if (outcome.entryType() == EntryType.CANCEL) {
             reportChange(outcome.price(), outcome.filledQuantity() - outcome.quantity());
+            countOrder(cancellations, ackSessionId, -1);
         } else if (resting) {
             reportChange(outcome.price(), outcome.remainingQuantity());
+            countOrder(cancellations, ackSessionId, 1);
         }
     }
 
     private void reportChange(long price, long quantityChange) {
-        listener.onQuantityChange(outcome.side() == Side.BUY, price, quantityChange);
+        if (!emptied) {
+            listener.onQuantityChange(outcome.side() == Side.BUY, price, quantityChange);
+        }
+    }
+
+    private void reportRemoval(boolean buy, long price, long remainingQuantity) {
+        listener.onQuantityChange(buy, price, -remainingQuantity);
     }
 
     private final class Replay implements OutcomeSink, JournalReplayer.SliceLimiter, BookReader.OrderVisitor {
         private final PairState state;
         private final BookReader reader;
+        private final BookReader delistingReader;
+        private final PendingCancellations cancellations;
         private final JournalReplayer replayer;
 
         Replay(JournalReplayer replayer) {
             this.replayer = replayer;
             state = replayer.getState();
             reader = new BookReader(state);
+            delistingReader = new BookReader(state);
+            cancellations = new PendingCancellations(reader, BookFollower.this::reportRemoval);
+            reader.setCancellationListener(cancellations);
         }
 
-        /** No outcome has the price that a replaced order had, so a replace starts a slice and it is read first. */
+        boolean isDelisted() {
+            return state.getTradingStatus() == TradingStatus.DELISTED;
+        }
+
+        void addLoadedOrder(boolean buy, long price, long remainingQuantity) {
+            cancellations.changeOrderCount(reader.getAccountId(), reader.getSessionId(), buy, 1);
+            listener.onQuantityChange(buy, price, remainingQuantity);
+        }
+
+        /**
+         * No outcome has the price that a replaced order had, so a replace starts a slice and it is read first. An entry that
+         * may cancel several orders ends a slice, because they are read after it.
+         */
         @Override
         public int limitSlice(DirectBuffer entries, int offset, int entryCount) {
             if (isReplace(entries, offset) && state.isBetweenEntries()) {
@@ -156,6 +244,7 @@ public final class BookFollower {
             }
             int count = 1;
             while (count < Math.min(entryCount, SLICE_WORK_BUDGET)
+                    && isSingleOrderCommand(entries, offset + (count - 1) * ENTRY_LENGTH)
                     && !isReplace(entries, offset + count * ENTRY_LENGTH)) {
                 count++;
             }
@@ -173,8 +262,15 @@ public final class BookFollower {
                 int partitionId, long epoch, long firstSequence, DirectBuffer buffer, int offset, int outcomeCount) {
             for (int index = 0; index < outcomeCount; index++) {
                 outcome.wrap(buffer, offset + index * OUTCOME_LENGTH);
-                applyOutcome();
+                applyOutcome(cancellations);
             }
+        }
+
+        private boolean isSingleOrderCommand(DirectBuffer entries, int offset) {
+            int type = entry.wrap(entries, offset).entryTypeRaw();
+            return type == EntryType.NEW_ORDER.value()
+                    || type == EntryType.CANCEL.value()
+                    || type == EntryType.REPLACE.value();
         }
 
         private boolean isReplace(DirectBuffer entries, int offset) {

@@ -25,13 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds a pair from the first entry of its journal, without any snapshot, and compares every outcome byte for byte
- * with the one that a feed publishes. It ends at the last entry that was committed when it started. Used on the
+ * with the one that a feed publishes. It includes every entry that was committed when it started. Used on the
  * environment's thread.
  */
 public final class ReplayCheck {
-    /** One replica's commit position can lag behind acks, so the end is read this long after its first answer. */
-    private static final long END_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
     /** A state of this size keeps RESERVED_BYTES free, in large slabs, because only large allocations get huge pages. */
     private static final long LARGE_STATE_BYTES = 1 << 20;
 
@@ -51,7 +48,6 @@ public final class ReplayCheck {
     private long comparedCount;
     private @Nullable String failure;
     private long lastEntrySequence = Long.MAX_VALUE;
-    private boolean endScheduled;
     private boolean reserving;
     private long tradeCount;
     private long epochCount;
@@ -93,9 +89,9 @@ public final class ReplayCheck {
     }
 
     private boolean poll() {
-        if (!endScheduled && replay.getKnownCommittedSequence() >= 0) {
-            endScheduled = true;
-            environment.schedule(END_DELAY_NANOS, () -> lastEntrySequence = replay.getKnownCommittedSequence());
+        if (lastEntrySequence == Long.MAX_VALUE
+                && replay.computeStalenessNanos() <= environment.getMonotonicNanos() - startNanos) {
+            lastEntrySequence = replay.getKnownCommittedSequence();
         }
         if (failure == null) {
             failure = published.getFailure();
@@ -177,7 +173,8 @@ public final class ReplayCheck {
         if (++stalledSeconds > timeoutSeconds && failure == null) {
             String source = replay.findOutcomes() != null
                     ? "no feed delivered outcome sequence=" + (comparedCount + 1)
-                    : "no journal replica delivered entry sequence=" + (replay.getAppliedSequence() + 1);
+                    : "no journal replica delivered entry sequence=" + (replay.getAppliedSequence() + 1)
+                            + ", and no quorum confirmed that the log ends before it,";
             failure = source + " within timeoutSeconds=" + timeoutSeconds + ": pairId=" + pair.pairId();
         }
     }

@@ -1,12 +1,30 @@
 package io.beacon.feed;
 
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The outcomes of one session chain at which a backward walk can start. A gateway reads a long chain in many requests, one
  * per buffer, and each would otherwise walk from the end.
  */
 final class SessionChain {
+    /** The progress of a backward search for the first outcome that is not older than minTimestampNanos. */
+    static final class TimeSearch {
+        final long minTimestampNanos;
+
+        /** The next outcome to read, or 0 once the search has ended. */
+        long nextSequence;
+
+        /** The predecessor of the earliest such outcome so far, or the end of the chain. */
+        long cursor;
+
+        private TimeSearch(long minTimestampNanos, long lastSequence) {
+            this.minTimestampNanos = minTimestampNanos;
+            nextSequence = lastSequence;
+            cursor = lastSequence;
+        }
+    }
+
     static final int MAX_KNOWN_COUNT = 1024;
 
     final int sessionId;
@@ -15,10 +33,20 @@ final class SessionChain {
     /** Descending, and starts with lastSequence. */
     private final LongArrayList knownSequences = new LongArrayList();
 
+    private @Nullable TimeSearch lastSearch;
+
     SessionChain(int sessionId, long lastSequence) {
         this.sessionId = sessionId;
         this.lastSequence = lastSequence;
         knownSequences.addLong(lastSequence);
+    }
+
+    /** A repeated request continues the search of the previous one. */
+    TimeSearch findOrStartSearch(long minTimestampNanos) {
+        if (lastSearch == null || lastSearch.minTimestampNanos != minTimestampNanos) {
+            lastSearch = new TimeSearch(minTimestampNanos, lastSequence);
+        }
+        return lastSearch;
     }
 
     /** Returns the first known outcome after cursor, or lastSequence. */

@@ -6,6 +6,7 @@ import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
 import java.util.ArrayDeque;
 import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,11 +19,14 @@ final class SessionChainRead extends RecoveryRead {
     private static final int INTERVAL_OUTCOME_COUNT = 256;
 
     private final SessionChain chain;
-    private final long minTimestampNanos;
+    private final long stopTimestampNanos;
     private final OutcomeDecoder outcome = new OutcomeDecoder();
 
     /** The outcomes of the current interval, one per block, in ascending order. */
     private final ArrayDeque<Block> collected = new ArrayDeque<>();
+
+    /** Not null until the read knows the outcome after which it starts. */
+    private SessionChain.@Nullable TimeSearch search;
 
     private int remainingCount;
     private long nextSequence;
@@ -30,7 +34,8 @@ final class SessionChainRead extends RecoveryRead {
     SessionChainRead(RecoveryConnection gateway, ReadSessionOutcomesDecoder request, SessionChain chain) {
         super(gateway, request.pairId(), request.requestId(), request.cursor());
         this.chain = chain;
-        minTimestampNanos = request.minTimestampNanos();
+        stopTimestampNanos = request.stopTimestampNanos();
+        search = request.minTimestampNanos() == 0 ? null : chain.findOrStartSearch(request.minTimestampNanos());
         remainingCount = Math.max(1, request.maxOutcomeCount());
     }
 
@@ -45,18 +50,16 @@ final class SessionChainRead extends RecoveryRead {
             sendBatch(stream, 0, 0, chain.lastSequence, gateway.getBatchBuffer(), 0);
             return Progress.FINISHED;
         }
+        if (search != null) {
+            return advanceSearch(stream, search);
+        }
         if (collected.isEmpty()) {
             nextSequence = chain.findSequenceAfter(cursor);
         }
         while (nextSequence > cursor && collected.size() < INTERVAL_OUTCOME_COUNT) {
-            Block block = stream.requestChainBlock(nextSequence);
-            if (block == null && stream.isMissing(nextSequence)) {
-                chain.addSequence(nextSequence);
-                return Progress.MISSING;
-            } else if (block == null) {
-                return Progress.WAITING;
-            } else if (!collectOutcome(stream, block)) {
-                return Progress.FINISHED;
+            Progress progress = readOutcome(stream);
+            if (progress != Progress.RUNNING) {
+                return progress;
             }
         }
         if (nextSequence > cursor) {
@@ -92,8 +95,46 @@ final class SessionChainRead extends RecoveryRead {
         return false;
     }
 
+    /** Timestamps can decrease along a chain, so the search does not end at the first outcome that is too old. */
+    private Progress advanceSearch(PairStream stream, SessionChain.TimeSearch current) {
+        while (current.nextSequence > cursor) {
+            nextSequence = current.nextSequence;
+            if (collected.size() == INTERVAL_OUTCOME_COUNT) {
+                releaseOutcomes();
+                chain.addSequence(nextSequence);
+                return Progress.RUNNING;
+            }
+            Progress progress = readOutcome(stream);
+            if (progress != Progress.RUNNING) {
+                return progress;
+            }
+            if (outcome.timestampNanos() >= current.minTimestampNanos) {
+                current.cursor = nextSequence;
+            }
+            current.nextSequence = outcome.timestampNanos() < stopTimestampNanos ? 0 : nextSequence;
+        }
+        search = null;
+        releaseOutcomes();
+        if (current.cursor > cursor) {
+            sendBatch(stream, 0, 0, current.cursor, gateway.getBatchBuffer(), 0);
+        }
+        return cursor == chain.lastSequence ? Progress.FINISHED : Progress.RUNNING;
+    }
+
+    /** Returns RUNNING if it has collected the outcome nextSequence. */
+    private Progress readOutcome(PairStream stream) {
+        Block block = stream.requestChainBlock(nextSequence);
+        if (block == null && stream.isMissing(nextSequence)) {
+            chain.addSequence(nextSequence);
+            return Progress.MISSING;
+        } else if (block == null) {
+            return Progress.WAITING;
+        }
+        return collectOutcome(block) ? Progress.RUNNING : Progress.FINISHED;
+    }
+
     /** Returns false if the outcome belongs to another session; such a request gets no response. */
-    private boolean collectOutcome(PairStream stream, Block block) {
+    private boolean collectOutcome(Block block) {
         Block copy = Block.copyOutcome(
                 block.partitionId, block.epoch, nextSequence, block.outcomes, block.getOffset(nextSequence));
         if (outcome.wrap(copy.outcomes, 0).sessionId() != chain.sessionId) {
@@ -105,12 +146,8 @@ final class SessionChainRead extends RecoveryRead {
                     outcome.sessionId());
             return false;
         }
-        if (outcome.timestampNanos() < minTimestampNanos) {
-            sendBatch(stream, 0, 0, nextSequence, gateway.getBatchBuffer(), 0);
-        } else {
-            collected.addFirst(copy);
-            nextSequence = outcome.previousSessionSequence();
-        }
+        collected.addFirst(copy);
+        nextSequence = outcome.previousSessionSequence();
         return true;
     }
 

@@ -164,7 +164,7 @@ final class FeedFixture {
         return partition.outcomes.get(partition.outcomes.size() - 1);
     }
 
-    private void applyEntries(DirectBuffer entries, int firstIndex, int count) {
+    void applyEntries(DirectBuffer entries, int firstIndex, int count) {
         int previousCount = partition.outcomes.size();
         DirectBuffer slice = new UnsafeBuffer(entries, firstIndex * Records.ENTRY_LENGTH, count * Records.ENTRY_LENGTH);
         partitionProcess.execute(() -> partition.appendEntries(slice, count));

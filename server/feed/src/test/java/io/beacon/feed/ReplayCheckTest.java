@@ -86,6 +86,19 @@ class ReplayCheckTest {
     }
 
     @Test
+    void shouldFailIfOnlyALaggingReplicaAnswers() {
+        runTraffic();
+        for (String host : List.of("partition", "journal-1", "journal-2")) {
+            fixture.world.getNetwork().cut(host, "journal-0");
+        }
+        fixture.addEntries(100);
+        fixture.runMillis(1000);
+        fixture.journals.subList(1, 3).forEach(SimulatedProcess::kill);
+
+        assertThat(runCheck(FeedFixture.PRIVILEGED_KEY).failure()).contains("no quorum confirmed");
+    }
+
+    @Test
     void shouldFailWithRefusedKey() {
         runTraffic();
 

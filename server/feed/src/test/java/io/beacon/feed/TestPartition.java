@@ -93,6 +93,10 @@ final class TestPartition implements LogWriter.Listener {
         return epoch != 0 && replayer.getState().getAppliedSequence() == writer.getNextSequence() - 1;
     }
 
+    PairState getState() {
+        return replayer.getState();
+    }
+
     void appendEntries(DirectBuffer entries, int entryCount) {
         writer.appendEntries(entries, 0, entryCount);
     }

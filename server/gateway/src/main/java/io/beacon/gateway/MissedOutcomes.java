@@ -16,8 +16,18 @@ import org.jspecify.annotations.Nullable;
  * have to regenerate them again.
  */
 final class MissedOutcomes implements FeedLinks.Reader {
-    /** The outcomes in (cursor, lastSequence] of a pair, after the last one that is older than minTimestampNanos. */
-    record Range(int pairId, long cursor, long lastSequence, long minTimestampNanos) {}
+    /**
+     * The outcomes in (cursor, lastSequence] of a pair, from the first one that is not older than minTimestampNanos. That one
+     * follows all that are older than stopTimestampNanos.
+     */
+    record Range(int pairId, long cursor, long lastSequence, long minTimestampNanos, long stopTimestampNanos) {
+        /** fence is the outcome of a SESSION_FENCE, which bounds the decreases of the pair's timestamps. */
+        static Range createReplayRange(int pairId, OutcomeDecoder fence, long minTimestampNanos) {
+            long decreaseNanos = minTimestampNanos > fence.filledQuantity() ? 0 : fence.remainingQuantity();
+            return new Range(
+                    pairId, 0, fence.previousSessionSequence(), minTimestampNanos, minTimestampNanos - decreaseNanos);
+        }
+    }
 
     private final SlotPool slotPool;
     private final int sessionId;
@@ -83,7 +93,8 @@ final class MissedOutcomes implements FeedLinks.Reader {
                 .cursor(cursor)
                 .lastSequence(range.lastSequence())
                 .maxOutcomeCount(requestedCount)
-                .minTimestampNanos(cursor == 0 ? range.minTimestampNanos() : 0);
+                .minTimestampNanos(cursor == 0 ? range.minTimestampNanos() : 0)
+                .stopTimestampNanos(range.stopTimestampNanos());
     }
 
     @Override

@@ -313,7 +313,7 @@ public final class Session {
             login.onRegistryOutcome(outcome);
         } else {
             sessionPair.attached = true;
-            login.onFenceOutcome(sessionPair, outcome.previousSessionSequence());
+            login.onFenceOutcome(sessionPair, outcome);
         }
     }
 

@@ -105,7 +105,8 @@ final class SessionLogin {
         }
     }
 
-    void onFenceOutcome(SessionPair sessionPair, long chainEnd) {
+    void onFenceOutcome(SessionPair sessionPair, OutcomeDecoder fence) {
+        long chainEnd = fence.previousSessionSequence();
         int pairId = sessionPair.channel.getPairId();
         long cursor = cursorsByPairId.get(pairId);
         if (cursor > 0) {
@@ -123,10 +124,10 @@ final class SessionLogin {
         } else if (cursor == NO_CURSOR) {
             unnamedCursors.add(new PairCursor(pairId, chainEnd));
             if (request.replaySinceNanos() > 0) {
-                missedRanges.add(new MissedOutcomes.Range(pairId, 0, chainEnd, request.replaySinceNanos()));
+                missedRanges.add(MissedOutcomes.Range.createReplayRange(pairId, fence, request.replaySinceNanos()));
             }
         } else if (cursor < chainEnd) {
-            missedRanges.add(new MissedOutcomes.Range(pairId, cursor, chainEnd, 0));
+            missedRanges.add(new MissedOutcomes.Range(pairId, cursor, chainEnd, 0, 0));
         }
         addPendingFences(-1);
         if (pendingFenceCount == 0) {

@@ -55,6 +55,11 @@ final class PairLog {
         state.markChanged(index);
     }
 
+    /** Includes this log in the next comparison with each peer. */
+    void markChanged() {
+        state.markChanged(index);
+    }
+
     /** Sets where to tell the writer that it is fenced, and returns the previous connection. */
     @Nullable
     Connection replaceWriterConnection(Connection connection) {

@@ -83,6 +83,7 @@ final class PeerComparison {
     private final DiskHistory history;
     private final BooleanSupplier isRecovered;
     private final List<Peer> peers;
+    private final LoadedEntries loadedEntries;
     private final MessageBuffer message = new MessageBuffer();
     private final Map<Integer, Lag> lagsByPairId = new LinkedHashMap<>();
     private final Map<Connection, Integer> partitionIdsByConnection = new LinkedHashMap<>();
@@ -113,6 +114,7 @@ final class PeerComparison {
         this.catchUp = catchUp;
         this.isRecovered = isRecovered;
         peers = peerMembers.stream().map(member -> new Peer(member, clock)).toList();
+        loadedEntries = new LoadedEntries(storage.getState());
     }
 
     /** Returns why this replica could not stand in for a peer, or null. A stopped peer is no reason. */
@@ -166,6 +168,9 @@ final class PeerComparison {
     }
 
     void onTimer() {
+        if (isRecovered.getAsBoolean()) {
+            loadedEntries.announceLogs();
+        }
         long nowNanos = clock.getNanos();
         if (peers.stream().anyMatch(peer -> peer.slowResponseMillis == 0 || peer.isSilent())) {
             fastNanos = nowNanos;
@@ -201,7 +206,13 @@ final class PeerComparison {
                     .promisedEpoch(log.getPromise().epoch())
                     .ownerId(log.getPromise().ownerId())
                     .committedSequence(log.getCommittedSequence())
-                    .committedEpoch(log.getEpochHistory().getEpoch(log.getCommittedSequence()));
+                    .committedEpoch(log.getEpochHistory().getEpoch(log.getCommittedSequence()))
+                    .acceptedSequence(
+                            isRecovered.getAsBoolean()
+                                            && log.getLastEpoch()
+                                                    == log.getPromise().epoch()
+                                    ? log.getLastSequence()
+                                    : 0);
         }
         // The response time then includes the disk, as that of an append does.
         replies.sendWhenDurable(connection, message);
@@ -223,7 +234,11 @@ final class PeerComparison {
         for (JournalComparisonDecoder.LogsDecoder row : rows) {
             LogPosition position = new LogPosition(row.committedSequence(), row.committedEpoch());
             Promise promise = new Promise(row.promisedEpoch(), row.ownerId(), row.partitionId());
-            compareLog(storage.getState().getLog(row.pairId()), new Target(position, promise, nowNanos));
+            PairLog log = storage.getState().getLog(row.pairId());
+            compareLog(log, new Target(position, promise, nowNanos));
+            if (isRecovered.getAsBoolean()) {
+                loadedEntries.commitSharedEntries(log, new LogPosition(row.acceptedSequence(), promise.epoch()));
+            }
         }
         if (complete) {
             comparedNanos = Math.max(comparedNanos, peer.requestSentNanos);

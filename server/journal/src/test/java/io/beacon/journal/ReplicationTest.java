@@ -44,6 +44,38 @@ class ReplicationTest {
     }
 
     @Test
+    void shouldServeLastEntriesFromRestartedReplicasWithoutWriter() {
+        writer.commitEntries(25);
+        group.world.runFor(SimulatedGroup.SECOND);
+        source.process.kill();
+        for (int index = 0; index < 3; index++) {
+            group.killReplica(index);
+        }
+
+        group.startStoppedReplicas();
+
+        group.verifyLog(PAIR_ID);
+    }
+
+    @Test
+    void shouldNotCommitEntriesOfOneRestartedReplica() {
+        writer.commitEntries(25);
+        group.world.runFor(SimulatedGroup.SECOND);
+        group.world.getNetwork().cut(source.hostName, "journal-1");
+        group.world.getNetwork().cut(source.hostName, "journal-2");
+        writer.appendEntries(5);
+        group.world.runFor(SimulatedGroup.SECOND);
+        source.process.kill();
+
+        group.restartReplica(0);
+        group.waitUntilReady();
+        SimulatedClient.Reader reader = target.startReader(PAIR_ID, 1);
+        group.world.runFor(10 * SimulatedGroup.SECOND);
+
+        assertThat(reader.nextSequence).isEqualTo(writer.committedSequence + 1);
+    }
+
+    @Test
     void shouldSendFewerCommitNoticesUnlessFollowedClosely() {
         AtomicInteger noticeCount = new AtomicInteger();
         group.world

@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class MessageLog {
     @SuppressWarnings("ArrayRecordComponent") // Messages are never compared or changed.
-    record Message(long sequence, byte[] bytes) {}
+    record Message(long sequence, byte[] bytes) {
+        boolean isRestart() {
+            return bytes.length == 0;
+        }
+    }
 
     /** Bounds the memory of all logs of a server, by removing the oldest message of any of them. */
     static final class Retention {
@@ -95,6 +99,11 @@ final class MessageLog {
         messagesByIndex.put(nextIndex++, message);
         lastSequence = sequence;
         retention.addMessage(this, message);
+    }
+
+    /** Appends a marker at which a subscriber that does not have sequence yet starts again with a snapshot. */
+    void appendRestart(long sequence) {
+        appendMessage(sequence, new byte[0]);
     }
 
     private Message removeOldestMessage() {

@@ -25,7 +25,11 @@ final class PublishedBook implements BookFollower.Listener {
     /** Levels or trades at which a batch is published without waiting, and levels per side in a snapshot message. */
     private static final int BATCH_SIZE = 500;
 
+    /** A cancellation cannot be split into updates. Above this many levels, a new snapshot replaces its update. */
+    private static final int MAX_UPDATE_LEVEL_COUNT = 2000;
+
     private static final int MAX_OUTCOMES_PER_POLL = 8192;
+    private static final int MAX_CANCELLING_SLICES_PER_POLL = 32;
 
     final DecimalPair pair;
     final MessageLog updateLog;
@@ -95,7 +99,7 @@ final class PublishedBook implements BookFollower.Listener {
 
     /** Returns whether the logs have every change, so that a message for getSequence() may follow them. */
     boolean isFullyPublished() {
-        return getUnpublishedCount() == 0;
+        return getUnpublishedCount() == 0 && !follower.isCancelling();
     }
 
     /** Applies a bounded number of entries, and publishes a batch if one is due. Returns true if more may remain. */
@@ -106,12 +110,17 @@ final class PublishedBook implements BookFollower.Listener {
             tradeLog.startAfter(getSequence());
             return progressed;
         }
-        boolean hasMore = true;
+        boolean hasMore;
+        int cancellingSliceCount = 0;
         long endSequence = getSequence() + MAX_OUTCOMES_PER_POLL;
-        while (hasMore && getSequence() < endSequence && getUnpublishedCount() < BATCH_SIZE) {
+        do {
             hasMore = follower.applySlice();
-        }
-        if (getUnpublishedCount() > 0) {
+        } while (hasMore
+                && getSequence() < endSequence
+                && (follower.isCancelling()
+                        ? ++cancellingSliceCount < MAX_CANCELLING_SLICES_PER_POLL
+                        : getUnpublishedCount() < BATCH_SIZE));
+        if (getUnpublishedCount() > 0 && !follower.isCancelling()) {
             long delayNanos = nextPublishNanos - server.environment.getMonotonicNanos();
             if (getUnpublishedCount() >= BATCH_SIZE || (delayNanos <= 0 && follower.isBetweenEntries())) {
                 publishBatch();
@@ -141,7 +150,7 @@ final class PublishedBook implements BookFollower.Listener {
     @Override
     public void onQuantityChange(boolean buy, long price, long quantityChange) {
         (buy ? bids : asks).addQuantity(price, quantityChange);
-        if (follower.isLoaded()) {
+        if (follower.isLoaded() && !exceedsUpdateLimit()) {
             (buy ? touchedBidPrices : touchedAskPrices).add(price);
         }
     }
@@ -155,6 +164,10 @@ final class PublishedBook implements BookFollower.Listener {
         return touchedBidPrices.size() + touchedAskPrices.size() + trades.size();
     }
 
+    private boolean exceedsUpdateLimit() {
+        return touchedBidPrices.size() + touchedAskPrices.size() > MAX_UPDATE_LEVEL_COUNT;
+    }
+
     private void publishBatch() {
         nextPublishNanos = server.environment.getMonotonicNanos()
                 + TimeUnit.MICROSECONDS.toNanos(server.settings.publishIntervalMicros());
@@ -163,6 +176,12 @@ final class PublishedBook implements BookFollower.Listener {
             trades.forEach(this::writeTrade);
             trades.clear();
             tradeLog.appendMessage(getSequence(), output.endArray().copyMessage());
+        }
+        if (exceedsUpdateLimit()) {
+            touchedBidPrices.clear();
+            touchedAskPrices.clear();
+            updateLog.appendRestart(getSequence());
+            return;
         }
         beginLogMessage("update", updateLog);
         writeTouchedLevels(true, bids, touchedBidPrices);

@@ -63,6 +63,11 @@ final class Subscription {
                     null,
                     "unread messages are no longer retained: symbol=" + book.pair.getSymbol());
         }
+        if (message.isRestart() && message.sequence() > afterSequence) {
+            nextIndex = -1;
+            afterSequence = NO_SEQUENCE;
+            return 0;
+        }
         return message.sequence() > afterSequence ? sendBytes(message.bytes()) : 0;
     }
 

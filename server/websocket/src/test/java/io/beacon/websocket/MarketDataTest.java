@@ -135,6 +135,36 @@ class MarketDataTest {
         subscriber.expectMessage("{'type':'snapshot','asks':[['100.00','1.00000000']]}");
     }
 
+    /** The second case has too many levels for one update. */
+    @ParameterizedTest
+    @ValueSource(ints = {700, 3000})
+    void shouldRemoveMassCancelledOrdersInOneStep(int levelCount) {
+        SimulatedVenue venue = new SimulatedVenue(13);
+        venue.logIn(2).sendOrder("BTC-USD", "sell", 1, "100", "2");
+        JsonClient trader = venue.logIn(1);
+        for (int index = 0; index < 5000; index++) {
+            trader.sendOrder("BTC-USD", "sell", index + 1, Integer.toString(100 + index % levelCount), "1");
+            venue.runForMillis(index % 50 == 0 ? 10 : 0);
+        }
+        venue.runForMillis(500);
+        MarketView view = new MarketView(venue, 1);
+        MarketView resuming = new MarketView(venue, 2);
+        view.waitUntilComplete();
+        resuming.waitUntilComplete();
+        assertThat(view.updateLevels()).hasSize(levelCount);
+
+        trader.sendCommand("'type':'mass_cancel','symbol':'BTC-USD'");
+        venue.runForMillis(1000);
+        resuming.connectToFeed(1);
+        venue.runForMillis(100);
+
+        assertThat(view.client.messages)
+                .filteredOn(message -> message.has("asks"))
+                .hasSize(1);
+        assertThat(view.updateLevels()).isEqualTo(Map.of("sell 100.00", new BigDecimal("2.00000000")));
+        assertThat(resuming.updateLevels()).isEqualTo(view.updateLevels());
+    }
+
     @Test
     void shouldPublishALevelTotalAbove64Bits() {
         SimulatedVenue venue = new SimulatedVenue(8);

@@ -107,6 +107,49 @@ class TraderFeaturesTest {
                 .hasSize(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {20, 86_400})
+    void shouldReplayOutcomesThatPrecedeAnOlderTimestamp(long skewSeconds) {
+        JsonClient client = venue.logIn(1);
+        placeOrder(client, "BTC-USD", "buy", 1);
+        long sinceNanos =
+                placeOrder(client, "BTC-USD", "buy", 2).get("timestamp_nanos").asLong();
+        venue.world.getHost("partition-1").setClockSkewNanos(-skewSeconds * 1_000_000_000);
+        venue.waitForMigration(venue.startMigration(SimulatedVenue.BTC_PAIR_ID, 1));
+        assertThat(placeOrder(client, "BTC-USD", "buy", 3)
+                        .get("timestamp_nanos")
+                        .asLong())
+                .isLessThan(sinceNanos);
+        client.close();
+
+        verifyReplay(sinceNanos, 2, 3);
+    }
+
+    @Test
+    void shouldReplayNothingEarlierAfterALongerReplayOfTheSameChain() {
+        JsonClient client = venue.logIn(1);
+        long[] timestampsNanos = IntStream.rangeClosed(1, 1500)
+                .mapToLong(id -> placeOrder(client, "BTC-USD", "buy", id)
+                        .get("timestamp_nanos")
+                        .asLong())
+                .toArray();
+        client.close();
+
+        verifyReplay(timestampsNanos[0], 1, 1500);
+        verifyReplay(timestampsNanos[1490], 1491, 1500);
+    }
+
+    private void verifyReplay(long sinceNanos, int firstClientOrderId, int lastClientOrderId) {
+        JsonClient client = venue.connectClient(Role.GATEWAY, 1);
+        client.sendText(
+                "{'type':'login','api_key':'" + venue.createKey(1) + "','replay_since_nanos':'" + sinceNanos + "'}");
+        for (int id = firstClientOrderId; id <= lastClientOrderId; id++) {
+            client.expectMessage("{'type':'accepted','client_order_id':'" + id + "'}");
+        }
+        client.expectMessage("{'type':'login_accepted'}");
+        client.close();
+    }
+
     private static JsonNode placeOrder(JsonClient client, String symbol, String side, long clientOrderId) {
         client.sendOrder(symbol, side, clientOrderId, "1", "1");
         return client.expectMessage("{'type':'accepted'}");

@@ -6,6 +6,7 @@ import io.beacon.matching.BookReader;
 import io.beacon.matching.PairState;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.Side;
+import io.beacon.protocol.codec.TradingStatus;
 import java.util.List;
 
 /** Writes one row for each order that rests after entry entrySequence, or at the end of the journal if that is earlier. */
@@ -60,6 +61,9 @@ record BookQuery(PairDefinition pair, long entrySequence, RowWriter rows) implem
 
     @Override
     public void visitFinalState(PairState state) {
+        if (state.getTradingStatus() == TradingStatus.DELISTED) {
+            return;
+        }
         DecimalUnit tick = new DecimalUnit(pair.tickSize());
         DecimalUnit lot = new DecimalUnit(pair.lotSize());
         BookReader book = new BookReader(state);

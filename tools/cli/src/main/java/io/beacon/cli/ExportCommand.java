@@ -99,9 +99,10 @@ final class ExportCommand {
                 startTime.isBefore(endTime),
                 "--from must be before --to, which is excluded: from=" + from + ", to=" + to);
         options.exportPairs(
-                Objects.requireNonNullElse(pairNames, List.of()),
-                TradeQuery.COLUMNS,
-                (scanner, pair, rows) -> scanner.scanPair(pair, new TradeQuery(pair, startTime, endTime, rows)));
+                Objects.requireNonNullElse(pairNames, List.of()), TradeQuery.COLUMNS, (scanner, pair, rows) -> {
+                    long maxDecreaseNanos = to == null ? 0 : TradeQuery.findMaxDecreaseNanos(scanner, pair);
+                    scanner.scanPair(pair, new TradeQuery(pair, startTime, endTime, maxDecreaseNanos, rows));
+                });
     }
 
     @Command(name = "order", description = "Print every outcome of one order. Exits with 1 if there is none.")

@@ -147,7 +147,8 @@ final class JournalScanner implements AutoCloseable {
             stalledSeconds = replayer.getAppliedSequence() > checkedEntrySequence ? 0 : stalledSeconds + 1;
             checkedEntrySequence = replayer.getAppliedSequence();
             if (stalledSeconds >= timeoutSeconds) {
-                failScan("no journal quorum answered within timeoutSeconds=" + timeoutSeconds);
+                failScan("no journal quorum answered within timeoutSeconds=" + timeoutSeconds
+                        + ", or only a new owner can commit the last entries");
             }
         }
 

@@ -48,6 +48,9 @@ final class OrderQuery implements JournalScanner.Query {
 
     private boolean found;
 
+    /** The entry that ended the order with selector's orderId. */
+    private long lastEntrySequence = Long.MAX_VALUE;
+
     OrderQuery(PairDefinition pair, Selector selector, RowWriter rows) {
         symbol = pair.symbol();
         tick = new DecimalUnit(pair.tickSize());
@@ -69,6 +72,9 @@ final class OrderQuery implements JournalScanner.Query {
 
     @Override
     public boolean visitOutcome(OutcomeDecoder outcome) {
+        if (outcome.entrySequence() > lastEntrySequence) {
+            return false;
+        }
         if (IGNORED_TYPES.contains(outcome.outcomeType()) || !isSelected(outcome)) {
             return found || selector.orderId() == 0 || outcome.entrySequence() <= selector.orderId();
         }
@@ -79,7 +85,10 @@ final class OrderQuery implements JournalScanner.Query {
         }
         boolean open = outcome.remainingQuantity() > 0;
         current = open ? new Selector(outcome.orderId(), outcome.accountId(), getNewClientOrderId(outcome)) : selector;
-        return open || selector.orderId() == 0;
+        if (!open && selector.orderId() != 0) {
+            lastEntrySequence = outcome.entrySequence();
+        }
+        return true;
     }
 
     private boolean isSelected(OutcomeDecoder outcome) {

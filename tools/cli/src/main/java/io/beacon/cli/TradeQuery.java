@@ -6,7 +6,6 @@ import io.beacon.matching.PairState;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Placement;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 
@@ -26,31 +25,55 @@ final class TradeQuery implements JournalScanner.Query {
             "taker_order_id",
             "taker_client_order_id");
 
-    /** Timestamps come from each owner's wall clock and can decrease, so the scan covers this much more at both ends. */
-    private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(5);
-
     private final String symbol;
     private final DecimalUnit tick;
     private final DecimalUnit lot;
     private final Instant startTime;
     private final Instant endTime;
+    /** The scan continues for this long after endTime. */
+    private final long maxDecreaseNanos;
+
     private final RowWriter rows;
     private int makerAccountId;
     private long makerClientOrderId;
 
-    TradeQuery(PairDefinition pair, Instant startTime, Instant endTime, RowWriter rows) {
+    TradeQuery(PairDefinition pair, Instant startTime, Instant endTime, long maxDecreaseNanos, RowWriter rows) {
         symbol = pair.symbol();
         tick = new DecimalUnit(pair.tickSize());
         lot = new DecimalUnit(pair.lotSize());
         this.startTime = startTime;
         this.endTime = endTime;
+        this.maxDecreaseNanos = maxDecreaseNanos;
         this.rows = rows;
+    }
+
+    /** Returns the most by which a timestamp in the pair's journal is below an earlier one. */
+    static long findMaxDecreaseNanos(JournalScanner scanner, PairDefinition pair) {
+        var search = new JournalScanner.Query() {
+            long decreaseNanos;
+
+            @Override
+            public boolean canStartFrom(PairState checkpoint) {
+                return true;
+            }
+
+            @Override
+            public boolean visitOutcome(OutcomeDecoder outcome) {
+                return true;
+            }
+
+            @Override
+            public void visitFinalState(PairState state) {
+                decreaseNanos = state.getTimestampBounds().getMaxDecreaseNanos();
+            }
+        };
+        scanner.scanPair(pair, search);
+        return search.decreaseNanos;
     }
 
     @Override
     public boolean canStartFrom(PairState checkpoint) {
-        return Instant.ofEpochSecond(0, checkpoint.getLastEntryMark().timestampNanos())
-                .plus(MAX_CLOCK_SKEW)
+        return Instant.ofEpochSecond(0, checkpoint.getTimestampBounds().getHighestNanos())
                 .isBefore(startTime);
     }
 
@@ -60,7 +83,7 @@ final class TradeQuery implements JournalScanner.Query {
         if (outcome.outcomeType() == OutcomeType.FILL && !time.isBefore(startTime) && time.isBefore(endTime)) {
             visitFill(outcome);
         }
-        return time.minus(MAX_CLOCK_SKEW).isBefore(endTime);
+        return time.minusNanos(maxDecreaseNanos).isBefore(endTime);
     }
 
     /** The taker's fill directly follows the maker's. */

@@ -8,7 +8,6 @@ import io.beacon.protocol.codec.CheckpointListDecoder;
 import io.beacon.protocol.codec.CheckpointStoredDecoder;
 import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.DisconnectDecoder;
-import io.beacon.protocol.codec.EntryAppliedDecoder;
 import io.beacon.protocol.codec.ExecutionReportDecoder;
 import io.beacon.protocol.codec.FollowPairDecoder;
 import io.beacon.protocol.codec.HandoffConfirmedDecoder;
@@ -93,7 +92,6 @@ final class FrameLog implements FrameObserver {
                 new MigratePairDecoder(),
                 new AbortMigrationDecoder(),
                 new SubmitEntryDecoder(),
-                new EntryAppliedDecoder(),
                 new AccessUpdateDecoder(),
                 new MigrationOfferDecoder(),
                 new MigrationAcceptedDecoder(),

@@ -1,0 +1,17 @@
+# A fillable fill-or-kill order was cancelled
+
+**Found by:** known issue K6; reproduced by the independent model-run check, leads-8.
+
+**How it showed:** A two-lot order was `UNFILLED` when 50,000 cancelled orders lay between its two makers.
+
+**Cause:** The sum ended after 4,096 orders while a scan was queued, or for a large account. Likewise, an order at an order limit
+ran scans for only 1,024 steps, so cancelled orders could get it rejected.
+
+**Fix:** Rules version 3 has neither limit. Both remain resumable.
+
+**Tests:** `ScanIndependenceTest.shouldFillOrderBehindCancelledOrders` and `shouldNotCountCancelledOrdersTowardLimits`. The three
+tests of `CommandCostTest` that assert these limits now name rules version 2, with the same budgets.
+
+**Cost:** An order that fails only because of 200,000 own orders takes 20 to 215 ms (`FillOrKillBenchmark`, on a loaded machine);
+version 2 took up to 0.7 ms. One that only cancelled orders could fill visits every order within its limit. An order at an order
+limit completes the queued scans, lists included, until one frees an order.

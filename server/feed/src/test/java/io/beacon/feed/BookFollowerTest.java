@@ -1,0 +1,152 @@
+package io.beacon.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.matching.BookReader;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.EntryEncoder;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+import io.beacon.protocol.codec.StatusEntryEncoder;
+import io.beacon.protocol.codec.TradingStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The test's owner appends CONTINUE_SCANS only at random, so many reports stay pending. */
+class BookFollowerTest {
+    private static final List<EntryType> COMMAND_TYPES =
+            List.of(EntryType.NEW_ORDER, EntryType.CANCEL, EntryType.REPLACE);
+    private static final List<EntryType> SCAN_TYPES = List.of(
+            EntryType.MASS_CANCEL,
+            EntryType.LIST_ORDERS,
+            EntryType.SESSION_FENCE,
+            EntryType.SESSION_END,
+            EntryType.GATEWAY_LOST,
+            EntryType.CANCEL_ACCOUNT,
+            EntryType.CONTINUE_SCANS);
+
+    /** The totals of the levels by price, which is negative for an ask. */
+    private record Levels(Map<Long, Long> totals) implements BookFollower.Listener {
+        @Override
+        public void onQuantityChange(boolean buy, long price, long quantityChange) {
+            long key = buy ? price : -price;
+            assertThat(totals.merge(key, quantityChange, Long::sum)).isNotNegative();
+            totals.remove(key, 0L);
+        }
+
+        @Override
+        public void onTrade(long sequence, long timestampNanos, boolean takerBuys, long price, long quantity) {}
+    }
+
+    private final FeedFixture fixture = new FeedFixture(1);
+    private final Map<BookFollower, Levels> levelsByFollower = new HashMap<>();
+    private SplittableRandom random;
+    private int commandCount;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void shouldRemoveOrdersWithTheEntryThatCancelsThem(long seed) {
+        random = new SplittableRandom(seed);
+        fixture.addEntries(1);
+        startFollower();
+        int pendingRoundCount = 0;
+        for (int round = 0; round < 8; round++) {
+            applyEntries(6000, entry -> encodeCommand(entry, EntryType.NEW_ORDER, 1));
+            for (int count = 0; count < 4; count++) {
+                applyEntries(200, entry -> encodeCommand(entry, selectType(COMMAND_TYPES), -2));
+                applyEntries(
+                        4,
+                        entry -> encodeCommand(
+                                entry, selectType(random.nextInt(4) == 0 ? SCAN_TYPES : COMMAND_TYPES), 1));
+                pendingRoundCount += fixture.partition.getState().hasQueuedScans() ? 1 : 0;
+                Levels expected = new Levels(new HashMap<>());
+                new BookReader(fixture.partition.getState())
+                        .visitNextOrders(Integer.MAX_VALUE, expected::onQuantityChange);
+                verifyLevels(expected.totals());
+            }
+            if (round % 3 == 1) {
+                fixture.storeCheckpoint();
+                startFollower();
+            }
+        }
+        assertThat(pendingRoundCount).isGreaterThan(10);
+
+        applyEntries(1, entry -> new StatusEntryEncoder()
+                .wrap(entry.buffer(), entry.offset())
+                .entryType(EntryType.TRADING_STATUS)
+                .tradingStatus(TradingStatus.DELISTED));
+        verifyLevels(Map.of());
+        fixture.storeCheckpoint();
+        startFollower();
+        applyEntries(50, entry -> encodeCommand(entry, selectType(SCAN_TYPES), 1));
+        verifyLevels(Map.of());
+    }
+
+    private void startFollower() {
+        fixture.world.startProcess("follower", environment -> {
+            Levels levels = new Levels(new HashMap<>());
+            BookFollower follower = new BookFollower(
+                    new FeedResources(environment, () -> FeedFixture.CATALOG, FeedFixture.FEED),
+                    FeedFixture.PAIR,
+                    levels);
+            environment.addPoller(follower::applySlice);
+            levelsByFollower.put(follower, levels);
+        });
+    }
+
+    private void verifyLevels(Map<Long, Long> expected) {
+        fixture.waitUntil(() -> levelsByFollower.keySet().stream()
+                .allMatch(follower -> follower.isLoaded()
+                        && !follower.isCancelling()
+                        && follower.getSequence() == fixture.partition.outcomes.size()));
+        assertThat(levelsByFollower.values()).isNotEmpty().allSatisfy(levels -> assertThat(levels.totals())
+                .isEqualTo(expected));
+    }
+
+    private void applyEntries(int entryCount, Consumer<EntryEncoder> encoder) {
+        for (int remainingCount = entryCount; remainingCount > 0; remainingCount -= 100) {
+            int count = Math.min(100, remainingCount);
+            UnsafeBuffer entries = new UnsafeBuffer(new byte[count * Records.ENTRY_LENGTH]);
+            for (int index = 0; index < count; index++) {
+                encoder.accept(new EntryEncoder().wrap(entries, index * Records.ENTRY_LENGTH));
+            }
+            fixture.applyEntries(entries, 0, count);
+        }
+    }
+
+    private EntryType selectType(List<EntryType> types) {
+        return types.get(random.nextInt(types.size()));
+    }
+
+    /** Six sessions share two accounts. Each command has a new generation, so that no login stays ended. */
+    private void encodeCommand(EntryEncoder entry, EntryType type, int minPriceDistance) {
+        int sessionId = random.nextInt(1, 7);
+        boolean buy = random.nextBoolean();
+        entry.entryType(type)
+                .gatewayId(1 + sessionId / 5)
+                .sessionId(sessionId)
+                .accountId(1 + sessionId % 2)
+                .cancelOnDisconnect(BooleanType.TRUE)
+                .requestSequence(RequestSequences.createRequestSequence(++commandCount, 1))
+                .clientOrderId(type == EntryType.NEW_ORDER ? commandCount : commandCount - random.nextLong(5000))
+                .orderType(OrderType.GOOD_TILL_CANCELLED)
+                .selfTradePrevention(SelfTradePrevention.get((short) random.nextInt(3)))
+                .price(1000 + (buy ? -1 : 1) * random.nextLong(minPriceDistance, 30))
+                .quantity(random.nextLong(1, 10));
+        if (type == EntryType.NEW_ORDER || type == EntryType.MASS_CANCEL) {
+            entry.side(buy ? Side.BUY : Side.SELL);
+        } else if (type == EntryType.REPLACE) {
+            entry.price(random.nextLong(998, 1003));
+        }
+    }
+}
