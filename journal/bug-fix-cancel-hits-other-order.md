@@ -12,3 +12,4 @@
 - **Cost and limits:** A replace entry has no free field for an `orderId`. So if another session gives one identifier to two
   orders of the FIX session in turn, on the same side and within one request's flight, the request reaches the second; both are
   then reported correctly.
+  `shouldNotCancelAnotherOrderOfTheSessionThatGotTheIdentifier` shows that, and is expected to fail.

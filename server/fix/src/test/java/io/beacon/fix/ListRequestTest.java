@@ -4,6 +4,7 @@ import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ListRequestTest extends VenueTest {
     @Test
@@ -21,6 +22,19 @@ class ListRequestTest extends VenueTest {
                 .forEach(index -> client.expectMessage(
                         "150=I|39=0|584=all|911=500|11=" + index + "|912=" + (index == 499 ? "Y" : "N")));
         client.expectMessage("150=4|11=cancel");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a list starts at the previous request's ack", withExceptions = IllegalStateException.class)
+    void shouldNotListTheOrdersOfAPrecedingMassCancel() {
+        RawClient client = logOn(1);
+        placeOrder(client, "bid", BUY + "|44=1|38=1");
+        client.sendText(client.formatMessage("q", "11=all|530=1|" + BUY) + client.formatMessage("AF", "584=a|585=7"));
+        client.expectMessage("35=r|531=1");
+        venue.waitUntil(() -> client.hasMessage("912=Y"));
+        if (!client.hasMessage("911=0")) {
+            throw new IllegalStateException("the mass status lists a cancelled order");
+        }
     }
 
     @Test

@@ -4,6 +4,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OtherProtocolTest extends VenueTest {
     private final String apiKey = venue.createKey(1, 1);
@@ -53,6 +54,28 @@ class OtherProtocolTest extends VenueTest {
         RawClient seller = logOn(3);
         placeOrder(seller, "ask", SELL + "|44=1|38=1|59=3");
         seller.expectMessage("150=F|31=1.00");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a command cannot name an orderId", withExceptions = IllegalStateException.class)
+    void shouldNotCancelAnotherOrderOfTheSessionThatGotTheIdentifier() {
+        placeOrder(first, "other", BUY + "|44=1|38=1");
+        CoreClient sibling = new CoreClient(venue, venue.createKey(2, 1));
+        sibling.renameOrder(Order.createClientOrderId(1, 1), 7);
+        first.expectMessage("150=5");
+        venue.getProcess(venue.getGateway(0)).pause();
+        first.sendMessage("F", "11=cancel|41=bid|" + BUY);
+        venue.runForMillis(2);
+        sibling.renameOrder(7, 8);
+        sibling.renameOrder(Order.createClientOrderId(1, 2), 7);
+        venue.runForMillis(2);
+        venue.getProcess(venue.getGateway(0)).resume();
+
+        venue.waitUntil(() -> first.hasMessage("35=9"));
+        venue.runForMillis(100);
+        if (first.hasMessage("150=4")) {
+            throw new IllegalStateException("the other order was cancelled");
+        }
     }
 
     @Test
