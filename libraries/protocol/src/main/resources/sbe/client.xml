@@ -391,6 +391,8 @@
   <sbe:message name="SubscribeDropCopy" id="33">
     <field name="pairId" id="1" type="int32"/>
     <field name="firstSequence" id="2" type="int64"/>
+    <!-- Optional. With firstSequence 0: how long ago the subscriber first requested this drop copy from any feed. -->
+    <field name="ageMillis" id="3" type="int32"/>
   </sbe:message>
 
   <!-- Feed to subscriber: StreamOutcomes has carried all of the account's outcomes before nextSequence. -->

@@ -51,6 +51,7 @@ final class FailoverLink {
     private @Nullable Attempt attempt;
     private @Nullable Connection connection;
     private int addressIndex;
+    private boolean failedOver;
     private long reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
 
     /** Times the attempt, and then its heartbeats. */
@@ -124,6 +125,10 @@ final class FailoverLink {
         owner.onConnectionLost(cause);
     }
 
+    boolean hasFailedOver() {
+        return failedOver;
+    }
+
     boolean isClosed() {
         return closed;
     }
@@ -147,6 +152,7 @@ final class FailoverLink {
         if (attempt == null) {
             return;
         }
+        failedOver = true;
         boolean wasConnected = connection != null;
         abandonAttempt();
         addressIndex = (addressIndex + 1) % addresses.size();

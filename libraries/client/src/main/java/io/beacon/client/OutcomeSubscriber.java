@@ -10,6 +10,7 @@ import io.beacon.protocol.codec.SubscribeDropCopyEncoder;
 import io.beacon.protocol.codec.SubscribeOutcomesEncoder;
 import io.beacon.runtime.Address;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
 /**
@@ -43,6 +44,7 @@ public final class OutcomeSubscriber {
     private final boolean dropCopy;
     private long nextSequence;
     private long requiredSequence;
+    private long startNanos;
 
     /**
      * @param feeds client addresses of the feeds that store the pair, tried in order and cyclically
@@ -83,6 +85,7 @@ public final class OutcomeSubscriber {
     }
 
     public void start() {
+        startNanos = context.environment.getMonotonicNanos();
         link.start();
     }
 
@@ -137,10 +140,13 @@ public final class OutcomeSubscriber {
             context.message.beginMessage(new FeedLoginEncoder()).apiKey(apiKey);
             link.sendMessage();
             if (dropCopy) {
+                long ageMillis =
+                        1 + TimeUnit.NANOSECONDS.toMillis(context.environment.getMonotonicNanos() - startNanos);
                 context.message
                         .beginMessage(new SubscribeDropCopyEncoder())
                         .pairId(pairId)
-                        .firstSequence(nextSequence);
+                        .firstSequence(nextSequence)
+                        .ageMillis(link.hasFailedOver() ? (int) Math.min(ageMillis, Integer.MAX_VALUE) : 0);
             } else {
                 context.message
                         .beginMessage(new SubscribeOutcomesEncoder())

@@ -34,7 +34,7 @@ final class LiveSource implements PairSubscription.Listener {
     private static final long OWNER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long RELAY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
-    private static final long MAX_STALENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
+    static final long MAX_STALENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
 
     private final PairDefinition pair;
     private final StreamServices services;
@@ -49,6 +49,7 @@ final class LiveSource implements PairSubscription.Listener {
     private long cursor;
     private EntryMark lastEntry;
     private boolean cursorRejected;
+    private boolean hasHeardOwner;
     private long deliveryNanos;
     private long stalenessNanos;
 
@@ -85,8 +86,10 @@ final class LiveSource implements PairSubscription.Listener {
         return stalenessNanos;
     }
 
-    boolean isStale() {
-        return stalenessNanos > MAX_STALENESS_NANOS;
+    /** Returns whether an owner or the journal has recently shown where the pair's outcomes end. */
+    boolean isCurrent() {
+        return (hasHeardOwner && stalenessNanos <= MAX_STALENESS_NANOS)
+                || (follower != null && follower.computeStalenessNanos() <= MAX_STALENESS_NANOS);
     }
 
     /** Returns the age that the last batch had on arrival, or 0 if it was empty. It compares two clocks. */
@@ -173,6 +176,7 @@ final class LiveSource implements PairSubscription.Listener {
 
     private void recordOwnerContact() {
         cursorRejected = false;
+        hasHeardOwner = true;
         owner.recordResponse();
         stalenessNanos = 0;
         closeFollower();

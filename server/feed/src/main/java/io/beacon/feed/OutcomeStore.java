@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class OutcomeStore {
     private static final Logger LOG = LoggerFactory.getLogger(OutcomeStore.class);
     private static final int MAX_PENDING_READ_COUNT = 64;
+    private static final int READ_TIMEOUT_TICK_COUNT = 15;
 
     static final int MAX_OPEN_BLOCK_COUNT = 1024;
 
@@ -39,9 +40,16 @@ final class OutcomeStore {
     private final Set<BlockLocation> pendingReads = new HashSet<>();
     private int allocatedBlockCount;
 
+    /** The ticks since a read last completed, while any was pending. */
+    private int readWaitTickCount;
+
     OutcomeStore(Environment environment, FeedSettings settings) {
         this.settings = settings;
         log = new SegmentLog(environment, settings, new LogEvents());
+        environment.scheduleRepeating(
+                LiveSource.TICK_NANOS,
+                () -> readWaitTickCount =
+                        pendingReads.isEmpty() ? 0 : Math.min(readWaitTickCount + 1, READ_TIMEOUT_TICK_COUNT));
     }
 
     SegmentLog getLog() {
@@ -92,9 +100,17 @@ final class OutcomeStore {
         return block;
     }
 
-    /** Starts to read up to blockCount blocks from sequence on. Returns false if sequence is not on disk. */
+    /** Starts to read up to blockCount blocks from sequence on. Returns false if sequence is not on disk, or the disk has stalled. */
     boolean loadBlocks(StreamIndex index, long sequence, int blockCount) {
         BlockLocation first = index.findLocation(sequence);
+        if (first != null && readWaitTickCount == READ_TIMEOUT_TICK_COUNT) {
+            LOG.warn(
+                    "discarding stored outcomes, because the disk does not respond: pairId={}, sequence={}",
+                    first.pairId(),
+                    sequence);
+            index.removeRun(sequence);
+            return false;
+        }
         BlockLocation location = first;
         for (int i = 0; i < blockCount && location != null && pendingReads.size() < MAX_PENDING_READ_COUNT; i++) {
             if (index.findBlock(location.firstSequence()) == null && pendingReads.add(location)) {
@@ -160,6 +176,7 @@ final class OutcomeStore {
 
     private void onBlockRead(StreamIndex index, BlockLocation location, Block block, @Nullable IOException failure) {
         pendingReads.remove(location);
+        readWaitTickCount = 0;
         // If the run was removed meanwhile, regenerated blocks may overlap this one.
         boolean indexed = location.equals(index.findLocation(location.firstSequence()));
         if (indexed && failure == null) {

@@ -29,6 +29,8 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
     private final StreamIndex index;
     private final BlockAppender appender;
     private final StreamVerifier verifier;
+    private final CursorHistory cursors = new CursorHistory();
+    private boolean wasCurrent;
     private long lastTickNanos;
     private List<Member> relayedFeeds = List.of();
 
@@ -82,9 +84,14 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
         return source == null ? EntryMark.NONE : source.getLastEntry();
     }
 
-    /** Returns whether the pair may have had later outcomes for seconds. */
-    boolean isStale() {
-        return source == null || source.isStale();
+    /** See {@link LiveSource#getStalenessNanos}. */
+    long getStalenessNanos() {
+        return source == null ? Long.MAX_VALUE : source.getStalenessNanos();
+    }
+
+    /** Returns the ends of the stream since it became current. */
+    CursorHistory getCursors() {
+        return cursors;
     }
 
     /** Returns how far the stream may trail the pair while no owner is heard, or -1 while one is. */
@@ -142,6 +149,14 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
         if (source != null) {
             source.onTick();
         }
+        // An owner's first batches have its retained outcomes, so they get one tick to arrive.
+        boolean current = source != null && source.isCurrent();
+        if (current && wasCurrent) {
+            cursors.addSample(lastTickNanos, index.getLastSequence());
+        } else {
+            cursors.clear();
+        }
+        wasCurrent = current;
     }
 
     void flushBlock() {

@@ -22,6 +22,8 @@ import io.beacon.runtime.ConnectionHandler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * data, so a slow subscriber falls behind in the store and costs no memory.
  */
 final class SubscriberConnection implements ConnectionHandler {
+    static final long WAIT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private static final int SEND_LIMIT_BYTES = 256 << 10;
     /** Only responses to requests can take the queue this far past SEND_LIMIT_BYTES. */
     private static final int MAX_QUEUED_BYTES = 1 << 20;
@@ -41,7 +45,7 @@ final class SubscriberConnection implements ConnectionHandler {
     private static final int MAX_API_KEY_LENGTH = 256;
     private static final int LOGIN_TIMEOUT_SECONDS = 5;
     private static final int SILENCE_TIMEOUT_SECONDS = 30;
-    private static final int WAIT_TIMEOUT_SECONDS = 3;
+
     /** A pair that this feed does not know may be in a catalog that has not arrived yet. */
     private static final int UNKNOWN_PAIR_TIMEOUT_SECONDS = 2;
 
@@ -54,7 +58,11 @@ final class SubscriberConnection implements ConnectionHandler {
         /** The last position that a drop copy was sent. */
         private long reportedSequence;
 
-        private int waitSeconds;
+        /** For how long the subscriber may have lacked an outcome through no fault of its own. */
+        private long waitNanos;
+
+        /** For a drop copy from sequence 0 that was first requested earlier: the monotonic time of that request. */
+        private OptionalLong startNanos = OptionalLong.empty();
 
         /** Whether the last attempt to send found the next outcome missing from memory. */
         private boolean awaitingBlock;
@@ -114,12 +122,13 @@ final class SubscriberConnection implements ConnectionHandler {
                 && identity != null
                 && !isDropCopy()) {
             SubscribeOutcomesDecoder request = Messages.wrapMessage(new SubscribeOutcomesDecoder(), buffer, offset);
-            addSubscription(request.pairId(), request.firstSequence());
+            addSubscription(request.pairId(), request.firstSequence(), 0);
         } else if (header.templateId() == SubscribeDropCopyDecoder.TEMPLATE_ID
-                && header.blockLength() >= SubscribeDropCopyDecoder.BLOCK_LENGTH
+                && header.blockLength() >= SubscribeDropCopyDecoder.ageMillisEncodingOffset()
                 && isDropCopy()) {
             SubscribeDropCopyDecoder request = Messages.wrapMessage(new SubscribeDropCopyDecoder(), buffer, offset);
-            addSubscription(request.pairId(), request.firstSequence());
+            int ageMillis = header.blockLength() < SubscribeDropCopyDecoder.BLOCK_LENGTH ? 0 : request.ageMillis();
+            addSubscription(request.pairId(), request.firstSequence(), ageMillis);
         } else if (header.templateId() == ListPairsDecoder.TEMPLATE_ID && identity != null) {
             server.pairList.sendPairList(connection, server.streams.getCatalog());
         } else {
@@ -171,35 +180,62 @@ final class SubscriberConnection implements ConnectionHandler {
                     "neither read nor sent a message within timeoutSeconds=" + SILENCE_TIMEOUT_SECONDS);
         }
         for (int i = 0; i < subscriptions.size(); i++) {
-            Subscription subscription = subscriptions.get(i);
-            PairStream stream = subscription.stream;
-            if (stream == null) {
-                resolveStream(subscription);
-            } else if (stream.isStale() && !canReadOutcome(subscription, stream)) {
-                disconnect(
-                        DisconnectReason.UNAVAILABLE,
-                        true,
-                        "the feed hears no owner, so its stream may be stale: pairId=" + subscription.pairId);
-            } else {
-                checkWait(subscription, stream);
+            if (subscriptions.get(i).stream == null) {
+                resolveStream(subscriptions.get(i));
             }
         }
     }
 
     /** Silence means an idle pair, and another feed may have the outcomes. A regeneration continues without its reader. */
-    private void checkWait(Subscription subscription, PairStream stream) {
-        boolean verifying = stream.getVerifier().isRepeating();
-        boolean regenerating = subscription.awaitingBlock
-                && stream.isMissing(subscription.nextSequence)
-                && server.streams.getCatalog().getFeeds(subscription.pairId).size() > 1;
-        subscription.waitSeconds = verifying || regenerating ? subscription.waitSeconds + 1 : 0;
-        if (subscription.waitSeconds >= WAIT_TIMEOUT_SECONDS) {
-            disconnect(
-                    DisconnectReason.UNAVAILABLE,
-                    true,
-                    "the feed is " + (verifying ? "comparing its stream with the journal" : "regenerating outcomes")
-                            + ": pairId=" + subscription.pairId + ", sequence=" + subscription.nextSequence);
+    void checkWaits() {
+        for (int i = 0; i < subscriptions.size(); i++) {
+            Subscription subscription = subscriptions.get(i);
+            PairStream stream = subscription.stream;
+            if (stream == null) {
+                continue;
+            }
+            if (subscription.nextSequence == 0
+                    && subscription.startNanos.isPresent()
+                    && server.environment.getMonotonicNanos() - subscription.startNanos.getAsLong()
+                            > CursorHistory.MIN_RETENTION_NANOS) {
+                disconnect(
+                        DisconnectReason.UNAVAILABLE,
+                        false,
+                        "no feed knows where the stream ended when the drop copy was requested: pairId="
+                                + subscription.pairId);
+                return;
+            }
+            String cause = findWaitCause(subscription, stream);
+            if (cause != null) {
+                subscription.waitNanos += WAIT_CHECK_NANOS;
+            } else {
+                subscription.waitNanos = canReadOutcome(subscription, stream) ? 0 : stream.getStalenessNanos();
+            }
+            if (subscription.waitNanos > LiveSource.MAX_STALENESS_NANOS) {
+                disconnect(
+                        DisconnectReason.UNAVAILABLE,
+                        true,
+                        "the feed " + Objects.requireNonNullElse(cause, "hears no owner, so its stream may be stale")
+                                + ": pairId=" + subscription.pairId + ", sequence=" + subscription.nextSequence);
+            }
         }
+    }
+
+    /** Returns null if the subscription waits only for its own connection, or for the pair's next outcome. */
+    private @Nullable String findWaitCause(Subscription subscription, PairStream stream) {
+        if (!stream.isVerified()) {
+            return "is comparing its stream with the journal";
+        }
+        if (server.streams.getLinks().findConfirmedAccessLists() == null) {
+            return "has not reached a partition yet";
+        }
+        if (subscription.nextSequence == 0) {
+            return "has not found the end of the stream yet";
+        }
+        if (subscription.nextSequence > stream.getLastSequence() + 1) {
+            return "has no outcome after lastSequence=" + stream.getLastSequence();
+        }
+        return subscription.awaitingBlock ? "is reading or regenerating outcomes" : null;
     }
 
     /** The pair will reuse sequence numbers, so a subscriber must not continue from its position. */
@@ -228,6 +264,7 @@ final class SubscriberConnection implements ConnectionHandler {
     private void reportPosition(Subscription subscription) {
         if (isDropCopy() && subscription.nextSequence > subscription.reportedSequence) {
             subscription.reportedSequence = subscription.nextSequence;
+
             server.dropCopy.sendPosition(getConnection(), subscription.pairId, subscription.nextSequence);
         }
     }
@@ -258,7 +295,7 @@ final class SubscriberConnection implements ConnectionHandler {
     }
 
     /** A second subscription to a pair replaces the first. */
-    private void addSubscription(int pairId, long firstSequence) {
+    private void addSubscription(int pairId, long firstSequence, int ageMillis) {
         if (firstSequence < (isDropCopy() ? 0 : 1) || subscriptions.size() >= MAX_SUBSCRIPTION_COUNT) {
             disconnect(
                     DisconnectReason.PROTOCOL_ERROR,
@@ -270,6 +307,10 @@ final class SubscriberConnection implements ConnectionHandler {
         }
         Subscription subscription = new Subscription(pairId);
         subscription.nextSequence = firstSequence;
+        if (ageMillis > 0) {
+            subscription.startNanos =
+                    OptionalLong.of(server.environment.getMonotonicNanos() - TimeUnit.MILLISECONDS.toNanos(ageMillis));
+        }
         if (!subscriptions.removeIf(previous -> previous.pairId == subscription.pairId)) {
             if (server.subscriptionCount == SubscriberServer.MAX_TOTAL_SUBSCRIPTION_COUNT) {
                 disconnect(
@@ -297,10 +338,19 @@ final class SubscriberConnection implements ConnectionHandler {
         }
     }
 
+    private void startDropCopy(Subscription subscription, PairStream stream) {
+        if (!stream.getCursors().isEmpty()) {
+            subscription.nextSequence = 1
+                    + (subscription.startNanos.isEmpty()
+                            ? stream.getLastSequence()
+                            : stream.getCursors().findCursor(subscription.startNanos.getAsLong()));
+            reportPosition(subscription);
+        }
+    }
+
     private int sendBlock(Subscription subscription, PairStream stream) {
         if (subscription.nextSequence == 0) {
-            subscription.nextSequence = stream.getLastSequence() + 1;
-            reportPosition(subscription);
+            startDropCopy(subscription, stream);
             return 0;
         }
         Block block = stream.requestBlock(subscription.nextSequence, ReadPattern.SUBSCRIPTION);
@@ -308,7 +358,7 @@ final class SubscriberConnection implements ConnectionHandler {
         if (block == null) {
             return 0;
         }
-        subscription.waitSeconds = 0;
+        subscription.waitNanos = 0;
         int outcomeCount = (int) (block.getEndSequence() - subscription.nextSequence);
         int length = outcomeCount * OUTCOME_LENGTH;
         if (identity != null && identity.readOnly()) {
@@ -322,8 +372,8 @@ final class SubscriberConnection implements ConnectionHandler {
                     .outcomesCount(outcomeCount);
             int offset = block.getOffset(subscription.nextSequence);
             getConnection().send(message.getBuffer(), message.getLength(), block.outcomes, offset, length);
-            silentSeconds = 0;
         }
+        silentSeconds = 0;
         subscription.nextSequence = block.getEndSequence();
         hasMoreOutcomes |= subscription.nextSequence <= stream.getLastSequence();
         return length;

@@ -14,6 +14,7 @@ final class SubscriberServer {
     static final int MAX_TOTAL_SUBSCRIPTION_COUNT = 1 << 17;
     private static final int MAX_BYTES_PER_POLL = 1 << 20;
 
+    final Environment environment;
     final PairStreams streams;
     final ApiKeys apiKeys;
     final MessageBuffer message = new MessageBuffer();
@@ -28,12 +29,15 @@ final class SubscriberServer {
     int subscriptionCount;
 
     SubscriberServer(Environment environment, PairStreams streams, ApiKeys apiKeys, int maxConnectionCount) {
+        this.environment = environment;
         this.streams = streams;
         this.apiKeys = apiKeys;
         this.maxConnectionCount = maxConnectionCount;
         streams.getLinks().setAccessListener(this::disconnectRevokedKeys);
         environment.scheduleRepeating(
                 TimeUnit.SECONDS.toNanos(1), () -> connections.forEach(SubscriberConnection::onSecond));
+        environment.scheduleRepeating(
+                SubscriberConnection.WAIT_CHECK_NANOS, () -> connections.forEach(SubscriberConnection::checkWaits));
     }
 
     ConnectionHandler createHandler() {

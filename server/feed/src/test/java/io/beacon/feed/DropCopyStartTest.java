@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.DisconnectDecoder;
 import io.beacon.protocol.codec.DropCopyPositionDecoder;
 import io.beacon.protocol.codec.FeedLoginEncoder;
 import io.beacon.protocol.codec.SubscribeDropCopyEncoder;
@@ -42,6 +44,80 @@ class DropCopyStartTest {
         assertThat(reportedSequences).containsExactly(fixture.partition.outcomes.size() + 1L);
     }
 
+    @Test
+    void shouldNotReplayTheDowntimeOfARestartedFeed() {
+        fixture.addEntries(1000);
+        fixture.world.getNetwork().cut("partition", FeedFixture.FEED.host());
+        fixture.startFeed();
+
+        TestConnection subscriber = subscribeFromNow(0);
+        fixture.world.getNetwork().healAll();
+        fixture.runMillis(2000);
+
+        assertThat(readPositions(subscriber)).containsExactly(fixture.partition.outcomes.size() + 1L);
+    }
+
+    @Test
+    void shouldStartWhereTheStreamEndedAtTheFirstRequest() {
+        fixture.startFeed();
+        fixture.addEntries(100);
+        fixture.runMillis(500);
+        long expectedSequence = fixture.partition.outcomes.size() + 1L;
+        fixture.addEntries(100);
+        fixture.runMillis(1000);
+
+        TestConnection subscriber = subscribeFromNow(1200);
+        fixture.runMillis(50);
+
+        assertThat(readPositions(subscriber)).startsWith(expectedSequence);
+    }
+
+    @Test
+    void shouldEndADropCopyWhoseStartNoFeedCanKnow() {
+        fixture.startFeed();
+
+        TestConnection subscriber = subscribeFromNow(20_000);
+        fixture.runMillis(500);
+
+        assertThat(readPositions(subscriber)).isEmpty();
+        assertThat(subscriber.getFrames(DisconnectDecoder.TEMPLATE_ID))
+                .map(frame ->
+                        Messages.wrapMessage(new DisconnectDecoder(), frame, 0).retryable())
+                .containsExactly(BooleanType.FALSE);
+    }
+
+    @Test
+    void shouldKeepADropCopyThatOnlyReads() {
+        fixture.startFeed();
+        TestConnection subscriber = subscribeFromNow(0);
+
+        for (int index = 0; index < 80; index++) {
+            fixture.addSessionOutcome(1);
+            fixture.runMillis(500);
+        }
+
+        assertThat(subscriber.closed).isFalse();
+    }
+
+    private TestConnection subscribeFromNow(int ageMillis) {
+        TestConnection subscriber =
+                new TestConnection(fixture, FeedFixture.FEED.getClientAddress(), ConnectionKind.CLIENT);
+        subscriber.sendMessage(
+                new FeedLoginEncoder(),
+                login -> login.apiKey(FeedFixture.API_KEYS.createKey(new ApiKeys.Identity(78, 1, false, true))));
+        subscriber.sendMessage(new SubscribeDropCopyEncoder(), request -> request.pairId(FeedFixture.PAIR.pairId())
+                .firstSequence(0)
+                .ageMillis(ageMillis));
+        return subscriber;
+    }
+
+    private static List<Long> readPositions(TestConnection subscriber) {
+        return subscriber.getFrames(DropCopyPositionDecoder.TEMPLATE_ID).stream()
+                .map(frame -> Messages.wrapMessage(new DropCopyPositionDecoder(), frame, 0)
+                        .nextSequence())
+                .toList();
+    }
+
     private final class Subscriber implements ConnectionHandler {
         @Override
         public void onOpen(Connection connection) {
@@ -51,7 +127,8 @@ class DropCopyStartTest {
             connection.send(message.getBuffer(), message.getLength());
             message.beginMessage(new SubscribeDropCopyEncoder())
                     .pairId(FeedFixture.PAIR.pairId())
-                    .firstSequence(0);
+                    .firstSequence(0)
+                    .ageMillis(0);
             connection.send(message.getBuffer(), message.getLength());
         }
 

@@ -18,12 +18,18 @@ import io.beacon.protocol.codec.FeedLoginEncoder;
 import io.beacon.protocol.codec.StreamOutcomesDecoder;
 import io.beacon.protocol.codec.SubscribeOutcomesEncoder;
 import io.beacon.runtime.ConnectionKind;
+import io.beacon.runtime.Environment;
+import io.beacon.runtime.Worker;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedProcess;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks what a subscriber receives while the feed cannot serve its next outcome yet. */
 class SubscriberSilenceTest {
@@ -86,6 +92,75 @@ class SubscriberSilenceTest {
         fixture.assertServesFrom(1);
     }
 
+    @Test
+    void shouldDisconnectDuringLongRegenerationOnTheOnlyFeed() {
+        fixture.addEntries(100);
+        fixture.expireOwnerRetention();
+        CATALOG.getJournalGroup(0).forEach(replica -> fixture.world.getNetwork().cut(replica.host(), FEED.host()));
+        fixture.startFeed();
+
+        TestConnection subscriber = subscribeToPair(PAIR);
+        fixture.runMillis(3000);
+
+        assertRetryableDisconnect(subscriber, "regenerating");
+    }
+
+    @Test
+    void shouldDisconnectIfTheFeedHasNeverReachedAPartition() {
+        fixture.addEntries(100);
+        fixture.world.getNetwork().cut("partition", FEED.host());
+        fixture.startFeed();
+
+        TestConnection subscriber = subscribeToPair(PAIR);
+        fixture.runMillis(3000);
+
+        assertRetryableDisconnect(subscriber, "has not reached a partition");
+    }
+
+    @Test
+    void shouldDisconnectASubscriberThatIsAheadOfTheStream() {
+        fixture.startFeed();
+        fixture.addEntries(100);
+
+        TestConnection subscriber = subscribeFrom(PAIR, 1_000_000);
+        fixture.runMillis(3000);
+
+        assertRetryableDisconnect(subscriber, "lastSequence=" + fixture.partition.outcomes.size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 250, 500, 750})
+    void shouldDisconnectWithinThreeSecondsOfACut(int delayMillis) {
+        fixture.startFeed();
+        TestConnection subscriber = subscribeFrom(PAIR, fixture.partition.outcomes.size() + 1L);
+        fixture.runMillis(delayMillis);
+
+        members.stream()
+                .filter(member -> member.role() == Role.JOURNAL || member.role() == Role.PARTITION)
+                .forEach(member -> fixture.world.getNetwork().cut(member.host(), FEED.host()));
+        fixture.runMillis(3000);
+
+        assertRetryableDisconnect(subscriber, "pairId=1");
+    }
+
+    @Test
+    void shouldRegenerateOutcomesWhileReadsOfTheDiskStall() {
+        fixture.world.startProcess(FEED.host(), environment -> {
+            InvocationHandler handler = (proxy, method, arguments) ->
+                    method.getName().equals("createWorker") && arguments[0].equals("feed-reader")
+                            ? (Worker) (task, completion) -> {}
+                            : method.invoke(environment, arguments);
+            Environment stalling = (Environment)
+                    Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Environment.class}, handler);
+            new FeedNode(stalling, CATALOG, FEED, FeedFixture.API_KEYS, fixture.settings).start();
+        });
+        fixture.runMillis(300);
+        fixture.addEntries(1000);
+        fixture.runMillis(1000);
+
+        fixture.assertServesFrom(1);
+    }
+
     private static void assertRetryableDisconnect(TestConnection subscriber, String expectedText) {
         assertThat(subscriber.getFrames(StreamOutcomesDecoder.TEMPLATE_ID)).isEmpty();
         assertThat(subscriber.closed).isTrue();
@@ -119,10 +194,14 @@ class SubscriberSilenceTest {
     }
 
     private TestConnection subscribeToPair(PairDefinition pair) {
+        return subscribeFrom(pair, 1);
+    }
+
+    private TestConnection subscribeFrom(PairDefinition pair, long firstSequence) {
         TestConnection subscriber = new TestConnection(fixture, FEED.getClientAddress(), ConnectionKind.CLIENT);
         subscriber.sendMessage(new FeedLoginEncoder(), login -> login.apiKey(FeedFixture.PRIVILEGED_KEY));
         subscriber.sendMessage(new SubscribeOutcomesEncoder(), request -> request.pairId(pair.pairId())
-                .firstSequence(1));
+                .firstSequence(firstSequence));
         return subscriber;
     }
 }
