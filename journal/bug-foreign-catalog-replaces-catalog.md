@@ -6,5 +6,5 @@
 - **Fix:** `Catalog.supersedes` compares versions only within one `clusterId`. A coordinator that has no identifier yet adopts a copy only if it names
   an accepted secret, or once the log shows that it is this cluster's (`CatalogCopies`). Commands use the cluster that most local copies name.
   The identifier is derived from the log's first catalog, so a backup of 0.2.0 gets the same one as its upgraded cluster.
-- **Test:** `ForeignCatalogTest`.
+- **Tests:** `ForeignCatalogTest`, `StoredDataIT.shouldKeepTheClusterIdAfterAnInterruptedUpgradeAndARestore`.
 - **Cost:** at the first start after an upgrade, gateways and feeds wait until a leader has committed the identifier.

@@ -21,7 +21,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.agrona.IoUtil;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,6 +109,47 @@ class StoredDataIT {
             cluster.start();
             checkPairs(cluster, expected);
             checkFixSession(cluster, expected.fixSession());
+        }
+    }
+
+    @Test
+    void shouldKeepTheClusterIdAfterAnInterruptedUpgradeAndARestore() throws Exception {
+        Expected expected = extractFixture(listFixtures().stream()
+                .filter(fixture -> fixture.endsWith("0.2.0.zip"))
+                .findAny()
+                .orElseThrow());
+        try (TestCluster cluster = createCluster()) {
+            Path gatewayCopy = cluster.file.getDataDirectory().resolve("gateway-0/.catalog");
+            byte[] releasedCopy = Files.readAllBytes(gatewayCopy);
+            cluster.start();
+            String clusterId = cluster.admin.getCatalog().clusterId();
+            cluster.processes.stop();
+
+            // The log has the clusterId, but only journal-0 has stored it.
+            Path upgradedDirectory = cluster.file.getDataDirectory().resolve("journal-0");
+            try (Stream<Path> paths = Files.walk(cluster.file.getDataDirectory())) {
+                for (Path path : paths.filter(entry -> !entry.startsWith(upgradedDirectory))
+                        .toList()) {
+                    if (path.endsWith(".catalog")) {
+                        Files.write(path, releasedCopy);
+                    } else if (path.getFileName().toString().contains(".cluster-")) {
+                        Files.delete(path);
+                    }
+                }
+            }
+            cluster.start();
+            assertThat(cluster.admin.getCatalog().clusterId()).isNotEmpty().isEqualTo(clusterId);
+            checkPairs(cluster, expected);
+
+            cluster.processes.stop();
+            IoUtil.delete(cluster.file.getDataDirectory().toFile(), false);
+            String backup =
+                    directory.resolve(StoredDataFixture.BACKUP_DIRECTORY).toString();
+            assertThat(TestCommands.runCommand(cluster.file, "journal", "restore", backup)
+                            .exitCode())
+                    .isZero();
+            cluster.start();
+            assertThat(cluster.admin.getCatalog().clusterId()).isEqualTo(clusterId);
         }
     }
 
