@@ -150,6 +150,9 @@ def recover_entry(head):
     if head.outcome_type == p.SESSION_SUPERSEDED:
         # The outcome omits the entry's requestSequence. Every value of an earlier generation has the same effect.
         return entry._replace(request_sequence=head.request_sequence - 1)
+    if head.outcome_type == p.ACCEPTED and head.entry_type in (p.CANCEL, p.REPLACE):
+        # The ack has the order's side. An accepted entry has the same effect with and without one.
+        return entry._replace(side=0)
     return entry
 
 

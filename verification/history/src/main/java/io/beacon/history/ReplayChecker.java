@@ -1,10 +1,12 @@
 package io.beacon.history;
 
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeEncoder;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.Side;
 import io.beacon.reference.OutcomeListener;
 import io.beacon.reference.Outcomes;
 import io.beacon.reference.ReferenceMatcher;
@@ -92,8 +94,13 @@ final class ReplayChecker implements OutcomeListener {
         }
         findings.addCount(Counter.DUPLICATE_ENTRIES, head.entrySequence() - entrySequence - 1);
         entrySequence = head.entrySequence();
-        // The bytes and order fields that a head outcome adds to its entry do not affect how the entry is applied.
+        // Of the bytes and order fields that a head outcome adds to its entry, only side affects how it is applied.
         entry.putBytes(0, head.buffer(), head.offset(), Records.ENTRY_LENGTH);
+        if (head.outcomeType() == OutcomeType.ACCEPTED
+                && (head.entryType() == EntryType.CANCEL || head.entryType() == EntryType.REPLACE)) {
+            // This is the order's side. An accepted entry has the same effect with and without one.
+            entry.putByte(OutcomeEncoder.sideEncodingOffset(), (byte) Side.NONE.value());
+        }
         if (head.outcomeType() == OutcomeType.SESSION_SUPERSEDED && head.reason() == OutcomeReason.NONE) {
             // This head hides its entry. Any generation below the session's has the same effect, so use generation 0.
             // With the reason DISCONNECTED, the head has the generation of its entry, and any counter has the same
