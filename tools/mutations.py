@@ -98,7 +98,7 @@ MUTATIONS = [
     Mutation(
         "standby-ignores-takeover",
         "partition/PairLifecycle",
-        "follower.requestTakeover(observedEpoch);",
-        "if (follower.getReplica() == null) { follower.requestTakeover(observedEpoch); }",
+        "follower.requestTakeover(observedEpoch, disconnectedMillis);",
+        "if (follower.getReplica() == null) { follower.requestTakeover(observedEpoch, disconnectedMillis); }",
     ),
 ]

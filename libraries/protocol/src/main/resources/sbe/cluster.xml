@@ -327,6 +327,12 @@
     </group>
   </sbe:message>
 
+  <!-- Owner to each coordinator, after each PartitionLoad, while gateways with cancel-on-disconnect sessions are not connected.
+       The payload is int32 values: each gatewayId, followed by its disconnectedMillis. -->
+  <sbe:message name="DisconnectedGateways" id="136">
+    <field name="pairId" id="1" type="int32"/>
+  </sbe:message>
+
   <!-- Partition to each coordinator: loading or applying this pair threw an exception, so its copy was dropped. -->
   <sbe:message name="PairFailure" id="160">
     <field name="pairId" id="1" type="int32"/>
@@ -376,7 +382,8 @@
 
   <!-- Coordinator to partition: become the owner in a term above observedEpoch. Ignored while the partition is
        taking over, owns the pair, or knows of an epoch above observedEpoch that it reports. observedSequence is the
-         highest entry that any partition has reported as applied; the takeover adopts no shorter log. -->
+         highest entry that any partition has reported as applied; the takeover adopts no shorter log. The payload is that
+         of the last owner's DisconnectedGateways. -->
   <sbe:message name="TakeOverPair" id="130">
     <field name="pairId" id="1" type="int32"/>
     <field name="observedEpoch" id="2" type="int64"/>

@@ -55,8 +55,7 @@ final class AdminRoutes {
                     case "POST /v1/journal/accept-loss" -> admin.acceptJournalLoss();
                     case "POST /v1/pairs" -> admin.addPair(parseBody(body, AddPairRequest.class));
                     case "POST /v1/pairs/{id}/migrate" ->
-                        admin.migratePair(
-                                shortId, parseBody(body, MigrateRequest.class).targetPartitionId());
+                        admin.requestMigration(shortId, parseBody(body, MigrateRequest.class));
                     case "POST /v1/pairs/{id}/settings" ->
                         admin.changePairSettings(shortId, parseBody(body, PairSettings.class));
                     case "POST /v1/pairs/{id}/abort" -> admin.abortMigration(shortId);

@@ -45,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -152,7 +153,12 @@ final class AdminServer implements AutoCloseable {
         String body = request.content().toString(UTF_8);
         return CompletableFuture.completedFuture(admin)
                 .whenComplete((service, failure) -> UnusedParameters.checkRequest(method, request.uri(), body))
-                .thenComposeAsync(service -> AdminRoutes.routeRequest(service, method, path, body), environmentThread);
+                .thenComposeAsync(service -> routeRequest(method, path, body), environmentThread);
+    }
+
+    private CompletableFuture<?> routeRequest(String method, String path, String body) {
+        Supplier<CompletableFuture<?>> route = () -> AdminRoutes.routeRequest(admin, method, path, body);
+        return method.equals("GET") ? route.get() : admin.runChange(route);
     }
 
     private static FullHttpResponse createResponse(@Nullable Object result, @Nullable Throwable failure) {

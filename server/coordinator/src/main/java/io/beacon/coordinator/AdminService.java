@@ -17,6 +17,7 @@ import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.coordinator.admin.AdminMessages.KeyPage;
 import io.beacon.coordinator.admin.AdminMessages.Leadership;
 import io.beacon.coordinator.admin.AdminMessages.MemberList;
+import io.beacon.coordinator.admin.AdminMessages.MigrateRequest;
 import io.beacon.coordinator.admin.AdminMessages.SecretStatus;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
@@ -46,11 +47,27 @@ public final class AdminService {
     private final CoordinatorContext context;
 
     private final Supplier<@Nullable Leader> currentLeader;
+    private final Runnable resignLeadership;
 
-    AdminService(CoordinatorContext context, Supplier<@Nullable Leader> currentLeader) {
+    AdminService(CoordinatorContext context, Supplier<@Nullable Leader> currentLeader, Runnable resignLeadership) {
+        this.resignLeadership = resignLeadership;
         this.context = context;
 
         this.currentLeader = currentLeader;
+    }
+
+    /** After an unexpected exception the leader's state may differ from its log, so the term ends and the next one replays it. */
+    <T> T runChange(Supplier<T> change) {
+        try {
+            return change.get();
+        } catch (AdminException refusal) {
+            throw refusal;
+        } catch (RuntimeException e) {
+            if (currentLeader.get() != null) {
+                resignLeadership.run();
+            }
+            throw e;
+        }
     }
 
     public Leadership getLeadership() {
@@ -97,8 +114,10 @@ public final class AdminService {
     }
 
     public MigrationRecord getMigration(long migrationId) {
-        requireLeader();
-        return requireFound(context.migrations.findRecord(migrationId), "migrationId", migrationId);
+        return requireLeader()
+                .migrations
+                .hideUnstoredCompletion(
+                        requireFound(context.migrations.findRecord(migrationId), "migrationId", migrationId));
     }
 
     public MigrationRecord migratePair(int pairId, @Nullable Integer requestedTargetId) {
@@ -132,6 +151,18 @@ public final class AdminService {
         }
         return leader.migrations.startMigration(
                 owner, targetId, MigrationRecord.Trigger.OPERATOR, "requested by an operator");
+    }
+
+    /** Refuses the request if it names a source that does not own the pair. */
+    public MigrationRecord requestMigration(int pairId, MigrateRequest request) {
+        requireLeader();
+        PairCopy owner = context.failures.findOwner(requirePair(pairId));
+        Integer sourceId = request.sourcePartitionId();
+        if (owner != null && sourceId != null && sourceId != owner.partition.getId()) {
+            throw createConflict("the pair is now on " + owner.partition.member.getName() + ": pairId=" + pairId
+                    + ", sourcePartitionId=" + sourceId);
+        }
+        return migratePair(pairId, request.targetPartitionId());
     }
 
     public MigrationRecord abortMigration(int pairId) {

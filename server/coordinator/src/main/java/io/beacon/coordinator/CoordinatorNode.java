@@ -55,7 +55,7 @@ public final class CoordinatorNode {
         connections = new NodeConnections(context, this::isLeading, this::scheduleRound);
         election = new LeaderElection(
                 environment, context, store, apiKeys, connections::distributeCatalog, this::runRound);
-        admin = new AdminService(context, election::getLeader);
+        admin = new AdminService(context, election::getLeader, election::resignLeadership);
         verdicts = new PartitionVerdicts(context);
         isolation = new LeaderIsolation(context);
         actingLeader = new ActingLeader(context, verdicts, store);

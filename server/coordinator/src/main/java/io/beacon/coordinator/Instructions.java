@@ -34,7 +34,8 @@ final class Instructions {
                 .observedEpoch(pair.highestEpoch)
                 .observedSequence(pair.newestEntry.sequence())
                 .observedTimestampNanos(pair.newestEntry.timestampNanos());
-        sendMessage(partition, NO_PAYLOAD);
+        byte[] payload = pair.lastOwner == null ? null : pair.lastOwner.disconnectedGateways;
+        sendMessage(partition, payload == null ? NO_PAYLOAD : new UnsafeBuffer(payload));
     }
 
     void sendFollow(PartitionView partition, PairView pair) {

@@ -76,7 +76,11 @@ final class LeaderElection implements CoordinatorStore.Listener {
         elected = true;
         context.openingCatalogLog = true;
         log = new CatalogLog(
-                environment, journal, context.member.index(), opened -> startTerm(opened, records), this::onFenced);
+                environment,
+                journal,
+                context.member.index(),
+                opened -> startTerm(opened, records),
+                this::resignLeadership);
     }
 
     @Override
@@ -108,7 +112,7 @@ final class LeaderElection implements CoordinatorStore.Listener {
         onTermStart.run();
     }
 
-    private void onFenced() {
+    void resignLeadership() {
         endTerm();
         store.resignLeadership();
     }

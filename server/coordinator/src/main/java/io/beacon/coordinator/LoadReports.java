@@ -4,9 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.coordinator.policy.OverloadDetector;
 import io.beacon.coordinator.policy.SurgeDetector;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.DisconnectedGatewaysDecoder;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
 import io.beacon.runtime.RunClock;
+import org.agrona.DirectBuffer;
 
 /** Applies PartitionLoad messages to the view, and derives load samples from their cumulative counters. */
 final class LoadReports {
@@ -80,6 +83,17 @@ final class LoadReports {
         return changed;
     }
 
+    void applyDisconnectedGateways(PartitionView partition, DirectBuffer buffer, int offset, int length) {
+        PairView pair = view.findPair(Messages.wrapMessage(new DisconnectedGatewaysDecoder(), buffer, offset)
+                .pairId());
+        PairCopy copy = pair == null ? null : pair.findCopy(partition);
+        if (copy != null) {
+            int payloadOffset = Messages.getPayloadOffset(buffer, offset);
+            copy.disconnectedGateways = new byte[offset + length - payloadOffset];
+            buffer.getBytes(payloadOffset, copy.disconnectedGateways);
+        }
+    }
+
     private static PairCopy getCopy(PairView pair, PartitionView partition) {
         PairCopy copy = pair.findCopy(partition);
         if (copy == null) {
@@ -104,6 +118,7 @@ final class LoadReports {
         copy.sampled &= !changed;
         copy.reportCount = copy.partition.reportCount;
         copy.role = row.role();
+        copy.disconnectedGateways = null;
         copy.tradingStatus = row.tradingStatus();
         copy.rulesRevision = row.rulesRevision();
         copy.statusRevision = row.statusRevision();

@@ -41,6 +41,9 @@ final class MigrationDriver {
     private final TreeMap<Long, Long> sentNanos = new TreeMap<>();
 
     private final Set<Long> abortingIds = new HashSet<>();
+    /** The completed migrations of operators whose move is not committed yet. */
+    private final Set<Long> unstoredMoveIds = new HashSet<>();
+
     private long storedChangeCount;
 
     MigrationDriver(
@@ -129,6 +132,17 @@ final class MigrationDriver {
         superviseMigration(migration);
     }
 
+    /** An operator's migration is in its cutover, for that operator and for the next leader, until the move is committed. */
+    MigrationRecord hideUnstoredCompletion(MigrationRecord migration) {
+        boolean unstored = migration.isCompleted()
+                && migration.trigger() == Trigger.OPERATOR
+                && (sentNanos.containsKey(migration.migrationId())
+                        || unstoredMoveIds.contains(migration.migrationId()));
+        return unstored
+                ? migration.withProgress(migration.progress().withEnd(MigrationPhase.CUTOVER, "NONE", 0))
+                : migration;
+    }
+
     /** Returns the best target for an operator's request, or -1. */
     int chooseTarget(PairCopy owner) {
         return policy.chooseTarget(
@@ -213,13 +227,19 @@ final class MigrationDriver {
         PairView pair = context.view.findPair(migration.pairId());
         if (pair != null && migration.isCompleted() && migration.trigger() == Trigger.OPERATOR) {
             placements.recordOperatorMove(pair, context.view.findPartition(migration.targetPartitionId()));
+            unstoredMoveIds.add(migrationId);
+            placements.awaitStoredMoves(() -> {
+                unstoredMoveIds.remove(migrationId);
+                storeHistory();
+            });
         }
         return true;
     }
 
     private void storeHistory() {
         storedChangeCount = log.getChangeCount();
-        history.writeMigrations(log.getRecords());
+        history.writeMigrations(
+                log.getRecords().stream().map(this::hideUnstoredCompletion).toList());
     }
 
     private void applyPolicy() {

@@ -8,6 +8,7 @@ import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.CatalogFragmentDecoder;
 import io.beacon.protocol.codec.CatalogUpdateDecoder;
 import io.beacon.protocol.codec.CommittedEntryDecoder;
+import io.beacon.protocol.codec.DisconnectedGatewaysDecoder;
 import io.beacon.protocol.codec.GatewayTrafficDecoder;
 import io.beacon.protocol.codec.LeaderContact;
 import io.beacon.protocol.codec.LeaderStatusDecoder;
@@ -109,6 +110,11 @@ final class NodeConnections {
                     if (partition != null
                             && context.loadReports.applyReport(partition, Messages.wrapMessage(load, buffer, offset))) {
                         onChange.run();
+                    }
+                }
+                case DisconnectedGatewaysDecoder.TEMPLATE_ID -> {
+                    if (partition != null) {
+                        context.loadReports.applyDisconnectedGateways(partition, buffer, offset, length);
                     }
                 }
                 case PairFailureDecoder.TEMPLATE_ID -> {

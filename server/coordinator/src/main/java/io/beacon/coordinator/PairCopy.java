@@ -2,6 +2,7 @@ package io.beacon.coordinator;
 
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.runtime.RunClock;
+import org.jspecify.annotations.Nullable;
 
 /** One pair on one partition, as last reported. The fields mirror a row of PartitionLoad. */
 final class PairCopy {
@@ -25,6 +26,9 @@ final class PairCopy {
     long commitStallNanos;
     long restingOrderCount;
     long sizeBytes;
+
+    /** The payload of the DisconnectedGateways that followed the last report, if any. */
+    byte @Nullable [] disconnectedGateways;
 
     /** The partition's report that last listed this copy. */
     long reportCount;

@@ -115,6 +115,11 @@ final class Placements {
                         : previous.withOperatorMove(target.getId(), NONE, false));
     }
 
+    /** onStored runs once every move that was recorded so far is committed. */
+    void awaitStoredMoves(Runnable onStored) {
+        movesRecord.writeDocument(onStored);
+    }
+
     /** Stores the reported owners and surges where they have changed. */
     void updatePlacements() {
         long coolDownNanos = MILLISECONDS.toNanos(context.settings.policy().coolDownMillis());

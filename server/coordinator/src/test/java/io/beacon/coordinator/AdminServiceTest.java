@@ -13,6 +13,7 @@ import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
+import io.beacon.coordinator.admin.AdminMessages.MigrateRequest;
 import io.beacon.protocol.codec.TradingStatus;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -225,6 +226,75 @@ class AdminServiceTest {
         assertThat(cluster.callAdmin(admin -> admin.migratePair(1, null)).targetPartitionId())
                 .isEqualTo(3);
         assertRefusal(Kind.CONFLICT, admin -> admin.migratePair(1, 1));
+    }
+
+    @Test
+    void shouldNotReportAnUnheardOwnerAsDrained() {
+        cluster.world.getNetwork().isolate("partition-0");
+        for (int partitionId = 1; partitionId < 5; partitionId++) {
+            cluster.getPartition(partitionId).takeoversStall = true;
+        }
+        cluster.runMillis(1_000);
+
+        assertThat(cluster.getOwnerId(1)).isZero();
+        assertThat(cluster.getStatus().isDrained(0)).isFalse();
+    }
+
+    @Test
+    void shouldNotReportAPartitionWithAStandbyAsDrained() {
+        cluster.getLog(1).sizeBytes = 200_000_000;
+        cluster.runMillis(3_000);
+        int standbyId = cluster.getStatus().findPair(1).standbyPartitionId();
+
+        cluster.completeRequest(admin -> admin.setDraining(standbyId, true));
+        cluster.waitUntil("the drain", () -> cluster.getStatus().isDrained(standbyId));
+
+        assertThat(cluster.getPartition(standbyId).copies).isEmpty();
+    }
+
+    @Test
+    void shouldReportAnOperatorsMigrationAsCompletedOnlyOnceTheMoveIsStored() {
+        long migrationId = cluster.callAdmin(admin -> admin.migratePair(1, 1)).migrationId();
+        String leaderName = cluster.findLeaderName();
+        cluster.fileCatalog
+                .getMembers(Role.JOURNAL)
+                .forEach(journal -> cluster.world.getNetwork().cutOneWay(leaderName, journal.host()));
+        cluster.runMillis(1_000);
+        assertThat(cluster.getOwnerId(1)).isOne();
+        assertThat(cluster.callAdmin(admin -> admin.getMigration(migrationId)).isFinished())
+                .isFalse();
+
+        cluster.getProcess(leaderName).kill();
+        cluster.runMillis(3_000);
+
+        assertThat(cluster.callAdmin(admin -> admin.getMigration(migrationId)).isCompleted())
+                .isTrue();
+        assertThat(cluster.getStatus().findPair(1).homePartitionId()).isOne();
+    }
+
+    @Test
+    void shouldRefuseAMigrationFromAFormerOwner() {
+        assertRefusal(Kind.CONFLICT, admin -> admin.requestMigration(1, new MigrateRequest(null, 2)));
+
+        assertThat(cluster.callAdmin(admin -> admin.requestMigration(1, new MigrateRequest(1, 0)))
+                        .targetPartitionId())
+                .isOne();
+    }
+
+    @Test
+    void shouldEndTheTermAfterAnUnexpectedExceptionButNotAfterARefusal() {
+        cluster.callAdmin(admin -> {
+            assertThatThrownBy(() -> admin.runChange(() -> admin.abortMigration(1)))
+                    .isInstanceOf(AdminException.class);
+            assertThat(admin.getLeadership().leader()).isTrue();
+            assertThatThrownBy(() -> admin.runChange(() -> {
+                        throw new IllegalStateException("injected failure");
+                    }))
+                    .hasMessage("injected failure");
+            return assertThat(admin.getLeadership().leader()).isFalse();
+        });
+
+        cluster.waitUntilReady();
     }
 
     @Test

@@ -21,6 +21,7 @@ import io.beacon.protocol.codec.TakeOverPairDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2IntHashMap;
 
 /** Decodes the coordinators' requests and passes them to the pairs. */
 final class CoordinatorRequests {
@@ -35,10 +36,12 @@ final class CoordinatorRequests {
         this.observer = observer;
     }
 
-    void onMessage(DirectBuffer buffer, int offset) {
+    void onMessage(DirectBuffer buffer, int offset, int length) {
         switch (Messages.getTemplateId(buffer, offset)) {
             case TakeOverPairDecoder.TEMPLATE_ID ->
-                takeOverPair(Messages.wrapMessage(new TakeOverPairDecoder(), buffer, offset));
+                takeOverPair(
+                        Messages.wrapMessage(new TakeOverPairDecoder(), buffer, offset),
+                        DisconnectedGateways.decodePayload(buffer, offset, length));
             case FollowPairDecoder.TEMPLATE_ID ->
                 followPair(Messages.wrapMessage(new FollowPairDecoder(), buffer, offset));
             case ReleasePairDecoder.TEMPLATE_ID ->
@@ -77,12 +80,13 @@ final class CoordinatorRequests {
         }
     }
 
-    private void takeOverPair(TakeOverPairDecoder request) {
+    private void takeOverPair(TakeOverPairDecoder request, Int2IntHashMap disconnectedMillis) {
         PairLifecycle pair = pairs.findOrAddPair(request.pairId());
         if (pair != null) {
             pair.requestTakeover(
                     request.observedEpoch(),
-                    new EntryMark(request.observedSequence(), request.observedTimestampNanos()));
+                    new EntryMark(request.observedSequence(), request.observedTimestampNanos()),
+                    disconnectedMillis);
         }
     }
 

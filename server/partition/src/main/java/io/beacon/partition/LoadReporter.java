@@ -10,8 +10,10 @@ import io.beacon.partition.matcher.MatcherStage;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.protocol.EntryMark;
+import io.beacon.protocol.codec.DisconnectedGatewaysEncoder;
 import io.beacon.protocol.codec.PartitionLoadEncoder;
 import java.util.function.ToLongFunction;
+import org.agrona.collections.Int2IntHashMap;
 
 /** Sends the coordinators this partition's pairs, roles and load. */
 final class LoadReporter {
@@ -85,6 +87,19 @@ final class LoadReporter {
                     .entryTimestampNanos(lastEntry.timestampNanos());
         }
         context.broadcastToCoordinators();
+        for (PairLifecycle lifecycle : pairs.getPairs()) {
+            if (lifecycle.getState() instanceof OwnedPair owned) {
+                broadcastDisconnectedGateways(owned);
+            }
+        }
+    }
+
+    private void broadcastDisconnectedGateways(OwnedPair owned) {
+        Int2IntHashMap millisByGatewayId = owned.getMigration().getDisconnectedMillis();
+        if (!millisByGatewayId.isEmpty()) {
+            context.beginMessage(new DisconnectedGatewaysEncoder()).pairId(owned.getPairId());
+            context.broadcastToCoordinators(DisconnectedGateways.encodePayload(millisByGatewayId));
+        }
     }
 
     private long countBacklog() {

@@ -141,7 +141,7 @@ public final class PartitionNode {
 
         @Override
         public void onMessage(DirectBuffer buffer, int offset, int length) {
-            requests.onMessage(buffer, offset);
+            requests.onMessage(buffer, offset, length);
         }
 
         @Override

@@ -69,13 +69,17 @@ class ConfirmedRestrictionTest {
     @Test
     void shouldNotConfirmRevocationWithoutOwnerThatNoCoordinatorHears() {
         placeMakerOrder();
+        partitions.stream()
+                .skip(1)
+                .forEach(successor -> run.injectFault(successor, NodeFault.CUT, 3 * SECOND, run.journals));
         run.injectFault(run.source, NodeFault.CUT, 5 * SECOND, coordinators);
-        run.world.runFor(700 * MILLISECOND);
+        run.simulation.waitUntil(
+                "the heartbeat timeout", () -> run.cluster.findOwner(PAIR_ID) == null ? null : "the owner is heard");
 
-        Response response = run.simulation.restrictions.revokeKey(MAKER_ID);
-        sendTakerOrders(3 * SECOND);
+        run.simulation.restrictions.revokeKey(MAKER_ID);
+        sendTakerOrders(8 * SECOND);
 
-        waitForSuccess(response);
+        assertThat(shard.makerOutcomes).contains("FILL NONE").endsWith("CANCELLED KEY_REVOKED");
     }
 
     @ParameterizedTest

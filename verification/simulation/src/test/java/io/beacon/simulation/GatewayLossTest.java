@@ -78,6 +78,23 @@ class GatewayLossTest {
         run.verifyRecovery();
     }
 
+    @Test
+    void shouldNotRestartTimeoutAtTakeover() {
+        stopGateways(NodeFault.KILL);
+        run.world.runFor(700 * MILLISECOND);
+        gateways.forEach(run.cluster::startMember);
+        run.injectFault(run.source, NodeFault.KILL, SECOND);
+        run.simulation.waitUntil("the takeover", () -> {
+            Member owner = run.cluster.findOwner(ScriptedRun.PAIR_ID);
+            return owner == null || owner.equals(run.source) ? "owner=" + owner : null;
+        });
+
+        run.world.runFor(500 * MILLISECOND);
+
+        assertThat(lossAppendNanos).isNotEmpty();
+        run.verifyRecovery();
+    }
+
     /** The gateways are connected, but subscribe in none of the epochs, each of which is shorter than the timeout. */
     @Test
     void shouldNotDeclareGatewayLostThatMissesSeveralEpochs() {

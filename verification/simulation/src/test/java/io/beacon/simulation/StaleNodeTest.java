@@ -16,6 +16,7 @@ import io.beacon.cluster.Role;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,6 +24,7 @@ import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway or feed that has missed something does not act as if it had not. All times are simulated. */
 class StaleNodeTest {
@@ -95,6 +97,17 @@ class StaleNodeTest {
 
     @Test
     void shouldCancelOnDisconnectWhenRestartedShardRepeatsItsIdentifier() {
+        assertCancellationAfterShardRestart(Records.NEWEST_CURSOR);
+    }
+
+    /** The cursor is what a replaced owner without the predecessor's login would have given the shard. */
+    @Test
+    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
+    void shouldCancelOnDisconnectWhenShardWithRepeatedIdentifierFirstReachesReplacedOwner() {
+        assertCancellationAfterShardRestart(run.simulation.monitor.getLastOutcomeSequence(PAIR_ID));
+    }
+
+    private void assertCancellationAfterShardRestart(long cursor) {
         Member gateway = run.cluster.getMember(Role.GATEWAY, 0);
         Trader trader = new Trader(
                 run.cluster,
@@ -114,7 +127,7 @@ class StaleNodeTest {
 
         run.world.startProcess("restarted-shard", environment -> new PartitionLinks(
                         environment, run.cluster.catalog, gatewayId)
-                .subscribe(PAIR_ID, Records.NEWEST_CURSOR, new PairSubscription.Listener() {
+                .subscribe(PAIR_ID, cursor, new PairSubscription.Listener() {
                     @Override
                     public void onOutcomes(int partitionId, long epoch, DirectBuffer buffer, int offset, int count) {
                         batchCount.incrementAndGet();
@@ -125,8 +138,9 @@ class StaleNodeTest {
                 }));
         run.world.runFor(2 * SECOND);
 
-        assertThat(stream.outcomes).contains("CANCELLED DISCONNECTED sessionId=100");
         assertThat(batchCount).hasPositiveValue();
+        BrokenPromiseException.checkPromise(
+                stream.outcomes.contains("CANCELLED DISCONNECTED sessionId=100"), "outcomes=" + stream.outcomes);
     }
 
     private void startSubscriber() {

@@ -134,7 +134,7 @@ public final class AdminClient {
         return transport.callLeader(
                 "POST",
                 "/v1/pairs/" + pairId + "/migrate",
-                new MigrateRequest(targetPartitionId),
+                new MigrateRequest(targetPartitionId, null),
                 MigrationRecord.class);
     }
 

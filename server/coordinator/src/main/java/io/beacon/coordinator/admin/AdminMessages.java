@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** The small request and response bodies of the admin API. A request's component is null if its key is absent. */
 public final class AdminMessages {
     /** Without targetPartitionId the coordinator chooses, and prefers an empty spare. */
-    public record MigrateRequest(@Nullable Integer targetPartitionId) {}
+    public record MigrateRequest(
+            @Nullable Integer targetPartitionId, @Nullable Integer sourcePartitionId) {}
 
     public record TradingStatusRequest(@Nullable TradingStatus tradingStatus) {}
 

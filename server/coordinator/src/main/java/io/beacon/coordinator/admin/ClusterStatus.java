@@ -88,9 +88,12 @@ public record ClusterStatus(
         return pairs.stream().filter(pair -> pair.pairId() == pairId).findAny().orElse(null);
     }
 
-    /** Returns whether the partition owns no pair and takes part in no migration. */
+    /** Returns whether the partition holds no copy and takes part in no migration. It may hold any pair without a known owner. */
     public boolean isDrained(int partitionId) {
-        return pairs.stream().noneMatch(pair -> pair.ownerPartitionId() == partitionId)
+        return pairs.stream().noneMatch(pair -> pair.ownerPartitionId() == partitionId || pair.ownerPartitionId() < 0)
+                && partitions.stream()
+                        .allMatch(partition -> partition.partitionId() != partitionId
+                                || partition.standbyPairIds().isEmpty())
                 && activeMigrations.stream()
                         .noneMatch(migration -> migration.sourcePartitionId() == partitionId
                                 || migration.targetPartitionId() == partitionId);

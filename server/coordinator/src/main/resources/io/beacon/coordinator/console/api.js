@@ -47,8 +47,9 @@ export function fetchTraffic(pairId) {
   return sendRequest(baseUrl, pairId === null ? "v1/traffic" : `v1/pairs/${pairId}/traffic`);
 }
 
-export function migratePair(pairId, targetPartitionId) {
-  return sendRequest(baseUrl, `v1/pairs/${pairId}/migrate`, { body: { target_partition_id: targetPartitionId } });
+export function migratePair(pairId, sourcePartitionId, targetPartitionId) {
+  const body = { source_partition_id: sourcePartitionId, target_partition_id: targetPartitionId };
+  return sendRequest(baseUrl, `v1/pairs/${pairId}/migrate`, { body });
 }
 
 export function abortMigration(pairId) {

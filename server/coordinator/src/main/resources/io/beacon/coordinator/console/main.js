@@ -27,6 +27,7 @@ const state = {
   pairSelection: null,
   /** The pair of the open migrate dialog. */
   dialogPairId: null,
+  dialogSourcePartitionId: null,
   noticeTimer: 0,
 };
 
@@ -147,6 +148,7 @@ function openSignInDialog() {
 function openMigrateDialog(pairId) {
   const pair = state.model.pairsById.get(pairId);
   state.dialogPairId = pairId;
+  state.dialogSourcePartitionId = pair.owner_partition_id;
   const targets = state.model.status.partitions
     .filter((partition) => partition.ready && !partition.draining && partition.partition_id !== pair.owner_partition_id)
     .sort((first, second) => first.utilization - second.utilization);
@@ -181,7 +183,7 @@ getElement("sign-in-form").addEventListener("submit", async (event) => {
 });
 getElement("migrate-form").addEventListener("submit", () => {
   const target = getElement("migrate-target").value;
-  runOperation(api.migratePair(state.dialogPairId, target === "" ? null : Number(target)),
+  runOperation(api.migratePair(state.dialogPairId, state.dialogSourcePartitionId, target === "" ? null : Number(target)),
     (migration) => `Started the migration of ${migration.symbol}: ${formatRoute(migration)}.`);
 });
 pollOverview();

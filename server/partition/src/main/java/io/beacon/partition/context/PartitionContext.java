@@ -21,6 +21,7 @@ import io.beacon.snapshot.CheckpointClient;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** The identity of a partition process, its memory pools and its clients of other nodes. It knows no pair. */
@@ -132,6 +133,13 @@ public final class PartitionContext {
 
     public void broadcastToCoordinators() {
         coordinators.broadcast(message.getBuffer(), message.getLength());
+    }
+
+    public void broadcastToCoordinators(DirectBuffer payload) {
+        UnsafeBuffer frame = new UnsafeBuffer(new byte[message.getLength() + payload.capacity()]);
+        frame.putBytes(0, message.getBuffer(), 0, message.getLength());
+        frame.putBytes(message.getLength(), payload, 0, payload.capacity());
+        coordinators.broadcast(frame, frame.capacity());
     }
 
     public Environment getEnvironment() {

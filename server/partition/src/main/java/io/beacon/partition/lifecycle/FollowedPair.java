@@ -58,7 +58,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     private @Nullable LogWriter writer;
     private @Nullable WriterEvents writerEvents;
     private long takeoverMinimumEpoch = NO_TAKEOVER;
-    private Int2IntHashMap takeBackDisconnectedMillis = new Int2IntHashMap(0);
+    private Int2IntHashMap inheritedDisconnectedMillis = new Int2IntHashMap(0);
     private EntryMark observedEntry = EntryMark.NONE;
     private Environment.@Nullable Cancellable lossReport;
     private boolean readerPaused;
@@ -94,10 +94,11 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     }
 
     /** Takes the pair over in a term above that of observedEpoch, once the state has caught up with the journal. */
-    void requestTakeover(long observedEpoch) {
+    void requestTakeover(long observedEpoch, Int2IntHashMap disconnectedMillis) {
         if (takeoverMinimumEpoch == NO_TAKEOVER) {
             LOG.info("taking over: pairId={}, observedEpoch={}", getPairId(), Epochs.formatEpoch(observedEpoch));
             takeoverMinimumEpoch = observedEpoch;
+            inheritedDisconnectedMillis = disconnectedMillis;
             transitions.onRoleChange();
             if (migration != null) {
                 migration.announceTakeover();
@@ -112,9 +113,8 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
      * continues the sealed epoch's disconnectedMillis.
      */
     void requestTakeBack(long grantedEpoch, Int2IntHashMap disconnectedMillis) {
-        takeBackDisconnectedMillis = disconnectedMillis;
         takingBack = true;
-        requestTakeover(grantedEpoch);
+        requestTakeover(grantedEpoch, disconnectedMillis);
     }
 
     /** Records an entry that another node knows to be committed, which a takeover must therefore find. */
@@ -303,7 +303,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
                 getPairId(),
                 Epochs.formatEpoch(writerEvents.getEpoch()),
                 writerEvents.getEpochStartSequence());
-        transitions.becomeOwner(new EpochStart(current, writer, writerEvents, takeBackDisconnectedMillis, () -> {}));
+        transitions.becomeOwner(new EpochStart(current, writer, writerEvents, inheritedDisconnectedMillis, () -> {}));
         return true;
     }
 
@@ -411,7 +411,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
         writerEvents = null;
         takeoverMinimumEpoch = NO_TAKEOVER;
         takingBack = false;
-        takeBackDisconnectedMillis.clear();
+        inheritedDisconnectedMillis.clear();
         transitions.onRoleChange();
     }
 

@@ -13,6 +13,7 @@ import io.beacon.protocol.codec.PairFailureEncoder;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
+import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,14 +78,14 @@ public final class PairLifecycle {
         return replica == null ? 0 : checkpoints.computeReplayWorkCount(replica);
     }
 
-    public void requestTakeover(long observedEpoch, EntryMark observedEntry) {
+    public void requestTakeover(long observedEpoch, EntryMark observedEntry, Int2IntHashMap disconnectedMillis) {
         if (state instanceof OwnedPair source && role == PairRole.SEALED && source.getEpoch() == observedEpoch) {
             transitions.onHandoffUnconfirmed(source);
         }
         endEpochBelow(observedEpoch);
         if (state instanceof FollowedPair follower && follower.getEpoch() <= observedEpoch) {
             follower.recordObservedEntry(observedEntry);
-            follower.requestTakeover(observedEpoch);
+            follower.requestTakeover(observedEpoch, disconnectedMillis);
         }
     }
 
