@@ -13,3 +13,5 @@
   orders of the FIX session in turn, on the same side and within one request's flight, the request reaches the second; both are
   then reported correctly.
   `shouldNotCancelAnotherOrderOfTheSessionThatGotTheIdentifier` shows that, and is expected to fail.
+- **A mistake on the way:** both history checkers recover an entry from its ack, which has the order's side. They therefore
+  reported every accepted cancel of another session's order, in 13 of 37 simulator seeds. They now clear that side.
