@@ -16,6 +16,7 @@ final class DiskHistory {
     private final JournalStorage storage;
     private final DurableReplies replies;
     private final LongSupplier epochNanosSource;
+    private final long initialMaxGeneration;
     private DiskGenerations durableGenerations;
     private boolean confirmed;
     private @Nullable String discardReason;
@@ -26,6 +27,7 @@ final class DiskHistory {
         this.replies = replies;
         this.epochNanosSource = epochNanosSource;
         durableGenerations = getGenerations();
+        initialMaxGeneration = durableGenerations.getMaxGeneration();
     }
 
     DiskGenerations getGenerations() {
@@ -78,6 +80,12 @@ final class DiskHistory {
     /** Generations follow the wall clock, so that two restores of one backup do not get the same one. */
     long createGeneration() {
         return Math.max(getGenerations().getMaxGeneration() + 1, epochNanosSource.getAsLong());
+    }
+
+    /** Returns the generation that a restored peer has already created, if any, so that a leader sees one restore. */
+    long selectRestoreGeneration() {
+        long maxGeneration = getGenerations().getMaxGeneration();
+        return maxGeneration > initialMaxGeneration ? maxGeneration : createGeneration();
     }
 
     /** Discards every other disk of this replica, and every disk of lostPeers. */

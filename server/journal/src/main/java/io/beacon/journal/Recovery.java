@@ -377,7 +377,8 @@ final class Recovery {
 
     private void registerIncarnation() {
         if (lossAccepted || storage.isRestored()) {
-            history.raiseGenerations(history.createGeneration(), listLostPeers());
+            history.raiseGenerations(
+                    lossAccepted ? history.createGeneration() : history.selectRestoreGeneration(), listLostPeers());
             lossAccepted = false;
         }
         long vector = IncarnationVectors.incrementIncarnation(storage.getState().getIncarnationVector(), replicaIndex);
