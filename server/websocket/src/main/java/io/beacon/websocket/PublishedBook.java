@@ -68,6 +68,15 @@ final class PublishedBook implements BookFollower.Listener {
         return current;
     }
 
+    long getNanos() {
+        return server.environment.getMonotonicNanos();
+    }
+
+    /** Returns whether the book has every entry that was committed before nanos, a value of {@link #getNanos}. */
+    boolean hasEntriesBefore(long nanos) {
+        return follower.computeStalenessNanos() <= getNanos() - nanos;
+    }
+
     /** Compares the book with the journal. Returns true if it trails too far to keep its subscriptions. */
     boolean checkStale() {
         long nowNanos = server.environment.getMonotonicNanos();

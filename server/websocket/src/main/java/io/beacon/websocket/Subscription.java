@@ -20,6 +20,7 @@ final class Subscription {
     private final MessageLog log;
     private final JsonOutput output;
     private final WebSocketStream stream;
+    private final long startNanos;
     /** The subscriber has everything up to here, possibly from a feed that is ahead of this one. */
     private long afterSequence;
     /** -1 until the subscription has been confirmed. */
@@ -34,6 +35,7 @@ final class Subscription {
         this.afterSequence = afterSequence;
         this.output = output;
         this.stream = stream;
+        startNanos = book.getNanos();
         log = levels ? book.updateLog : book.tradeLog;
     }
 
@@ -44,6 +46,9 @@ final class Subscription {
     boolean hasMessage() {
         if (nextIndex >= 0 && nextIndex < log.getNextIndex()) {
             return true;
+        }
+        if (nextIndex < 0 && afterSequence > book.getSequence() && !book.hasEntriesBefore(startNanos)) {
+            return false; // This feed may trail the one that the subscriber left.
         }
         return (nextIndex < 0 || nextBidPrice >= 0 || nextAskPrice >= 0) && book.isReady() && book.isFullyPublished();
     }
@@ -72,7 +77,9 @@ final class Subscription {
     }
 
     private byte[] confirmSubscription() {
-        nextIndex = afterSequence == NO_SEQUENCE ? -1 : log.findIndexAfter(afterSequence);
+        nextIndex = afterSequence == NO_SEQUENCE || afterSequence > book.getSequence()
+                ? -1
+                : log.findIndexAfter(afterSequence);
         boolean resumed = nextIndex >= 0;
         if (!resumed) {
             nextIndex = log.getNextIndex();

@@ -1,18 +1,61 @@
 package io.beacon.websocket;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.AdminService;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MarketDataLossTest {
     @Test
     void shouldNotServeBookOfEntriesThatTheJournalLost() {
         SimulatedVenue venue = new SimulatedVenue(1);
+        loseSecondBid(venue);
+        placeBid(venue, 3, "300.00");
+
+        MarketView laterView = new MarketView(venue, 1);
+        laterView.waitUntilComplete();
+        assertThat(laterView.updateLevels()).containsOnlyKeys("buy 100.00", "buy 300.00");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"book", "trades"})
+    void shouldNotResumeBeyondTheEndOfTheLog(String channel) {
+        SimulatedVenue venue = new SimulatedVenue(1);
+        placeBid(venue, 1, "100.00");
+
+        assertThat(isResumed(venue, channel, 1_000)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a cursor does not name its history", withExceptions = BrokenPromiseException.class)
+    void shouldNotResumeAtALostSequenceThatWasReused() {
+        SimulatedVenue venue = new SimulatedVenue(1);
+        long lostSequence = loseSecondBid(venue).getBookSequence();
+        for (int sessionId = 3; sessionId < 10; sessionId++) {
+            placeBid(venue, sessionId, "300.00");
+        }
+
+        checkPromise(!isResumed(venue, "book", lostSequence), "resumed after lostSequence=" + lostSequence);
+    }
+
+    private static boolean isResumed(SimulatedVenue venue, String channel, long afterSequence) {
+        JsonClient client = venue.connectClient(Role.FEED, 1);
+        client.sendText("{'type':'subscribe','symbol':'BTC-USD','channel':'" + channel + "','after_sequence':"
+                + afterSequence + "}");
+        return client.expectMessage("{'type':'subscribed'}").required("resumed").booleanValue();
+    }
+
+    /** Returns the view of a subscriber that saw the lost bid. */
+    private static MarketView loseSecondBid(SimulatedVenue venue) {
         List<Member> journals = venue.catalog.getMembers(Role.JOURNAL);
         placeBid(venue, 1, "100.00");
         List<SimulatedDisk.Image> images = journals.stream()
@@ -32,11 +75,7 @@ class MarketDataLossTest {
         venue.runForMillis(3000);
         var unused = venue.callAdmin(AdminService::acceptJournalLoss);
         venue.waitUntil(() -> venue.callAdmin(admin -> admin.getStatus().ready()));
-        placeBid(venue, 3, "300.00");
-
-        MarketView laterView = new MarketView(venue, 1);
-        laterView.waitUntilComplete();
-        assertThat(laterView.updateLevels()).containsOnlyKeys("buy 100.00", "buy 300.00");
+        return view;
     }
 
     private static void placeBid(SimulatedVenue venue, int sessionId, String price) {

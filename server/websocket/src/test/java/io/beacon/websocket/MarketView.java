@@ -54,6 +54,10 @@ final class MarketView {
         return levels;
     }
 
+    long getBookSequence() {
+        return sequencesByChannel.get("book");
+    }
+
     void waitUntilComplete() {
         venue.waitUntil(() -> {
             updateLevels();
