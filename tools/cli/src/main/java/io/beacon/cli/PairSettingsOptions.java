@@ -44,7 +44,8 @@ final class PairSettingsOptions {
     @Option(
             names = "--price-band-basis-points",
             paramLabel = "N",
-            description = "How far from the last price an order may trade; 100 is 1%%, and 0 is no band.")
+            description = "How far from the last price, or other accounts' quotes beyond it, an order may trade;"
+                    + " 100 is 1%%, and 0 is no band.")
     @Nullable
     Integer priceBandBasisPoints;
 
