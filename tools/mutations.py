@@ -86,8 +86,8 @@ MUTATIONS = [
     Mutation(
         "login-fences-only-named-pairs",
         "gateway/SessionLogin",
-        "request.previousGeneration() == session.getGeneration() - 1",
-        "true",
+        "request.previousGeneration() != session.getGeneration() - 1",
+        "false",
     ),
     Mutation(
         "cancels-overtake-queued-orders",

@@ -266,6 +266,13 @@
   <!-- Coordinator or gateway to a partition, which returns it at once. At most one is outstanding per connection. -->
   <sbe:message name="Ping" id="124"/>
 
+  <!-- Partition to consumer, before the first Route and for each new catalog: the partition's newest one. A consumer sends
+       it to request a repetition. A partition responds to a CatalogUpdate with that catalog. -->
+  <sbe:message name="CatalogVersion" id="198">
+    <field name="version" id="1" type="int64"/>
+    <field name="pairCount" id="2" type="int32"/>
+  </sbe:message>
+
   <!-- The start of the JSON of the next CatalogUpdate or CatalogDelta, if that does not fit one frame. -->
   <sbe:message name="CatalogFragment" id="190">
     <data name="json" id="1" type="varString"/>

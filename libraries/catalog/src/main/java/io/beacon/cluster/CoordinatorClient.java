@@ -8,6 +8,7 @@ import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.NodeHeartbeatEncoder;
 import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.protocol.codec.RelayedLeaderHeartbeatEncoder;
+import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
@@ -33,6 +34,14 @@ public final class CoordinatorClient {
             return receivedVersion;
         }
 
+        /** Returns the partitions that have announced a catalog with a higher version. */
+        default List<Address> listNewerCatalogHolders(long version) {
+            return List.of();
+        }
+
+        /** Runs for each heartbeat of the leader, which sends a newer catalog first. */
+        default void onLeaderHeartbeat() {}
+
         /** Receives a frame other than a catalog update. */
         default void onMessage(DirectBuffer buffer, int offset, int length) {}
 
@@ -53,6 +62,7 @@ public final class CoordinatorClient {
     private final long incarnation;
     private final Listener listener;
     private final Catalog fileCatalog;
+    private final CatalogFetcher fetcher;
     private final List<Link> links = new ArrayList<>();
     private final MessageBuffer message = new MessageBuffer();
     private final NodeHeartbeatEncoder heartbeat = new NodeHeartbeatEncoder();
@@ -67,6 +77,7 @@ public final class CoordinatorClient {
         this.listener = listener;
         this.catalog = catalog;
         fileCatalog = catalog;
+        fetcher = new CatalogFetcher(environment, this::onCatalogUpdate);
         environment.addMetricSource(listener);
         for (Member coordinator : catalog.getMembers(Role.COORDINATOR)) {
             links.add(new Link(environment, coordinator.getInternalAddress(), new Events()));
@@ -109,6 +120,7 @@ public final class CoordinatorClient {
         heartbeat.putAddress(ownAddress, 0, ownAddress.length);
         broadcast(message.getBuffer(), message.getLength());
         listener.onHeartbeat();
+        fetcher.fetchIfOutdated(catalog.version(), listener.listNewerCatalogHolders(catalog.version()));
     }
 
     private void onCatalogUpdate(Connection connection, Catalog received) {
@@ -142,6 +154,7 @@ public final class CoordinatorClient {
                 message.beginMessage(ping);
                 connection.send(message.getBuffer(), message.getLength());
             } else if (Messages.getTemplateId(buffer, offset) == RelayedLeaderHeartbeatEncoder.TEMPLATE_ID) {
+                listener.onLeaderHeartbeat();
                 message.beginMessage(new RelayedLeaderHeartbeatEncoder());
                 broadcast(message.getBuffer(), message.getLength());
             } else {

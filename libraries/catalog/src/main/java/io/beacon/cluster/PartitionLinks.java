@@ -5,7 +5,10 @@ import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.OutcomeCodec;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.AccessUpdateDecoder;
+import io.beacon.protocol.codec.CatalogVersionDecoder;
+import io.beacon.protocol.codec.CatalogVersionEncoder;
 import io.beacon.protocol.codec.CommandBatchEncoder;
 import io.beacon.protocol.codec.ConsumerHelloEncoder;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
@@ -60,6 +63,8 @@ public final class PartitionLinks {
 
     private int gatewayLossMillis = Integer.MAX_VALUE;
     private final List<FrameListener> frameListeners = new ArrayList<>();
+    private final CatalogAnnouncements announcements = new CatalogAnnouncements();
+    private Runnable registryAnnouncementListener = () -> {};
     private volatile AccessLists accessLists;
     private volatile boolean accessListsConfirmed;
     private Runnable accessListener = () -> {};
@@ -92,10 +97,32 @@ public final class PartitionLinks {
         accessListener = listener;
     }
 
-    /** Connects to each partition that is new or has a new address. */
+    public CatalogAnnouncements getAnnouncements() {
+        return announcements;
+    }
+
+    /** Asks the owner of the session registry for its catalog's version. listener runs after each announcement of that owner. */
+    public void requestAnnouncement(Runnable listener) {
+        registryAnnouncementListener = listener;
+        Route route = findRoute(Records.SESSION_REGISTRY_PAIR_ID);
+        Connection connection = route == null ? null : findConnection(route.partitionId());
+        if (connection != null && connection.getQueuedBytes() == 0) {
+            message.beginMessage(new CatalogVersionEncoder()).version(0).pairCount(0);
+            connection.send(message.getBuffer(), message.getLength());
+        }
+    }
+
+    /** Connects to each partition that is new or has a new address, and disconnects from the removed ones. */
     public void updateCatalog(Catalog catalog) {
         if (catalog.version() >= accessLists.catalogVersion()) {
             accessLists = AccessLists.copyFromCatalog(catalog);
+        }
+        for (PartitionLink previous : List.copyOf(linksByPartitionId.values())) {
+            if (catalog.findMember(Role.PARTITION, previous.partitionId) == null) {
+                linksByPartitionId.remove(previous.partitionId);
+                previous.link.close();
+                previous.notifyDisconnect();
+            }
         }
         for (Member member : catalog.getMembers(Role.PARTITION)) {
             PartitionLink previous = linksByPartitionId.get(member.index());
@@ -250,6 +277,8 @@ public final class PartitionLinks {
             switch (templateId) {
                 case OutcomeBatchDecoder.TEMPLATE_ID -> onOutcomeBatch(buffer, offset, length);
                 case AccessUpdateDecoder.TEMPLATE_ID -> onAccessUpdate(buffer, offset, length);
+                case CatalogVersionDecoder.TEMPLATE_ID ->
+                    onCatalogVersion(Messages.wrapMessage(new CatalogVersionDecoder(), buffer, offset));
                 case PingEncoder.TEMPLATE_ID -> pingOutstanding = false;
                 case RouteDecoder.TEMPLATE_ID -> onRoute(Messages.wrapMessage(routeDecoder, buffer, offset));
                 case SubscriptionRejectedDecoder.TEMPLATE_ID ->
@@ -283,6 +312,14 @@ public final class PartitionLinks {
             }
         }
 
+        private void onCatalogVersion(CatalogVersionDecoder announcement) {
+            announcements.recordAnnouncement(partitionId, address, announcement.version(), announcement.pairCount());
+            Route route = findRoute(Records.SESSION_REGISTRY_PAIR_ID);
+            if (route != null && route.partitionId() == partitionId) {
+                registryAnnouncementListener.run();
+            }
+        }
+
         private void onRoute(RouteDecoder route) {
             gatewayLossMillis = route.gatewayLossMillis();
             accessListsConfirmed = true;
@@ -312,6 +349,7 @@ public final class PartitionLinks {
         }
 
         private void notifyDisconnect() {
+            announcements.removePartition(partitionId);
             for (PairSubscription subscription : getRoutedSubscriptions()) {
                 subscription.onDisconnect();
             }

@@ -46,4 +46,11 @@ public final class PairMessages {
         }
         output.endArray().sendMessage(stream);
     }
+
+    /** Returns error, or a retryable one if it says that a pair is unknown and the node's catalog may be old. */
+    public static MessageException qualifyError(MessageException error, boolean catalogCurrent) {
+        return error.code == ErrorCode.UNKNOWN_PAIR && !catalogCurrent
+                ? new MessageException(ErrorCode.UNAVAILABLE, null, "the node's list of pairs may be old")
+                : error;
+    }
 }

@@ -5,6 +5,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.policy.PolicySettings;
+import io.beacon.protocol.Records;
 import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +24,9 @@ final class ClusterView {
     private final RunClock clock;
     private final Int2ObjectHashMap<NodeView> nodesByKey = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<PairView> pairsById = new Int2ObjectHashMap<>();
+    /** The version of the first catalog of this view that had the pair. */
+    private final Map<Integer, Long> firstVersionsByPairId = new HashMap<>();
+
     private Catalog catalog;
 
     ClusterView(Catalog catalog, PolicySettings settings, RunClock clock) {
@@ -53,6 +57,7 @@ final class ClusterView {
             PairView pair =
                     pairsById.computeIfAbsent(definition.pairId(), id -> new PairView(definition, settings, clock));
             pair.definition = definition;
+            firstVersionsByPairId.putIfAbsent(definition.pairId(), catalog.version());
             pair.copies.removeIf(copy -> previousNodes.containsValue(copy.partition));
             pairs.add(pair);
         }
@@ -74,6 +79,14 @@ final class ClusterView {
     @Nullable
     PairView findPair(int pairId) {
         return pairsById.get(pairId);
+    }
+
+    /** Returns whether the session registry's latest owner may lack pair, and so cannot announce it to a gateway before a login. */
+    boolean isUnknownToRegistry(PairView pair) {
+        PairView registry = findPair(Records.SESSION_REGISTRY_PAIR_ID);
+        return registry != null
+                && registry.lastOwner != null
+                && registry.lastOwner.partition.catalogVersion < firstVersionsByPairId.getOrDefault(pair.getId(), 0L);
     }
 
     /** Returns whether a connected node has a catalog that this coordinator has not obtained yet. */

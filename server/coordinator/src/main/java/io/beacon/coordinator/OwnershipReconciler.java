@@ -204,7 +204,8 @@ final class OwnershipReconciler {
             return !clock.hasElapsed(recovery.startNanos, context.settings.handoffTimeoutMillis());
         }
         return !clock.hasElapsed(recovery.startNanos, REPORT_SKEW_MILLIS)
-                || (lastOwner == null && clusterStart.isHomeStarting(pair));
+                || (lastOwner == null && clusterStart.isHomeStarting(pair))
+                || (pair.highestEpoch == Epochs.NONE && context.view.isUnknownToRegistry(pair));
     }
 
     private void orderTakeover(PairView pair, Recovery recovery, @Nullable PairCopy stalledOwner) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -34,5 +35,18 @@ class CatalogGrowthTest {
         cluster.restartMembers(Role.GATEWAY);
         cluster.runMillis(10_000);
         return cluster.gatewayShards.get(cluster.gatewayShards.size() - 1).getCatalog();
+    }
+
+    @Test
+    void shouldPlaceAnAddedPairOnlyOnceTheOwnerOfTheRegistryKnowsIt() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(1);
+        int registryOwnerId = cluster.getOwnerId(0);
+        cluster.getProcess("partition-" + registryOwnerId).pause();
+
+        int pairId = cluster.completeRequest(admin -> admin.addPair(new AddPairRequest("SOL-USD", null, 0, null, null)))
+                .pairId();
+        cluster.waitUntil("an owner of the added pair", () -> cluster.getOwnerId(pairId) >= 0);
+
+        assertThat(cluster.getOwnerId(0)).isNotIn(registryOwnerId, -1);
     }
 }

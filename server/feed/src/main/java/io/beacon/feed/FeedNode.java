@@ -4,11 +4,13 @@ import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
+import io.beacon.runtime.Address;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Metric;
 import io.beacon.runtime.MetricSink;
 import io.beacon.runtime.RunClock;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -35,6 +37,7 @@ public final class FeedNode {
     private final ApiKeys apiKeys;
     private final FeedSettings settings;
     private Consumer<Catalog> catalogListener = catalog -> {};
+    private final CatalogFreshness catalogFreshness = new CatalogFreshness();
     private @Nullable Services services;
 
     public FeedNode(Environment environment, Catalog catalog, Member member, ApiKeys apiKeys, FeedSettings settings) {
@@ -70,6 +73,11 @@ public final class FeedNode {
         return stream == null ? 0 : stream.getLastSequence();
     }
 
+    /** Returns false if the catalog may lack a pair, or have an old trading status. Any thread may call it. */
+    public boolean isCatalogCurrent() {
+        return catalogFreshness.isCurrent();
+    }
+
     public int getRecoveryReadCount() {
         return services == null ? 0 : services.gateways.getReadCount();
     }
@@ -103,7 +111,8 @@ public final class FeedNode {
                     this::disconnectReaders);
             streams = new PairStreams(environment, catalogSource.get(), member, shared);
             gateways = new RecoveryServer(streams);
-            subscribers = new SubscriberServer(environment, streams, apiKeys, settings.maxSubscriberCount());
+            subscribers = new SubscriberServer(
+                    environment, streams, catalogFreshness, apiKeys, settings.maxSubscriberCount());
             environment.addPoller(this::poll);
             environment.scheduleRepeating(
                     TimeUnit.MILLISECONDS.toNanos(settings.flushIntervalMillis()), streams::flushBlocks);
@@ -138,7 +147,20 @@ public final class FeedNode {
         public void onHeartbeat() {
             if (services != null && coordinators != null) {
                 services.streams.broadcastUnverifiedEntries(coordinators);
+                catalogFreshness.onHeartbeat(services.streams.getLinks(), coordinators.getCatalog());
             }
+        }
+
+        @Override
+        public void onLeaderHeartbeat() {
+            catalogFreshness.recordAnnouncement();
+        }
+
+        @Override
+        public List<Address> listNewerCatalogHolders(long version) {
+            return services == null
+                    ? List.of()
+                    : services.streams.getLinks().getAnnouncements().listNewerHolders(version);
         }
 
         @Override

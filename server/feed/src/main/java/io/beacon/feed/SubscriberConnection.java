@@ -54,6 +54,7 @@ final class SubscriberConnection implements ConnectionHandler {
         private long nextSequence;
         private @Nullable PairStream stream;
         private int unknownSeconds;
+        private long announcementCount;
 
         /** The last position that a drop copy was sent. */
         private long reportedSequence;
@@ -331,10 +332,20 @@ final class SubscriberConnection implements ConnectionHandler {
         if (subscription.stream != null) {
             return;
         }
+        if (subscription.unknownSeconds == 0) {
+            subscription.announcementCount = server.catalogFreshness.getAnnouncementCount();
+        }
         if (server.streams.getCatalog().findPair(pairId) != null) {
             disconnect(DisconnectReason.UNKNOWN_PAIR, true, "another feed stores pairId=" + pairId);
         } else if (++subscription.unknownSeconds > UNKNOWN_PAIR_TIMEOUT_SECONDS) {
-            disconnect(DisconnectReason.UNKNOWN_PAIR, false, "the cluster has no pairId=" + pairId);
+            // Only a confirmation that follows the subscription shows that the pair was not added just before it.
+            boolean confirmed = server.catalogFreshness.getAnnouncementCount() > subscription.announcementCount
+                    && server.streams.getLinks().getAnnouncements().hasEveryPair(server.streams.getCatalog());
+            boolean mayExist = pairId > 0 && !confirmed;
+            disconnect(
+                    DisconnectReason.UNKNOWN_PAIR,
+                    mayExist,
+                    (mayExist ? "the feed's catalog may be old, and" : "the cluster") + " has no pairId=" + pairId);
         }
     }
 

@@ -7,12 +7,14 @@ import io.beacon.fixprotocol.CustomTags;
 import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.fixprotocol.QuickFixSessions;
 import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.RefusalReason;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import quickfix.Field;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.Account;
@@ -50,6 +52,8 @@ final class RequestParser {
     }
 
     private static final int MAX_ID_LENGTH = 64;
+    private static final Failure MISSING_PAIRS = new Failure(
+            RefusalReason.PAIR_UNAVAILABLE.name(), true, "the gateway has not received the newest list of pairs");
 
     /** The dictionary determines which of these a message type can have. */
     private static final Set<Integer> INTERPRETED_TAGS = Set.of(
@@ -74,8 +78,16 @@ final class RequestParser {
     private final FixSettings settings;
     private final TradingState state;
     private final IgnoredFields ignoredFields;
+    private final BooleanSupplier hasEveryPair;
 
-    RequestParser(FixSession session, int accountId, PairIndex pairs, FixSettings settings, TradingState state) {
+    RequestParser(
+            FixSession session,
+            int accountId,
+            PairIndex pairs,
+            FixSettings settings,
+            TradingState state,
+            BooleanSupplier hasEveryPair) {
+        this.hasEveryPair = hasEveryPair;
         this.session = session;
         this.pairs = pairs;
         this.settings = settings;
@@ -103,7 +115,8 @@ final class RequestParser {
                 }
             }
         } catch (InvalidRequestException e) {
-            request.failure = new Failure(e.code, e.code.equals(Failure.MEMORY_LIMIT), String.valueOf(e.getMessage()));
+            boolean retryable = e.code.equals(Failure.MEMORY_LIMIT) || e.code.equals(MISSING_PAIRS.code());
+            request.failure = new Failure(e.code, retryable, String.valueOf(e.getMessage()));
             request.quantityText = getBoundedValue(message, OrderQty.FIELD);
             request.priceText = getBoundedValue(message, Price.FIELD);
         }
@@ -186,6 +199,9 @@ final class RequestParser {
         } else {
             parseScope(request, message, SecurityListRequestType.FIELD, "0", "4");
         }
+        if (request.pairId == 0) {
+            requireEveryPair();
+        }
     }
 
     /** Sets the request's side, and its pairId unless the value of tag selects all pairs. */
@@ -199,6 +215,12 @@ final class RequestParser {
                     Failure.UNSUPPORTED_VALUE,
                     formatField(tag) + " must be " + onePairValue + " with a Symbol (55), or " + allPairsValue
                             + " without one");
+        }
+    }
+
+    private void requireEveryPair() throws InvalidRequestException {
+        if (!hasEveryPair.getAsBoolean()) {
+            throw new InvalidRequestException(MISSING_PAIRS.code(), MISSING_PAIRS.detail());
         }
     }
 
@@ -303,6 +325,11 @@ final class RequestParser {
             part.side = request.side;
             requests.add(part);
         }
+        if (!hasEveryPair.getAsBoolean()) {
+            request.reservesClOrdId = requests.isEmpty();
+            request.failure = MISSING_PAIRS;
+            requests.add(request);
+        }
         return requests;
     }
 
@@ -321,6 +348,7 @@ final class RequestParser {
     private DecimalPair parseSymbol(Request request) throws InvalidRequestException {
         DecimalPair pair = pairs.findPair(request.symbol);
         if (pair == null) {
+            requireEveryPair();
             throw new InvalidRequestException(Failure.UNKNOWN_SYMBOL, "Symbol (55) names no pair");
         }
         request.pairId = pair.getPairId();

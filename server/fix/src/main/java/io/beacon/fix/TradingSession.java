@@ -84,7 +84,8 @@ final class TradingSession implements FixApplication, SessionTransport {
         cancelOnDisconnect = logon.getValue(CustomTags.CANCEL_ON_DISCONNECT).equals("Y");
         state = session.getTradingState();
         cursorCheck = new CursorCheck(session.getSessionId(), state, this::applyRebuild);
-        parser = new RequestParser(session, accountId, pairs, settings, state);
+        parser = new RequestParser(
+                session, accountId, pairs, settings, state, () -> core == null || core.hasEveryPair());
         lists = new ListResponses(session, pairs, state);
         reports = new ReportEncoder(
                 session,

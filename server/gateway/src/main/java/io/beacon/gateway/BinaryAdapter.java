@@ -114,8 +114,10 @@ final class BinaryAdapter {
                         DisconnectReason.PROTOCOL_ERROR,
                         "more than " + MAX_PAIR_LISTS_PER_SECOND + " ListPairs per second");
             } else {
-                encoder.sendPairList(connection);
-                session.recordOutput();
+                session.runWithEveryPair(() -> {
+                    encoder.sendPairList(connection);
+                    session.recordOutput();
+                });
             }
         }
 

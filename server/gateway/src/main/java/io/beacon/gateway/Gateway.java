@@ -7,6 +7,7 @@ import io.beacon.cluster.link.LinkRelay;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.GatewayTrafficDecoder;
 import io.beacon.protocol.codec.PingDecoder;
+import io.beacon.runtime.Address;
 import io.beacon.runtime.Connector;
 import io.beacon.runtime.Environment;
 import java.util.List;
@@ -106,6 +107,13 @@ public final class Gateway {
             catalog = received;
             catalogListener.accept(received);
             shards.forEach(ShardPipe::announceCatalog);
+        }
+
+        @Override
+        public List<Address> listNewerCatalogHolders(long version) {
+            return shards.stream()
+                    .flatMap(shard -> shard.getAnnouncements().listNewerHolders(version).stream())
+                    .toList();
         }
 
         @Override

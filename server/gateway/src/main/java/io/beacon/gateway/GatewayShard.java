@@ -3,6 +3,7 @@ package io.beacon.gateway;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CatalogAnnouncements;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.runtime.ConnectionKind;
@@ -162,6 +163,12 @@ public final class GatewayShard {
             router.updateCatalog(catalog);
             sessionManager.updateCatalog(catalog);
             binaryAdapter.updateCatalog(catalog);
+            resources.sessionTable().copySessions().forEach(Session::runDeferredTasks);
+        }
+
+        @Override
+        public CatalogAnnouncements getAnnouncements() {
+            return router.getPartitionLinks().getAnnouncements();
         }
 
         @Override

@@ -28,6 +28,7 @@ final class Router {
     private final ArrayDeque<PairChannel> channelsToFlush = new ArrayDeque<>();
     private final ArrayDeque<PairChannel> channelsToExpire = new ArrayDeque<>();
     private final ExpandableArrayBuffer batchBuffer = new ExpandableArrayBuffer();
+    private Catalog appliedCatalog = Catalog.EMPTY;
     private boolean expiryTimerRunning;
     private boolean expiryDue;
 
@@ -41,6 +42,7 @@ final class Router {
     }
 
     void updateCatalog(Catalog catalog) {
+        appliedCatalog = catalog;
         partitionLinks.updateCatalog(catalog);
         for (PairDefinition pair : catalog.getTradingPairs()) {
             if (!tradingChannelsByPairId.containsKey(pair.pairId())) {
@@ -49,6 +51,11 @@ final class Router {
                 tradingChannelsByPairId.put(pair.pairId(), channel);
             }
         }
+    }
+
+    /** Returns false while a partition has announced a pair that has no channel yet. */
+    boolean hasEveryPair() {
+        return partitionLinks.getAnnouncements().hasEveryPair(appliedCatalog);
     }
 
     PartitionLinks getPartitionLinks() {

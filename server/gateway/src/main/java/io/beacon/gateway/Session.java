@@ -7,6 +7,8 @@ import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.RefusalReason;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,8 @@ public final class Session {
     private long nextRequestSequence;
     private int idleTickCount;
     private int uncheckedMessageCount;
+    private final List<Runnable> deferredTasks = new ArrayList<>();
+    private int deferredTickCount;
 
     Session(SessionManager manager, SessionTransport transport) {
         this.manager = manager;
@@ -161,7 +165,7 @@ public final class Session {
         reorderBuffer.addCommand(command);
         boolean refusable = fields.isRefusable();
         if (sessionPair == null) {
-            refuseCommand(command, RefusalReason.UNKNOWN_PAIR);
+            refuseCommand(command, hasEveryPair() ? RefusalReason.UNKNOWN_PAIR : RefusalReason.PAIR_UNAVAILABLE);
         } else if (accountDisabled && fields.isOrder()) {
             refuseCommand(command, RefusalReason.ACCOUNT_DISABLED);
         } else if (refusable && !rateLimiter.tryAcquirePermit(resources.clock().getNanos())) {
@@ -172,6 +176,24 @@ public final class Session {
             sessionPair.channel.submitEntry(sessionPair, command, refusable);
         }
         manager.getBudget().checkHeapUsage();
+    }
+
+    /** Returns false while the gateway's catalog lacks a pair that a partition knows, so that no pair's absence is final. */
+    public boolean hasEveryPair() {
+        return manager.getRouter().hasEveryPair();
+    }
+
+    /** Runs task once {@link #hasEveryPair} is true. If that takes as long as the login timeout, the session ends instead. */
+    public void runWithEveryPair(Runnable task) {
+        deferredTasks.add(task);
+        runDeferredTasks();
+    }
+
+    void runDeferredTasks() {
+        while (!deferredTasks.isEmpty() && !isClosed() && hasEveryPair()) {
+            deferredTickCount = 0;
+            deferredTasks.remove(0).run();
+        }
     }
 
     /** Records one message that was sent or held. Disconnects a client whose undelivered data is above its limit. */
@@ -264,6 +286,11 @@ public final class Session {
     void onTick() {
         boolean active = state == State.ACTIVE;
         GatewaySettings settings = resources.settings();
+        if (!deferredTasks.isEmpty()
+                && (long) deferredTickCount++ * SessionManager.TICK_MILLIS >= settings.loginTimeoutMillis()) {
+            disconnect(DisconnectReason.UNAVAILABLE, "the gateway has not received the newest list of pairs");
+            return;
+        }
         int timeoutMillis = active ? settings.idleTimeoutMillis() : settings.loginTimeoutMillis();
         if ((long) idleTickCount++ * SessionManager.TICK_MILLIS >= timeoutMillis) {
             disconnect(

@@ -30,6 +30,10 @@ final class SessionLogin {
     private final List<MissedOutcomes.Range> missedRanges = new ArrayList<>();
     private final SlotQueue deferredReports = new SlotQueue();
     private int pendingFenceCount;
+    private boolean everyPairFenced;
+    /** Whether an unresolved command is on none of the pairs that the client names. */
+    private boolean searchingCommand;
+
     private @Nullable ResumeReplay replay;
 
     /** Whether the scheduler's list of replays contains this login. */
@@ -83,16 +87,24 @@ final class SessionLogin {
     }
 
     /**
-     * A client that held the preceding generation knows every pair on which the session has entries. Otherwise another
-     * login may have used any pair.
+     * A client that held the preceding generation names the pairs on which the session has entries. Otherwise another
+     * login may have used any pair. Before a command is refused, this method runs again for the pairs that are not named.
      */
     void sendFences() {
         Router router = manager.getRouter();
-        List<PairChannel> channels = request.previousGeneration() == session.getGeneration() - 1
-                ? request.cursors().stream()
-                        .map(cursor -> router.getTradingChannel(cursor.pairId()))
+        boolean everyPair = searchingCommand || request.previousGeneration() != session.getGeneration() - 1;
+        if (everyPair && !session.hasEveryPair()) {
+            session.runWithEveryPair(() -> manager.getLoginScheduler().scheduleFences(this));
+            return;
+        }
+        everyPairFenced = everyPair;
+        List<PairChannel> channels = everyPair
+                ? router.getTradingChannels().stream()
+                        .filter(channel -> !searchingCommand || !cursorsByPairId.containsKey(channel.getPairId()))
                         .toList()
-                : router.getTradingChannels();
+                : request.cursors().stream()
+                        .map(cursor -> router.getTradingChannel(cursor.pairId()))
+                        .toList();
         long requestSequence = RequestSequences.createRequestSequence(session.getGeneration(), 0);
         for (PairChannel channel : channels) {
             session.submitControlEntry(
@@ -158,7 +170,15 @@ final class SessionLogin {
         int messageCount = (int) Math.max(1, Math.min(maxMessageCount, getReplayOutputBytes() / MESSAGE_BYTES));
         ResumeReplay.Result result = replay.sendMessages(messageCount);
         if (result == ResumeReplay.Result.COMPLETE) {
+            unnamedCursors.removeIf(replay::hasReplayedChain);
             acceptLogin();
+        } else if (result == ResumeReplay.Result.NEEDS_UNNAMED_PAIRS && !searchingCommand) {
+            searchingCommand = true;
+            if (everyPairFenced) {
+                startReplay();
+            } else {
+                manager.getLoginScheduler().scheduleFences(this);
+            }
         }
         return result == ResumeReplay.Result.BUDGET_EXHAUSTED;
     }
@@ -184,7 +204,11 @@ final class SessionLogin {
     private void startReplay() {
         session.getTransport().onPairsFenced();
         LoginScheduler scheduler = manager.getLoginScheduler();
-        replay = new ResumeReplay(resources, session, request, missedRanges, () -> scheduler.scheduleReplay(this));
+        if (replay == null) {
+            replay = new ResumeReplay(resources, session, request, missedRanges, () -> scheduler.scheduleReplay(this));
+        } else {
+            replay.searchUnnamedPairs(unnamedCursors);
+        }
         scheduler.scheduleReplay(this);
     }
 

@@ -1,6 +1,7 @@
 package io.beacon.gateway;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CatalogAnnouncements;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.GatewayTrafficEncoder;
@@ -25,6 +26,9 @@ final class ShardPipe {
 
         @Nullable
         String getNotReadyReason();
+
+        /** Any thread may call this method. */
+        CatalogAnnouncements getAnnouncements();
 
         /** Returns a GatewayTraffic message with the results since the last call. */
         MessageBuffer drainTraffic();
@@ -70,7 +74,11 @@ final class ShardPipe {
         });
     }
 
-    /** Any thread may call this method and the next. */
+    /** Any thread may call this method and the next two. */
+    CatalogAnnouncements getAnnouncements() {
+        return shard.getAnnouncements();
+    }
+
     long getCatalogVersion() {
         return catalogVersion;
     }

@@ -7,6 +7,8 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.Side;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResumeTest {
     private final ScriptedCluster cluster = new ScriptedCluster();
@@ -48,6 +50,31 @@ class ResumeTest {
                         "ACCEPTED 4",
                         "NOT_SEQUENCED 5 retryable",
                         "LOGIN 2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldReturnTheAckOfACommandOnAPairThatTheCursorsOmit(boolean hasLaterLogin) {
+        client.sendOrders(1, 1);
+        client.waitForResults();
+        pair.publishing = false;
+        client.sendOrders(1, 1);
+        cluster.runForMillis(2);
+        cluster.gatewayProcesses[0].kill();
+        client.sendOrders(2, 1);
+        pair.publishing = true;
+        if (hasLaterLogin) {
+            TestClient.createLoggedIn(cluster, 1, 1);
+        }
+
+        client.connect(1);
+        long omittedCursor = client.cursors.remove(1);
+        client.sendLogin();
+        client.cursors.put(1, omittedCursor);
+        client.waitForLogin();
+
+        assertThat(client.takeEvents())
+                .containsExactly("ACCEPTED 2", "NOT_SEQUENCED 3 retryable", hasLaterLogin ? "LOGIN 3" : "LOGIN 2");
     }
 
     @Test

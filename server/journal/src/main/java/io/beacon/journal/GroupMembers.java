@@ -29,7 +29,10 @@ record GroupMembers(Supplier<Catalog> catalogSource, Member self) {
      */
     long computeConfigurationId() {
         Catalog catalog = catalogSource.get();
-        String configuration = !catalog.members().contains(self)
+        boolean replaced = catalog.memberChanges().findRemovedMember(self) != null
+                || catalog.members().stream()
+                        .anyMatch(member -> member.hasSameRoleAndAddress(self) && member.index() != self.index());
+        String configuration = replaced
                 ? "replaced " + self
                 : catalog.memberChanges().added().stream()
                         .filter(member -> member.role() == Role.JOURNAL

@@ -6,6 +6,7 @@ import io.beacon.feed.FeedNode;
 import io.beacon.feed.FeedSettings;
 import io.beacon.websocket.MarketDataServer;
 import io.beacon.websocket.MarketDataSettings;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs a feed on one event loop, and its public market data on another. */
 final class FeedRole implements NodeRole {
@@ -24,14 +25,20 @@ final class FeedRole implements NodeRole {
 
     private void startThreads(NodeContext context) {
 
-        context.startRestartingEnvironment("market-data", environment -> new MarketDataServer(
-                        environment, context::getCatalog, context.getMember(), marketDataSettings)
-                .start());
+        CompletableFuture<FeedNode> startedNode = new CompletableFuture<>();
+        context.startRestartingEnvironment("market-data", environment -> {
+            MarketDataServer server =
+                    new MarketDataServer(environment, context::getCatalog, context.getMember(), marketDataSettings);
+            server.setCatalogCheck(
+                    () -> startedNode.isDone() && startedNode.join().isCatalogCurrent());
+            server.start();
+        });
         context.startEnvironment("feed", environment -> {
             FeedNode node = new FeedNode(
                     environment, context.getCatalog(), context.getMember(), context.createApiKeys(), settings);
             node.setCatalogListener(context.getLiveCatalog().createWriter(environment));
             node.start();
+            startedNode.complete(node);
         });
     }
 }

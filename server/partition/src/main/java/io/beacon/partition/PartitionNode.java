@@ -136,6 +136,7 @@ public final class PartitionNode {
         public void onCatalog(Catalog catalog) {
             context.applyCatalog(catalog);
             catalogListener.accept(catalog);
+            routes.announceCatalog(catalog);
             routes.announceAccessLists(AccessLists.copyFromCatalog(catalog));
         }
 

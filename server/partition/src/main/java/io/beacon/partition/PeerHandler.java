@@ -10,6 +10,8 @@ import io.beacon.partition.publisher.RouteAnnouncer;
 import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.CatalogUpdateDecoder;
+import io.beacon.protocol.codec.CatalogVersionDecoder;
 import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.ConsumerHelloDecoder;
 import io.beacon.protocol.codec.MigrationOfferDecoder;
@@ -73,6 +75,8 @@ final class PeerHandler implements ConnectionHandler {
                 context.beginMessage(ping);
                 context.sendMessage(connection);
             }
+            case CatalogVersionDecoder.TEMPLATE_ID -> routes.sendCatalogVersion(connection);
+            case CatalogUpdateDecoder.TEMPLATE_ID -> routes.sendCatalog(connection);
             case MigrationOfferDecoder.TEMPLATE_ID ->
                 onMigrationOffer(connection, Messages.wrapMessage(new MigrationOfferDecoder(), buffer, offset));
             default -> connection.close();

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,7 @@ public final class MarketDataServer {
     private final List<SubscriberConnection> connections = new ArrayList<>();
     private int nextConnectionIndex;
     private long publishedCatalogVersion;
+    private BooleanSupplier catalogCheck = () -> true;
     /** The connections that have not had their turn since the books were last polled. */
     private int unservedCount;
 
@@ -59,6 +61,15 @@ public final class MarketDataServer {
         pairs = new PairIndex(catalogSource);
         retention = new MessageLog.Retention(settings.retainedBytes());
         followerResources = new FeedResources(environment, catalogSource, member);
+    }
+
+    /** Sets the source of {@link io.beacon.feed.FeedNode#isCatalogCurrent}. */
+    public void setCatalogCheck(BooleanSupplier check) {
+        catalogCheck = check;
+    }
+
+    boolean isCatalogCurrent() {
+        return catalogCheck.getAsBoolean();
     }
 
     public void start() {
@@ -169,7 +180,7 @@ public final class MarketDataServer {
 
     private void publishStatuses() {
         long version = catalogSource.get().version();
-        if (version != publishedCatalogVersion) {
+        if (version != publishedCatalogVersion || !isCatalogCurrent()) {
             publishedCatalogVersion = version;
             connections.forEach(SubscriberConnection::sendStatusChanges);
         }

@@ -2,8 +2,10 @@ package io.beacon.websocket;
 
 import io.beacon.cluster.DecimalPair;
 import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.websocketprotocol.ErrorCode;
 import io.beacon.websocketprotocol.Field;
 import io.beacon.websocketprotocol.Labels;
+import io.beacon.websocketprotocol.MessageException;
 import io.beacon.websocketprotocol.WebSocketStream;
 import java.util.Map;
 import java.util.TreeMap;
@@ -43,7 +45,30 @@ final class StatusSubscriptions {
     }
 
     void sendChanges() {
-        sentStatusesByPairId.replaceAll(this::sendStatusIfChanged);
+        if (isEmpty()) {
+            return;
+        }
+        try {
+            requireCurrentCatalog();
+            sentStatusesByPairId.replaceAll(this::sendStatusIfChanged);
+        } catch (MessageException e) {
+            for (int pairId : sentStatusesByPairId.keySet()) {
+                server.output
+                        .beginMessage("refused")
+                        .writeString(Field.SYMBOL, server.pairs.getPair(pairId).getSymbol())
+                        .writeString(Field.CHANNEL, CHANNEL)
+                        .writeError(e)
+                        .sendMessage(stream);
+            }
+            removeSubscriptions();
+        }
+    }
+
+    void requireCurrentCatalog() throws MessageException {
+        if (!server.isCatalogCurrent()) {
+            throw new MessageException(
+                    ErrorCode.UNAVAILABLE, null, "the feed cannot confirm that its trading statuses are current");
+        }
     }
 
     private TradingStatus sendStatusIfChanged(int pairId, TradingStatus sentStatus) {

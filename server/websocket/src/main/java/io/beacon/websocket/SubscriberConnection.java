@@ -207,6 +207,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
             removeSubscription(pair, channel);
             if (subscribe && channel.equals(StatusSubscriptions.CHANNEL)) {
                 requireSubscriptionCapacity();
+                statuses.requireCurrentCatalog();
                 beginAnswer("subscribed", pair, channel).sendMessage(stream);
                 statuses.addSubscription(pair);
             } else if (subscribe) {
@@ -222,7 +223,8 @@ final class SubscriberConnection implements WebSocketStream.Listener {
             output.beginMessage("refused");
             echoField(Field.SYMBOL);
             echoField(Field.CHANNEL);
-            output.writeError(e).sendMessage(stream);
+            output.writeError(PairMessages.qualifyError(e, server.isCatalogCurrent()))
+                    .sendMessage(stream);
         }
     }
 

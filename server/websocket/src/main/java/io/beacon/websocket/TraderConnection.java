@@ -210,8 +210,10 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
             throw new MessageException(
                     ErrorCode.RATE_LIMIT, null, "more than " + MAX_PAIR_LISTS_PER_SECOND + " list_pairs per second");
         }
-        PairMessages.sendPairList(output, stream, adapter.pairs, pair -> true);
-        session.recordOutput();
+        session.runWithEveryPair(() -> {
+            PairMessages.sendPairList(output, stream, adapter.pairs, pair -> true);
+            session.recordOutput();
+        });
     }
 
     /** Throws only if the command has no position in the result order. Any other error becomes its result. */
@@ -240,7 +242,7 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
     private void submitCommandPerPair(String type) throws MessageException {
         int pairCount = (int) input.getInteger(Field.PAIR_COUNT, Catalog.MAX_PAIR_COUNT);
         List<DecimalPair> pairs = List.copyOf(adapter.pairs.listPairs());
-        if (pairCount != pairs.size()) {
+        if (pairCount != pairs.size() || !session.hasEveryPair()) {
             sendPairList();
         }
         for (int index = 0; index < pairCount && !session.isClosed(); index++) {
@@ -255,7 +257,8 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
         try {
             fields = source.decodeCommand();
         } catch (MessageException e) {
-            invalidCommands.addLast(new InvalidCommand(session.getNextRequestSequence(), e));
+            invalidCommands.addLast(new InvalidCommand(
+                    session.getNextRequestSequence(), PairMessages.qualifyError(e, session.hasEveryPair())));
             fields = adapter.decoder.createPlaceholder(session.getNextRequestSequence());
         }
         session.submitCommand(fields);

@@ -81,6 +81,20 @@ class TraderFeaturesTest {
         }
     }
 
+    @Test
+    void shouldGiveNoFinalAnswerFromACatalogThatTheFeedCannotConfirm() {
+        JsonClient subscriber = venue.connectClient(Role.FEED, 1);
+        subscriber.sendText("{'type':'subscribe','symbol':'BTC-USD','channel':'status'}");
+        subscriber.expectMessage("{'type':'subscribed','channel':'status'}");
+        subscriber.expectMessage("{'type':'status','trading_status':'open'}");
+
+        venue.marketDataServers[1].setCatalogCheck(() -> false);
+
+        subscriber.expectMessage("{'type':'refused','channel':'status','code':'unavailable','retryable':true}");
+        subscriber.sendText("{'type':'subscribe','symbol':'NEW-USD','channel':'trades'}");
+        subscriber.expectMessage("{'type':'refused','channel':'trades','code':'unavailable','retryable':true}");
+    }
+
     /** 600 outcomes exceed the interval that a feed collects at once. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 600})

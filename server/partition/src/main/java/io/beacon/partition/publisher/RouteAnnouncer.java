@@ -1,8 +1,11 @@
 package io.beacon.partition.publisher;
 
 import io.beacon.cluster.AccessLists;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CatalogFrames;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.CatalogVersionEncoder;
 import io.beacon.protocol.codec.RouteEncoder;
 import io.beacon.protocol.codec.SubscriptionRejectedEncoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
@@ -28,6 +31,8 @@ public final class RouteAnnouncer {
 
     private final int gatewayLossMillis;
     private @Nullable AccessLists accessLists;
+    private Catalog catalog = Catalog.EMPTY;
+    private @Nullable CatalogFrames catalogFrames;
 
     public RouteAnnouncer(int gatewayLossMillis) {
         this.gatewayLossMillis = gatewayLossMillis;
@@ -35,6 +40,7 @@ public final class RouteAnnouncer {
 
     public void addConsumer(Connection connection, int gatewayId) {
         consumers.add(new Consumer(connection, gatewayId));
+        sendCatalogVersion(connection);
         if (accessLists != null) {
             accessLists.sendUpdate(connection, message);
         }
@@ -46,6 +52,29 @@ public final class RouteAnnouncer {
             consumers.forEach(consumer -> lists.sendUpdate(consumer.connection(), message));
         }
         accessLists = lists;
+    }
+
+    /** The announcement precedes every later outcome, so a gateway learns of a new pair before it completes a later login. */
+    public void announceCatalog(Catalog newCatalog) {
+        catalog = newCatalog;
+        catalogFrames = null;
+        consumers.forEach(consumer -> sendCatalogVersion(consumer.connection()));
+    }
+
+    public void sendCatalogVersion(Connection connection) {
+        if (catalog.isCommitted()) {
+            message.beginMessage(new CatalogVersionEncoder())
+                    .version(catalog.version())
+                    .pairCount(catalog.pairs().size());
+            connection.send(message.getBuffer(), message.getLength());
+        }
+    }
+
+    public void sendCatalog(Connection connection) {
+        if (catalogFrames == null) {
+            catalogFrames = new CatalogFrames(catalog);
+        }
+        catalogFrames.sendTo(connection);
     }
 
     public void removeConsumer(Connection connection) {

@@ -1,0 +1,42 @@
+package io.beacon.feed;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.PartitionLinks;
+
+/** Decides whether a feed's catalog is current: the leader or the owner of the session registry has lately confirmed it. */
+final class CatalogFreshness {
+    /** These limits count the feed's heartbeats, so that a pause of the feed does not reach them. */
+    private static final int REQUEST_HEARTBEAT_COUNT = 3;
+
+    private static final int TIMEOUT_HEARTBEAT_COUNT = 10;
+
+    private boolean announced;
+    private long announcementCount;
+    private long unconfirmedHeartbeatCount = TIMEOUT_HEARTBEAT_COUNT;
+    private volatile boolean current;
+
+    void recordAnnouncement() {
+        announced = true;
+        announcementCount++;
+    }
+
+    long getAnnouncementCount() {
+        return announcementCount;
+    }
+
+    void onHeartbeat(PartitionLinks links, Catalog catalog) {
+        boolean confirmed = announced
+                && links.getAnnouncements().listNewerHolders(catalog.version()).isEmpty();
+        announced &= !confirmed;
+        unconfirmedHeartbeatCount = confirmed ? 0 : unconfirmedHeartbeatCount + 1;
+        if (unconfirmedHeartbeatCount >= REQUEST_HEARTBEAT_COUNT) {
+            links.requestAnnouncement(this::recordAnnouncement);
+        }
+        current = unconfirmedHeartbeatCount < TIMEOUT_HEARTBEAT_COUNT;
+    }
+
+    /** Any thread may call this method. */
+    boolean isCurrent() {
+        return current;
+    }
+}
