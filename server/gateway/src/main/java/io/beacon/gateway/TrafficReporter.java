@@ -47,7 +47,8 @@ final class TrafficReporter {
         }
         RefusalReason reason = command.refusalReason;
         refusalCounts[reason.ordinal()]++;
-        if (reason == RefusalReason.OVERLOADED || reason == RefusalReason.PAIR_UNAVAILABLE) {
+        if (command.sessionPair != null
+                && (reason == RefusalReason.OVERLOADED || reason == RefusalReason.PAIR_UNAVAILABLE)) {
             command.getSessionPair().channel.traffic.refusedCount++;
         }
     }
