@@ -16,5 +16,10 @@ A FIX mass cancel on all pairs runs on the known ones, and then reports a retrya
 **Tests:** `MissedPairTest` of the simulation and of the FIX gateway, and
 `CatalogGrowthTest.shouldPlaceAnAddedPairOnlyOnceTheOwnerOfTheRegistryKnowsIt`.
 
+The simulator now trades on added pairs and has the request "missed catalog update". Without the gateway's check, 2 of its first 600 seeds
+break a chain. It also showed that the first version of this fix ended a gateway that counted the refusal of an unknown pair.
+The new request changed every seed's trace, after which none of the fixed seeds completed a throttled migration, as `SimulationTest`
+requires; about 1 in 600 had. `RandomScenario.migrateUntilThrottled` now reaches that in 21 of 600.
+
 **Cost and limits:** A new pair does not open while the registry's failed owner has no successor. The number of pairs is not in the
 registry's log: a later owner knows it from the coordinator that placed it.

@@ -7,7 +7,7 @@
 **Cause:** The feed treated its own catalog as the cluster's, however old it was.
 
 **Fix:** The feed reads a newer catalog from a partition (`CatalogFetcher`). If neither the leader nor the registry's owner has
-confirmed its catalog for 2 s (`CatalogFreshness`), an unknown pair is a retryable error on both of its ports, and `status`
+confirmed its catalog for 2 s (`CatalogFreshness`), an unknown pair or a pair list gets a retryable error on both of its ports, and `status`
 subscriptions end with `unavailable`.
 
 **Tests:** `MissedPairTest.shouldNotDenyTheAddedPairOnAFeed` and

@@ -145,6 +145,16 @@ class MembershipTest {
     }
 
     @Test
+    void shouldNotReportAMemberThatTheCatalogLacksAsReady() {
+        assertThat(cluster.getStatus().listProblems(ScriptedCluster.createMember(Role.GATEWAY, 0, false)))
+                .isEmpty();
+        assertThat(cluster.getStatus().listProblems(ScriptedCluster.createMember(Role.GATEWAY, 1, false)))
+                .singleElement()
+                .asString()
+                .startsWith("gateway-1: not in the catalog");
+    }
+
+    @Test
     void shouldRefuseInvalidChanges() {
         addGateway("gateway-1");
 

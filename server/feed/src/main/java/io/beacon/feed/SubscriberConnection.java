@@ -131,7 +131,11 @@ final class SubscriberConnection implements ConnectionHandler {
             int ageMillis = header.blockLength() < SubscribeDropCopyDecoder.BLOCK_LENGTH ? 0 : request.ageMillis();
             addSubscription(request.pairId(), request.firstSequence(), ageMillis);
         } else if (header.templateId() == ListPairsDecoder.TEMPLATE_ID && identity != null) {
-            server.pairList.sendPairList(connection, server.streams.getCatalog());
+            if (server.catalogFreshness.isCurrent()) {
+                server.pairList.sendPairList(connection, server.streams.getCatalog());
+            } else {
+                disconnect(DisconnectReason.UNAVAILABLE, true, "the feed's list of pairs may be old");
+            }
         } else {
             disconnect(
                     DisconnectReason.PROTOCOL_ERROR,

@@ -67,7 +67,9 @@ final class StatusSubscriptions {
     void requireCurrentCatalog() throws MessageException {
         if (!server.isCatalogCurrent()) {
             throw new MessageException(
-                    ErrorCode.UNAVAILABLE, null, "the feed cannot confirm that its trading statuses are current");
+                    ErrorCode.UNAVAILABLE,
+                    null,
+                    "the feed cannot confirm that its pairs and their statuses are current");
         }
     }
 

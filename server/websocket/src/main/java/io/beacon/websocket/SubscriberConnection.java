@@ -86,6 +86,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
                 case "list_pairs" -> {
                     input.requireOnlyFields(Field.TYPE.bit);
                     checkLimits(pairListLimiter, MAX_PAIR_LISTS_PER_SECOND);
+                    statuses.requireCurrentCatalog();
                     PairMessages.sendPairList(output, stream, server.pairs, server::isPairServed);
                 }
                 default ->

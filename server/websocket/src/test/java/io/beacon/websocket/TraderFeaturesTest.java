@@ -93,6 +93,8 @@ class TraderFeaturesTest {
         subscriber.expectMessage("{'type':'refused','channel':'status','code':'unavailable','retryable':true}");
         subscriber.sendText("{'type':'subscribe','symbol':'NEW-USD','channel':'trades'}");
         subscriber.expectMessage("{'type':'refused','channel':'trades','code':'unavailable','retryable':true}");
+        subscriber.sendText("{'type':'list_pairs'}");
+        subscriber.expectMessage("{'type':'disconnect','code':'unavailable','retryable':true}");
     }
 
     /** 600 outcomes exceed the interval that a feed collects at once. */

@@ -2,6 +2,7 @@ package io.beacon.simulation;
 
 import static io.beacon.simulation.Choices.MILLISECOND;
 
+import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
@@ -38,8 +39,29 @@ final class CatalogChanges {
     void addPair() {
         if (addedPairs.size() < MAX_ADDED_PAIR_COUNT) {
             AddPairRequest request = new AddPairRequest("ADDED-" + ++requestedPairCount, null, null, null, null);
-            sendRequest(admin -> admin.addPair(request), addedPairs::add);
+            sendRequest(admin -> admin.addPair(request), pair -> {
+                addedPairs.add(pair);
+                simulation.workload.addPair(pair);
+            });
         }
+    }
+
+    /** Adds a pair while member reaches no coordinator, and then restarts a trader without its state. */
+    void addPairWithoutMember(Member member) {
+        Choices choices = simulation.choices;
+        simulation.injector.injectFault(
+                member,
+                NodeFault.CUT,
+                choices.drawNanos(500 * MILLISECOND, 3000 * MILLISECOND),
+                simulation.cluster.catalog.getMembers(Role.COORDINATOR));
+        addPair();
+        ApiKeys.Identity identity = choices.pickElement(simulation.workload.identities);
+        simulation.injector.scheduleAction(choices.drawNanos(100 * MILLISECOND, 1000 * MILLISECOND), () -> {
+            simulation.workload.getLiveTraders().stream()
+                    .filter(trader -> trader.identity.equals(identity))
+                    .forEach(trader -> trader.stopProcess(false));
+            simulation.workload.startTrader(identity);
+        });
     }
 
     /** Adds at most one partition, because a repeated request has the same address. */

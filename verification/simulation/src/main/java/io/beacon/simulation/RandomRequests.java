@@ -50,6 +50,10 @@ final class RandomRequests {
                 new Action("migration abort", this::abortMigration),
                 new Action("key revoked", revokedKeys::startAndRevokeTrader),
                 new Action("pair added", catalogChanges::addPair),
+                new Action(
+                        "missed catalog update",
+                        () -> catalogChanges.addPairWithoutMember(targets.pickMember(
+                                choices.pickElement(List.of(Role.GATEWAY, Role.GATEWAY, Role.FEED, Role.PARTITION))))),
                 new Action("pair settings", () -> catalogChanges.changePairSettings(targets.pickTradingPairId())),
                 new Action("partition added", catalogChanges::addPartition),
                 new Action("key created", catalogChanges::createKey),

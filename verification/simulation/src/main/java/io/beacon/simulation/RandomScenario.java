@@ -6,7 +6,9 @@ import static io.beacon.simulation.Choices.SECOND;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.simulatedruntime.SimulatedNetwork;
+import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,6 +97,8 @@ final class RandomScenario {
             if (!faultKinds.hasFlippedBit(group)) {
                 new ReplicaReplacements(simulation).replaceRandomReplicas(group);
             }
+        } else if (choices.drawPercent(5)) {
+            migrateUntilThrottled();
         }
     }
 
@@ -112,6 +116,33 @@ final class RandomScenario {
             simulation.coverage.countEvent((actions.equals(faults) ? "fault: " : "request: ") + action.name());
             action.body().run();
         }
+    }
+
+    /** The target is slow until the source throttles. Among other faults, few migrations last that long and then complete. */
+    private void migrateUntilThrottled() {
+        simulation.waitUntilReady();
+        int pairId = targets.pickTradingPairId();
+        MigrationRecord started = cluster.callAdmin(admin -> admin.migratePair(pairId, null));
+        if (started == null) {
+            return;
+        }
+        simulation.coverage.countEvent("fault: slow target until the throttle");
+        SimulatedProcess target = cluster.getProcess(cluster.getMember(Role.PARTITION, started.targetPartitionId()));
+        target.setRoundDelayNanos(Math.min(
+                choices.drawNanos(MILLISECOND / 2, 2 * MILLISECOND)
+                        * cluster.plan.partition().roundWorkUnits(),
+                30 * MILLISECOND));
+        long endNanos = world.getMonotonicNanos() + 3 * SECOND;
+        workload.startSurge(pairId, 1000, 3 * SECOND);
+        MigrationRecord migration = started;
+        while (migration != null
+                && !migration.isFinished()
+                && !migration.progress().throttled()
+                && world.getMonotonicNanos() < endNanos) {
+            world.runFor(50 * MILLISECOND);
+            migration = cluster.callAdmin(admin -> admin.getMigration(started.migrationId()));
+        }
+        target.setRoundDelayNanos(0);
     }
 
     /** The owner wakes with commands in its sockets, long after its pairs have been taken over. */

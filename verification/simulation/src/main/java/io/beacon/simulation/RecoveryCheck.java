@@ -209,7 +209,7 @@ final class RecoveryCheck {
         Map<Integer, ReplayResult> results = new TreeMap<>();
         Map<Integer, Long> publishedCounts = new TreeMap<>();
         SimulatedProcess process = simulation.world.startProcess("replay", environment -> {
-            for (PairDefinition pair : cluster.catalog.getTradingPairs()) {
+            for (PairDefinition pair : workload.getPairs()) {
                 publishedCounts.put(pair.pairId(), simulation.monitor.getLastOutcomeSequence(pair.pairId()));
                 new ReplayCheck(
                                 environment,

@@ -36,7 +36,8 @@ final class Workload {
     private final Choices choices;
     private final CommandGenerator commands;
     private final HistoryWriter writer = history.createWriter();
-    private final List<Integer> pairIds;
+    private final List<PairDefinition> pairs = new ArrayList<>();
+    private final List<Integer> pairIds = new ArrayList<>();
     private final List<Trader> traders = new ArrayList<>();
     private final List<Trader> reservedTraders = new ArrayList<>();
     private final List<Subscriber> subscribers = new ArrayList<>();
@@ -51,9 +52,7 @@ final class Workload {
         this.choices = choices;
         world = cluster.world;
         commands = new CommandGenerator(choices);
-        pairIds = cluster.catalog.getTradingPairs().stream()
-                .map(PairDefinition::pairId)
-                .toList();
+        cluster.catalog.getTradingPairs().forEach(this::addPair);
     }
 
     /** Starts one trader per key. Keys may share an account; all logins of an account agree on cancel-on-disconnect. */
@@ -151,8 +150,18 @@ final class Workload {
         }
     }
 
+    /** Includes pair in the running load, and in every later request and check. */
+    void addPair(PairDefinition pair) {
+        pairs.add(pair);
+        pairIds.add(pair.pairId());
+    }
+
+    List<PairDefinition> getPairs() {
+        return List.copyOf(pairs);
+    }
+
     List<Integer> getPairIds() {
-        return pairIds;
+        return List.copyOf(pairIds);
     }
 
     List<Trader> getLiveTraders() {
