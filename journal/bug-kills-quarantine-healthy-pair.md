@@ -1,7 +1,7 @@
 # Kills left a healthy pair without an owner beside empty partitions
 
 - **Found by:** the project's notes (K16), confirmed by an independent model-run check.
-- **Symptom:** after five of its owners were killed in a row, a pair had no owner for 45 s, although four partitions were ready.
+- **Symptom:** after several of its owners were killed in a row, a pair had no owner, although empty partitions were ready.
 - **Cause:** a quarantined pair was retried only on the partitions that it had stopped.
 - **Fix:** while it has no owner, it is also retried on a ready partition that owns no pair, unless that is the last ready one.
 - **Test:** `QuarantineTest.shouldRetryAHealthyPairOnAnEmptyPartitionAfterThreeKills`.
