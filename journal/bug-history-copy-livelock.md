@@ -1,10 +1,10 @@
-# Journal readers livelock between a slow replica and a fast one that lacks old entries
+# Journal readers livelocked between a slow replica and a fast one that lacks old entries
 
-- **Status:** Open; no fix was attempted.
 - **Found by:** independent model-run check, journal-2.
-- **Symptom:** A replica returns after missing archived entries, and its round trip to a peer is tens of milliseconds. It does not
-  finish copying them, and stays not ready while the delay lasts. If another replica then fails, takeovers can hang.
-- **Cause:** `CommittedLogReader.leaveSlowReplica` returns to the replica that has just failed the read. Each switch repeats the
-  predecessor entry, which is all that a response holds at the end of an archive file.
-- **Test:** `ReplicaRejoinTest.shouldCopyOldEntriesFromSlowPeers`, expected to fail. After 60 s the replica serves 0 of 10,000 entries;
-  it serves all if its link to itself is as slow.
+- **Symptom:** A returning replica with a round trip of 35 ms to a peer never finished copying old entries. With another replica down,
+  takeovers hung.
+- **Cause:** `CommittedLogReader` moved to the fastest replica after every response, even if that one had just failed the read. Each
+  switch repeats the predecessor entry, which is all that a response holds at the end of an archive file.
+- **Fix:** A reader leaves a slow replica only after a response with new entries, so every cycle makes progress.
+- **Cost:** While the fast replica lacks the range, each batch still costs one failed request to it.
+- **Test:** `ReplicaRejoinTest.shouldCopyOldEntriesFromSlowPeers`. Without the fix, the replica serves 0 of 10,000 entries after 60 s.

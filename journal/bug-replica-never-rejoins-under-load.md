@@ -1,9 +1,9 @@
-# A restarted replica does not rejoin the streams of many busy pairs
+# A restarted replica did not rejoin the streams of many busy pairs
 
-- **Status:** Open; no fix was attempted.
 - **Found by:** independent model-run check, journal-3.
-- **Symptom:** A replica restarts while many pairs trade steadily, and its round trip to the peers is tens of milliseconds. It stays
-  behind until the load pauses. If another replica fails meanwhile, those pairs stall for up to seconds.
-- **Cause:** Each probe moves the target of `CatchUp`, and the replica acknowledges only the newest target.
-- **Test:** `ReplicaRejoinTest.shouldRejoinStreamsOverSlowPeerLinksUnderLoad`, expected to fail. 15 s after the restart, the kill of a
-  peer stalls 40 of 40 pairs; none if the load paused.
+- **Symptom:** With 400 busy pairs and a round trip of 60 ms to its peers, it stayed 6 s behind until the load paused.
+- **Cause:** Each probe moved the target of `CatchUp`, and the replica acknowledged only the newest target.
+- **Fix:** A copy that has not failed keeps its target when a probe names a later entry of the same epoch. The writer's log holds that
+  target, because an epoch has one writer. The replica acknowledges it, and the writer streams from there.
+- **Test:** `ReplicaRejoinTest.shouldRejoinStreamsOverSlowPeerLinksUnderLoad`. Without the fix, the kill of a peer 15 s after the
+  restart stalls 40 of 40 pairs.

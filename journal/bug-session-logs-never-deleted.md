@@ -7,3 +7,6 @@
 - **Cause:** The journal has no operation that deletes a log or evicts it from memory.
 - **Test:** `ManyLogsTest.shouldAdmitSessionLogWhenTheOtherLogsAreUnused`, expected to fail. 700,000 empty logs without a writer block
   a new session log.
+- **Not reproduced:** Two replicas once stopped with 600,000 logs and 512 MiB of direct memory. In one run of `JournalScaleBenchmark` with
+  those values and 3M entries, all three kept running. The emptied replica needed 28 s to vote on a contended host, and still
+  reported `missingEntryCount=39081808` when the run ended 12 s later. That count was not examined.

@@ -85,10 +85,9 @@ final class Acceptor {
         if (!log.holdsEntry(previousSequence, append.previousEpoch())) {
             sendRefusal(outbox.getConnection(), ownerId, streamId);
             if (entryCount == 0) {
-                catchUp.copyLog(
-                        log,
-                        new LogPosition(previousSequence, append.previousEpoch()),
-                        () -> replies.queueAck(outbox, ownerId, streamId, previousSequence));
+                LogPosition target =
+                        catchUp.selectTarget(log, new LogPosition(previousSequence, append.previousEpoch()));
+                catchUp.copyLog(log, target, () -> replies.queueAck(outbox, ownerId, streamId, target.sequence()));
             }
             return;
         }

@@ -73,6 +73,20 @@ final class CatchUp {
         copy.onComplete = onComplete;
     }
 
+    /**
+     * Returns the running copy's target if it precedes probed in the same epoch, so that every log with probed holds it, or
+     * else probed. A copy that followed each probe of a busy pair would never complete.
+     */
+    LogPosition selectTarget(PairLog log, LogPosition probed) {
+        Copy copy = copiesByPairId.get(log.getPairId());
+        if (copy == null || copy.failureCount > 0 || probed.epoch() == Epochs.NONE) {
+            return probed;
+        }
+        return copy.target.epoch() == probed.epoch() && copy.target.sequence() < probed.sequence()
+                ? copy.target
+                : probed;
+    }
+
     /** Returns whether the pair has a copy whose target some peer may still hold. */
     boolean isCopying(int pairId) {
         Copy copy = copiesByPairId.get(pairId);

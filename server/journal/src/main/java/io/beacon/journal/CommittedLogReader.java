@@ -206,7 +206,11 @@ final class CommittedLogReader implements LogReader {
             // With a fixed timeout below the round trip, every replica would be asked for every batch.
             timeoutTicks = Math.min(Math.max(MIN_TIMEOUT_TICKS, 3 * waitedTicks), MAX_TIMEOUT_TICKS);
             failureCount = 0;
-            leaveSlowReplica();
+            // The faster replica may lack the range, and the first response after a switch may hold only the
+            // predecessor.
+            if (newCount > 0) {
+                leaveSlowReplica();
+            }
             streaming |= newCount > MAX_BATCHED_ENTRY_COUNT;
             if (!batched || streaming || entryCount == 0 || nextSequence <= knownCommittedSequence) {
                 requestEntries();

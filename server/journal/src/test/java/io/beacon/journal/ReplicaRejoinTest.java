@@ -45,12 +45,8 @@ class ReplicaRejoinTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the reader returns to the replica that lacks the entries",
-            withExceptions = BrokenPromiseException.class)
     void shouldCopyOldEntriesFromSlowPeers() {
-        long entryCount = countReadableEntriesAfterRestart(0);
-        checkPromise(entryCount == ENTRY_COUNT, "entryCount=" + entryCount);
+        assertThat(countReadableEntriesAfterRestart(0)).isEqualTo(ENTRY_COUNT);
     }
 
     @Test
@@ -59,10 +55,8 @@ class ReplicaRejoinTest {
     }
 
     @Test
-    @ExpectedToFail(value = "each probe moves the target of the copy", withExceptions = BrokenPromiseException.class)
     void shouldRejoinStreamsOverSlowPeerLinksUnderLoad() {
-        long stalledPairCount = countStalledPairsAfterNextFailure(0);
-        checkPromise(stalledPairCount == 0, "stalledPairCount=" + stalledPairCount);
+        assertThat(countStalledPairsAfterNextFailure(0)).isZero();
     }
 
     /** Returns how many of its missed entries journal-0 serves after 60 s. selfDelayMillis delays its link to itself. */
