@@ -27,11 +27,14 @@ final class StatusBuilder {
     private final CoordinatorContext context;
     private final FailureDetector failures;
     private final @Nullable Leader leader;
+    private final boolean gatewaysLost;
 
     StatusBuilder(CoordinatorContext context, @Nullable Leader leader) {
         this.context = context;
         this.leader = leader;
         failures = context.failures;
+        gatewaysLost = listGateways().noneMatch(failures::isRunning)
+                && listGateways().anyMatch(gateway -> gateway.connectionNumber > 0);
     }
 
     ClusterStatus buildStatus() {
@@ -73,18 +76,20 @@ final class StatusBuilder {
                         .filter(Objects::nonNull)
                         .toList(),
                 context.traffic.incidents.listTakeovers(),
-                context.traffic.incidents.listOutages(),
+                context.traffic.incidents.outages.listOutages(),
+                context.traffic.incidents.halts.listOutages(),
+                context.traffic.startEpochMillis,
                 (int) listGateways().filter(failures::isRunning).count(),
                 Arrays.stream(commitStallMicros).boxed().toList());
     }
 
     /** Returns the reason for each pair that cannot trade, by symbol. Pairs and gateways that are starting do not count. */
     Map<String, String> findStoppedPairs() {
-        boolean gatewaysLost = listGateways().noneMatch(failures::isRunning)
-                && listGateways().anyMatch(gateway -> gateway.connectionNumber > 0);
         Map<String, String> reasonsBySymbol = new LinkedHashMap<>();
         for (PairView pair : context.view.pairs) {
-            if (pair.lastOwner != null && pair.definition.isTradingPair()) {
+            if (pair.lastOwner != null
+                    && pair.definition.isTradingPair()
+                    && !hasTradingStatus(pair, TradingStatus.DELISTED)) {
                 String reason =
                         gatewaysLost ? "no gateway is running" : getUnavailableReason(pair, failures.findOwner(pair));
                 if (reason != null) {
@@ -93,6 +98,28 @@ final class StatusBuilder {
             }
         }
         return reasonsBySymbol;
+    }
+
+    /** Returns the restriction of each pair that an operator has closed to orders, by symbol. */
+    Map<String, String> findHaltedPairs() {
+        Map<String, String> reasonsBySymbol = new LinkedHashMap<>();
+        for (PairView pair : listPairs()) {
+            if (hasTradingStatus(pair, TradingStatus.HALTED)) {
+                reasonsBySymbol.put(pair.definition.symbol(), "trading is halted");
+            } else if (hasTradingStatus(pair, TradingStatus.CANCEL_ONLY)) {
+                reasonsBySymbol.put(pair.definition.symbol(), "trading is restricted to cancels");
+            }
+        }
+        return reasonsBySymbol;
+    }
+
+    /** Returns commands per second, or 0 if the pair cannot trade, because the moving average outlasts the traffic. */
+    double getCommandRate(PairView pair) {
+        return gatewaysLost || getUnavailableReason(pair, failures.findOwner(pair)) != null ? 0 : pair.surge.getRate();
+    }
+
+    private static boolean hasTradingStatus(PairView pair, TradingStatus status) {
+        return pair.lastOwner != null && pair.lastOwner.tradingStatus == status.value();
     }
 
     /** The cluster file numbers pairs by position, so an uncommitted catalog may give a symbol another pair's identifier. */
@@ -186,8 +213,7 @@ final class StatusBuilder {
                 leader != null && leader.control.drainingPartitionIds.contains(partition.getId()),
                 running ? partition.overload.getUtilization() : 0,
                 running ? partition.overload.getBusyFraction() : 0,
-                Math.round(
-                        owned.stream().mapToDouble(pair -> pair.surge.getRate()).sum()),
+                Math.round(owned.stream().mapToDouble(this::getCommandRate).sum()),
                 running ? partition.queueDelayNanos : 0,
                 owned.stream().map(PairView::getId).sorted().toList(),
                 partition.copies.stream()
@@ -216,7 +242,7 @@ final class StatusBuilder {
                         ? "UNKNOWN"
                         : TradingStatus.get(figures.tradingStatus).name(),
                 pair.surge.getState().isHot(),
-                owner == null ? 0 : Math.round(pair.surge.getRate()),
+                Math.round(getCommandRate(pair)),
                 owner == null ? 0 : owner.queueDelayNanos,
                 figures == null ? 0 : figures.appliedSequence,
                 figures == null ? 0 : figures.restingOrderCount,

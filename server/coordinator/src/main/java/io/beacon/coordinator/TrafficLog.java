@@ -18,12 +18,14 @@ final class TrafficLog {
 
     final TrafficSeries venue = new TrafficSeries(-1);
     final IncidentLog incidents = new IncidentLog();
+    final long startEpochMillis;
 
     private final CoordinatorContext context;
     private final Map<Long, MigrationImpact> impactsByMigrationId = new TreeMap<>();
 
     TrafficLog(CoordinatorContext context) {
         this.context = context;
+        startEpochMillis = context.clock.getEpochNanos() / 1_000_000;
     }
 
     void applyReport(GatewayTrafficDecoder report) {
@@ -53,15 +55,17 @@ final class TrafficLog {
                 updateImpact(migration);
             }
         }
+        StatusBuilder status = new StatusBuilder(context, null);
         double venueRate = 0;
         for (PairView pair : context.view.pairs) {
-            double rate = context.failures.findOwner(pair) == null ? 0 : pair.surge.getRate();
+            double rate = status.getCommandRate(pair);
             venueRate += pair.definition.isTradingPair() ? rate : 0;
             pair.traffic.closeSecond(nowEpochNanos / 1_000_000, rate);
             incidents.addTakeover(pair.lastTakeover);
         }
         venue.closeSecond(nowEpochNanos / 1_000_000, venueRate);
-        incidents.addSample(nowEpochNanos / 1_000_000, new StatusBuilder(context, null).findStoppedPairs());
+        incidents.outages.addSample(nowEpochNanos / 1_000_000, status.findStoppedPairs());
+        incidents.halts.addSample(nowEpochNanos / 1_000_000, status.findHaltedPairs());
     }
 
     @Nullable

@@ -9,7 +9,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class IncidentLogTest {
-    private final IncidentLog log = new IncidentLog();
+    private final IncidentLog incidents = new IncidentLog();
+    private final OutageLog log = incidents.outages;
 
     @Test
     void shouldRecordAnOutageFromItsFirstSampleUntilEveryPairTrades() {
@@ -19,7 +20,7 @@ class IncidentLogTest {
         log.addSample(3000, Map.of("B", "no owner"));
         log.addSample(4000, Map.of());
         log.addSample(5000, Map.of());
-        assertThat(log.listOutages()).containsExactly(new Outage(1000, 4000, 2, List.of("A"), "no quorum"));
+        assertThat(log.listOutages()).containsExactly(new Outage(1000, 4000, 2, List.of("A"), "no quorum; no owner"));
     }
 
     @Test
@@ -35,7 +36,7 @@ class IncidentLogTest {
             log.addSample(second, second % 3 == 2 ? Map.of() : Map.of("A", "no owner"));
         }
         assertThat(log.listOutages())
-                .hasSize(IncidentLog.MAX_OUTAGE_COUNT)
+                .hasSize(OutageLog.MAX_OUTAGE_COUNT)
                 .endsWith(new Outage(297, 299, 1, List.of("A"), "no owner"));
     }
 
@@ -43,7 +44,7 @@ class IncidentLogTest {
     void shouldKeepEachTakeoverOfAPairOnce() {
         Takeover first = new Takeover(1, "A", 0, 1, 1000);
         Takeover second = new Takeover(1, "A", 1, 2, 9000);
-        List.of(first, first, second, second).forEach(log::addTakeover);
-        assertThat(log.listTakeovers()).containsExactly(first, second);
+        List.of(first, first, second, second).forEach(incidents::addTakeover);
+        assertThat(incidents.listTakeovers()).containsExactly(first, second);
     }
 }

@@ -80,6 +80,8 @@ final class ReorderBuffer {
         while (command != null) {
             Slot nextCommand = command.nextSubmitted;
             command.nextSubmitted = null;
+            // A client reconnects when its commands wait too long, so omitting them would hide the worst latencies.
+            traffic.recordResult(command);
             if (command.state == Slot.State.REPORTED || command.state == Slot.State.REFUSED) {
                 releaseReports(command);
                 slotPool.releaseSlot(command);

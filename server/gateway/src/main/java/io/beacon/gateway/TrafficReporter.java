@@ -39,7 +39,7 @@ final class TrafficReporter {
         this.clock = clock;
     }
 
-    /** Records a command whose ack or refusal has been passed to the transport. */
+    /** Records a command whose ack or refusal has been passed to the transport, or whose session has ended. */
     void recordResult(Slot command) {
         if (command.state != Slot.State.REFUSED) {
             command.getSessionPair().channel.traffic.recordAck(clock.getNanos() - command.arrivalNanos);

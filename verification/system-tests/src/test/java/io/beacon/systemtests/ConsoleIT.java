@@ -32,13 +32,16 @@ class ConsoleIT {
             browser.driver.get(cluster.getMembers(Role.COORDINATOR).get(0).formatHttpOrigin(false));
             browser.waitForText("#cluster-state", "Ready");
             assertThat(browser.countElements(FIRST_ROW)).isEqualTo(2);
-            assertThat(browser.getText("#history")).contains("None yet");
+            assertThat(browser.getText("#history")).contains("None yet", "known only since coordinator-0 started");
+            assertThat(browser.getText("#summary")).contains("Not since ", "has no earlier data");
 
             cluster.admin.setTradingStatus(2, TradingStatus.HALTED);
             browser.waitForText("#cluster-state", "1 of 2 pairs cannot trade");
             assertThat(browser.getText("#problems"))
                     .contains("ETH-USD cannot trade", "Trading is halted.", "beacon pair resume ETH-USD");
+            browser.waitForText("#history", "halt, ongoing");
             cluster.admin.setTradingStatus(2, TradingStatus.OPEN);
+            browser.waitForText("#summary", "Earlier: a halt of ");
 
             cluster.getMembers(Role.GATEWAY).forEach(cluster.processes::killMember);
             browser.waitForText("#problems", "No gateway is running. Start gateway-0.");
@@ -46,7 +49,9 @@ class ConsoleIT {
             cluster.start();
             browser.waitForText("#summary", "Earlier: an outage of ");
             assertThat(browser.getText("#summary")).containsPattern("BTC-USD, ETH-USD could not trade for [1-9]\\d* s");
-            assertThat(browser.countElements("#charts .band.phase-outage")).isEqualTo(2);
+            assertThat(browser.countElements("#charts .band.phase-outage"))
+                    .as("the halt and the outage, in two charts")
+                    .isEqualTo(4);
 
             List<Member> spares = cluster.getMembers(Role.PARTITION).subList(1, 3);
             List.of(
@@ -59,6 +64,9 @@ class ConsoleIT {
             assertThat(browser.countElements("#problems li")).isGreaterThanOrEqualTo(6);
             assertThat(browser.isOnFirstScreen("#problems .headline + p")).isTrue();
             assertThat(browser.getText("#cluster-state")).contains("0 commands/s on 2 pairs");
+            assertThat(browser.getText("#nodes"))
+                    .contains("journal-1 down", "journal-2 down")
+                    .doesNotContain("journal-0 down");
             assertThat(browser.getText("#problems")).doesNotContain("pairId", "=");
             assertThat(browser.hasHorizontalOverflow()).isFalse();
             browser.saveScreenshot("console-quorum-loss");
@@ -91,6 +99,17 @@ class ConsoleIT {
             browser.clickElement("#migrate-form [data-action=close-dialog]");
             browser.clickElement("h1");
             browser.waitForText(row, "P1-USD");
+        }
+    }
+
+    @Test
+    void shouldAttributeRefusalsToTheirOwnPair() throws Exception {
+        try (Browser browser = new Browser();
+                ScriptedVenue venue = new ScriptedVenue("BTC-USD", "no space left")) {
+            venue.worstP99MicrosByPairId.put(3, 134_000);
+            browser.driver.get(venue.getUrl());
+            browser.waitForText("#summary", "worst p99 134 ms on P3-USD");
+            assertThat(browser.getText("#summary")).contains("14,000 refused on BTC-USD.");
         }
     }
 

@@ -42,6 +42,7 @@ final class ScriptedVenue implements AutoCloseable {
     private final Semaphore overviewRequests = new Semaphore(0);
     final List<Overview.Takeover> takeovers =
             new CopyOnWriteArrayList<>(List.of(new Overview.Takeover(12, "P12-USD", 11, 12, NOW_MILLIS - 300_000)));
+    final Map<Integer, Integer> worstP99MicrosByPairId = new ConcurrentHashMap<>();
     volatile boolean tokenRequired;
 
     /** operatorText appears as a problem, as a replica's reason and in each explanation. */
@@ -123,12 +124,21 @@ final class ScriptedVenue implements AutoCloseable {
                 pairs.stream()
                         .map(pair -> pair.hot()
                                 ? new Overview.Traffic(pair.pairId(), 31_000, 84_000, 20_000, 9000, 84_000, 14_000)
-                                : new Overview.Traffic(pair.pairId(), 1800, 4200, 0, 0, 9000, 0))
+                                : new Overview.Traffic(
+                                        pair.pairId(),
+                                        1800,
+                                        4200,
+                                        0,
+                                        0,
+                                        worstP99MicrosByPairId.getOrDefault(pair.pairId(), 9000),
+                                        0))
                         .toList(),
                 migrations,
                 List.of(new Overview.MigrationImpact(100, 84_000, 4800, 14_000)),
                 takeovers,
                 List.of(),
+                List.of(),
+                NOW_MILLIS - 3_600_000,
                 20,
                 LongStream.range(0, 8).map(group -> 300 * group).boxed().toList());
     }

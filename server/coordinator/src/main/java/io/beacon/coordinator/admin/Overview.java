@@ -12,6 +12,8 @@ import java.util.List;
  * @param impacts for each of migrations that this coordinator has observed
  * @param takeovers the newest takeovers that this coordinator has observed, one item for each pair
  * @param outages the newest outages that this coordinator has observed, oldest first
+ * @param halts like outages, for pairs that an operator had halted or restricted to cancels
+ * @param historyStartEpochMillis when this coordinator started to observe traffic, takeovers, outages and halts
  * @param commitStallMicros for each journal group, the longest current wait of an owner for a commit
  */
 public record Overview(
@@ -23,15 +25,17 @@ public record Overview(
         List<MigrationImpact> impacts,
         List<Takeover> takeovers,
         List<Outage> outages,
+        List<Outage> halts,
+        long historyStartEpochMillis,
         int runningGatewayCount,
         List<Long> commitStallMicros) {
 
     /**
-     * A period of at least a second in which some pair could not trade, to within a second. A halt is not an outage.
+     * A period of at least a second in which some pair could not trade, to within a second.
      *
      * @param endEpochMillis 0 while it lasts
      * @param symbols the first few of its pairCount pairs
-     * @param reason why the first of symbols could not trade at the start
+     * @param reason its first few causes, in order and separated by semicolons
      */
     public record Outage(
             long startEpochMillis, long endEpochMillis, int pairCount, List<String> symbols, String reason) {}

@@ -1,4 +1,4 @@
-// One table of migrations, takeovers and outages, newest first.
+// One table of migrations, takeovers, outages and halts, newest first.
 import { createBadge, createElement, createTable } from "./dom.js";
 import { formatAge, formatConstant, formatMillis, formatSentence } from "./format.js";
 import { createRefusedCount, createResultBadge } from "./migrations.js";
@@ -27,7 +27,7 @@ export function renderHistory(model) {
     ...model.outages.map((outage) => ({
       startMillis: outage.startMillis,
       pairs: outage.subject,
-      result: createBadge("bad", outage.ongoing ? "outage, ongoing" : "outage"),
+      result: createBadge(outage.kind === "halt" ? "warn" : "bad", outage.ongoing ? `${outage.kind}, ongoing` : outage.kind),
       duration: formatAge(outage.durationMillis),
       reason: formatSentence(outage.reason),
     })),
@@ -35,7 +35,7 @@ export function renderHistory(model) {
   return [
     createElement("h2", {}, "History"),
     rows.length === 0 ? createElement("p", { class: "muted" }, "None yet.") : createTable([
-      ["Start, UTC", "", (row) => new Date(row.startMillis).toISOString().slice(5, 19).replace("T", " ")],
+      ["Start, UTC", "", (row) => formatDateTime(row.startMillis)],
       ["Pairs", "", (row) => row.pairs],
       ["Route", "", (row) => row.route ?? "–"],
       ["Result", "", (row) => row.result],
@@ -45,5 +45,11 @@ export function renderHistory(model) {
       ["Refused", "number", ({ impact }) => createRefusedCount(impact)],
       ["Reason", "text", (row) => row.reason],
     ], rows),
+    createElement("p", { class: "muted" },
+      `Takeovers, outages and halts are known only since ${model.status.coordinator} started, at ${formatDateTime(model.historyStartMillis)} UTC.`),
   ];
+}
+
+function formatDateTime(epochMillis) {
+  return new Date(epochMillis).toISOString().slice(5, 19).replace("T", " ");
 }

@@ -40,7 +40,7 @@ export function renderCharts(model, pair, histories, rangeSeconds, width) {
       endTime: getEndMillis(migration, model) / 1000,
       description: `${formatRoute(migration)}: ${formatSentence(migration.explanation)}`,
     })).concat(model.outages.map((outage) => ({
-      name: "outage",
+      name: outage.kind,
       className: "phase-outage",
       startTime: outage.startMillis / 1000,
       endTime: outage.endMillis / 1000,

@@ -18,8 +18,6 @@ export function createModel(overview, previousModel) {
   const { status, running_gateway_count: runningGatewayCount } = overview;
   const pairs = status.pairs.map((pair) => ({
     ...pair,
-    // The owner's rate is a moving average, which outlasts the traffic.
-    commands_per_second: (pair.available || pair.migration_id !== 0) && runningGatewayCount > 0 ? pair.commands_per_second : 0,
     rankedRate: computeRankedRate(pair.commands_per_second, previousModel?.pairsById.get(pair.pair_id)?.rankedRate),
     traffic: trafficByPairId.get(pair.pair_id),
   }));
@@ -31,7 +29,11 @@ export function createModel(overview, previousModel) {
     nowMillis: overview.epoch_millis,
     venue: overview.venue,
     takeovers: groupTakeovers(overview.takeovers),
-    outages: overview.outages.map((outage) => convertOutage(outage, overview.epoch_millis)),
+    outages: [
+      ...overview.outages.map((outage) => convertOutage(outage, "outage", overview.epoch_millis)),
+      ...overview.halts.map((halt) => convertOutage(halt, "halt", overview.epoch_millis)),
+    ],
+    historyStartMillis: overview.history_start_epoch_millis,
     commitStallMicros: overview.commit_stall_micros,
     pairs,
     tradingPairs: pairs.filter((pair) => pair.pair_id !== SESSION_REGISTRY_PAIR_ID),
@@ -64,9 +66,10 @@ function groupTakeovers(pairTakeovers) {
   }));
 }
 
-function convertOutage(outage, nowMillis) {
+function convertOutage(outage, kind, nowMillis) {
   const endMillis = outage.end_epoch_millis || nowMillis;
   return {
+    kind,
     startMillis: outage.start_epoch_millis,
     endMillis,
     durationMillis: endMillis - outage.start_epoch_millis,

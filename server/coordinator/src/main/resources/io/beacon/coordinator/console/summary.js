@@ -92,14 +92,18 @@ function createImpactCard(model, venueHistory) {
   const worst = pairs.reduce((first, second) => (second.traffic.worst_p99_micros > first.traffic.worst_p99_micros ? second : first));
   const worstMicros = worst.traffic.worst_p99_micros;
   const [outage] = model.outages.filter(({ endMillis }) => nowMillis - endMillis < RECENT_MILLIS)
-    .sort((first, second) => second.ongoing - first.ongoing || second.durationMillis - first.durationMillis);
+    .sort((first, second) => second.ongoing - first.ongoing || (first.kind === "halt") - (second.kind === "halt")
+      || second.durationMillis - first.durationMillis);
+  const refusingPairs = pairs.filter(({ traffic }) => traffic.recent_refused_count > 0)
+    .sort((first, second) => second.traffic.recent_refused_count - first.traffic.recent_refused_count);
   const lines = [
     outage && `${outage.subject} could not trade for ${formatAge(outage.durationMillis)}`
       + `${outage.ongoing ? " so far" : ""}, from ${formatTime(outage.startMillis)} UTC.`,
     ["Now, all pairs: p99 ", createLatency(venue.p99_micros), `, ${formatCount(venue.refused_count)} refused`,
       venue.waiting_micros > LATENCY_LIMIT_MICROS && [", a command waiting for ", createLatency(venue.waiting_micros)], "."],
     worstMicros + venue.recent_refused_count > 0 && [`Last ${period}: worst p99 `, createLatency(worstMicros),
-      ` on ${worst.symbol}, ${formatCount(venue.recent_refused_count)} refused.`],
+      `${worstMicros ? ` on ${worst.symbol}` : ""}; ${formatCount(venue.recent_refused_count)} refused`,
+      refusingPairs.length > 0 && ` on ${formatPairs(refusingPairs)}`, "."],
   ];
   const stoppedPairs = listStoppedPairs(model);
   const degradedPairs = tradingPairs.filter(isDegraded);
@@ -107,8 +111,14 @@ function createImpactCard(model, venueHistory) {
   if (stoppedPairs.length > 0) return createCard(title, "bad", `Yes: ${formatPairs(stoppedPairs)} cannot trade`, ...lines);
   if (model.problems[0]?.headline) return createCard(title, "bad", "Yes: nobody can log in", ...lines);
   if (degradedPairs.length > 0) return createCard(title, "bad", `Yes, now: ${formatPairs(degradedPairs)}`, ...lines);
-  if (outage) return createCard(title, "warn", `Earlier: an outage of ${formatAge(outage.durationMillis)}`, ...lines);
+  if (outage) {
+    return createCard(title, "warn", `Earlier: ${outage.kind === "halt" ? "a halt" : "an outage"} of ${formatAge(outage.durationMillis)}`, ...lines);
+  }
   if (missingCount > 0) return createCard(title, "warn", `Possibly: ${formatQuantity(missingCount, "gateway")} down`, ...lines);
   if (worstMicros > LATENCY_LIMIT_MICROS || venue.recent_refused_count > 0) return createCard(title, "warn", "Earlier, not now", ...lines);
+  if (nowMillis - model.historyStartMillis < RECENT_MILLIS) {
+    return createCard(title, "", `Not since ${formatTime(model.historyStartMillis)} UTC`,
+      `${status.coordinator} started then, and has no earlier data.`, ...lines);
+  }
   return createCard(title, "good", worstMicros ? `No: every p99 under ${LATENCY_LIMIT_MILLIS} ms` : "No recent traffic", ...lines);
 }

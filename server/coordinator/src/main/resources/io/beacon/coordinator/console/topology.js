@@ -62,7 +62,8 @@ export function renderNodes(model) {
         createElement("span", {}, `Group ${group}`),
         createElement("span", { class: "muted" }, "commit wait ", createLatency(stallMicros)),
         hasQuorum ? createBadge(readyCount === 3 ? "good" : "warn", `${readyCount} of 3`) : createBadge("bad", "no quorum"),
-        replicas.filter((node) => !node.ready).map((node) => createBadge("bad", node.name, node.unavailable_reason))))),
+        replicas.filter((node) => !node.ready).map((node) =>
+          createBadge(node.connected ? "warn" : "bad", node.connected ? node.name : `${node.name} down`, node.unavailable_reason))))),
     createElement("h2", {}, "Nodes ready"),
     ["gateway", "partition", "feed", "coordinator"].map((role) => {
       const nodes = listNodes(role);

@@ -1,0 +1,114 @@
+package io.beacon.simulation;
+
+import static io.beacon.simulation.Choices.MILLISECOND;
+import static io.beacon.simulation.Choices.SECOND;
+import static io.beacon.simulation.ScriptedRun.PAIR_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.AdminService;
+import io.beacon.coordinator.admin.Overview;
+import io.beacon.protocol.codec.TradingStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The figures that the console gets from the leader during and after an incident. */
+class OverviewTest {
+    private final ScriptedRun run = new ScriptedRun(1);
+
+    @Test
+    void shouldMeasureCommandsWhoseClientReconnectsDuringAnOutage() {
+        CommandFlow flow = startFlow();
+        stopQuorum(12);
+        run.world.runFor(17 * SECOND);
+
+        assertThat(flow.trader.getConnectionLossCount()).isPositive();
+        assertThat(getOverview().venue().worstP99Micros()).isGreaterThan(5_000_000);
+    }
+
+    @Test
+    void shouldNameEachCauseOfAnOutage() {
+        stopMembers(run.cluster.catalog.getMembers(Role.GATEWAY), 6);
+        run.world.runFor(3 * SECOND);
+        stopQuorum(7);
+        run.world.runFor(12 * SECOND);
+
+        assertThat(getOverview().outages()).hasSize(1);
+        assertThat(getOverview().outages().get(0).reason())
+                .containsSubsequence("no gateway is running", "journal group 0 has fewer than 2 ready replicas");
+    }
+
+    @Test
+    void shouldReportTheSameRateForThePairItsPartitionAndTheChart() {
+        startFlow();
+        assertThat(listRates()).allMatch(rate -> rate > 500);
+        stopQuorum(10);
+        run.world.runFor(1_100 * MILLISECOND);
+        assertThat(listRates()).containsOnly(0L);
+    }
+
+    @Test
+    void shouldNotCountADelistedPairInAnOutage() {
+        setTradingStatus(TradingStatus.DELISTED);
+        stopQuorum(10);
+        run.world.runFor(4 * SECOND);
+        assertThat(getOverview().outages()).isEmpty();
+    }
+
+    @Test
+    void shouldRecordAHaltApartFromOutages() {
+        setTradingStatus(TradingStatus.HALTED);
+        run.world.runFor(10 * SECOND);
+        setTradingStatus(TradingStatus.OPEN);
+        run.world.runFor(2 * SECOND);
+
+        assertThat(getOverview().outages()).isEmpty();
+        assertThat(getOverview().halts()).hasSize(1);
+        Overview.Outage halt = getOverview().halts().get(0);
+        assertThat(halt.symbols()).containsExactly("PAIR-1");
+        assertThat(halt.endEpochMillis() - halt.startEpochMillis()).isBetween(9_000L, 11_000L);
+    }
+
+    @Test
+    void shouldStartTheHistoryAtTheCoordinatorsRestart() {
+        run.world.runFor(5 * SECOND);
+        long killEpochMillis = getOverview().epochMillis();
+        stopMembers(run.cluster.catalog.getMembers(Role.COORDINATOR), 1);
+        run.world.runFor(6 * SECOND);
+        assertThat(getOverview().historyStartEpochMillis()).isEqualTo(killEpochMillis + 1_000);
+    }
+
+    private CommandFlow startFlow() {
+        CommandFlow flow = new CommandFlow(run, 0);
+        flow.sendPeriodically(CommandFlow.UNFILLED_ORDER, 8, 10 * MILLISECOND);
+        run.world.runFor(3 * SECOND);
+        return flow;
+    }
+
+    private void setTradingStatus(TradingStatus status) {
+        var response = run.cluster.callAdmin(admin -> admin.setTradingStatus(PAIR_ID, status));
+        assertThat(run.world.runUntil(response::isDone, 5 * SECOND)).isTrue();
+        assertThat(response).isCompleted();
+    }
+
+    private void stopQuorum(int durationSeconds) {
+        stopMembers(run.journals.subList(1, 3), durationSeconds);
+    }
+
+    private void stopMembers(List<Member> members, int durationSeconds) {
+        members.forEach(member -> run.injectFault(member, NodeFault.KILL, durationSeconds * SECOND));
+    }
+
+    private List<Long> listRates() {
+        int[] chartRates = run.cluster.callAdmin(AdminService::getVenueTraffic).commandsPerSecond();
+        return List.of(
+                getOverview().status().findPair(PAIR_ID).commandsPerSecond(),
+                getOverview().status().partitions().get(run.source.index()).commandsPerSecond(),
+                (long) chartRates[chartRates.length - 1]);
+    }
+
+    private Overview getOverview() {
+        return run.cluster.callAdmin(AdminService::getOverview);
+    }
+}
