@@ -8,3 +8,4 @@
 - **Test:** `CutoverLatencyTest.shouldMeetBoundWhileCancelsSaturateTheSource`,
   `CutoverLatencyTest.shouldMeetBoundWithASaturatedJournal`, expected to fail. The p99 is 174 and 285 ms, against 3 and 16 ms at lower
   rates. A saturated gateway has no test, because simulated work takes no time there.
+- **Correction of the test:** At 100 commands/ms the journal was not always saturated. It now gets 200, and six seeds are checked.

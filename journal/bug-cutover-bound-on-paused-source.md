@@ -8,3 +8,4 @@
   refused once it is forwarded.
 - **Test:** `CutoverLatencyTest.shouldMeetBoundOnASaturatedSourceWithACpuQuota`, expected to fail. The p99 is 477 ms with 5 ms of CPU
   time in each 25 ms, and 6 ms without pauses. The misses of the `venue` scenarios on separate machines have no test.
+- **Correction of the test:** It first used one seed, and met the bound by chance after an unrelated change. It now checks six.

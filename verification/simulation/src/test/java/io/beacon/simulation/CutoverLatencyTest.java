@@ -9,20 +9,21 @@ import io.beacon.cluster.Member;
 import io.beacon.protocol.codec.MigrationPhase;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The p99 of the time to an ack or refusal, for the commands that are outstanding during a cutover. */
 class CutoverLatencyTest {
-    private final ScriptedRun run = new ScriptedRun(
-            1,
-            TestPlans.createPlan(
-                    "partition: {slice_work_units: 16, round_work_units: 16, checkpoint_entry_count: 1048576}"));
+    private static final ClusterPlan PLAN = TestPlans.createPlan(
+            "partition: {slice_work_units: 16, round_work_units: 16, checkpoint_entry_count: 1048576}");
+
+    /** The latency depends on the phase of the cutover, so one run does not show that the bound holds. */
+    private static final int SEED_COUNT = 6;
 
     @Test
     void shouldMeetBoundOnASaturatedSource() {
-        limitSourceRate();
-        verifyCutoverBound(CommandFlow.UNFILLED_ORDER, 60);
+        verifyCutoverBound(CutoverLatencyTest::limitSourceRate, CommandFlow.UNFILLED_ORDER, 60);
     }
 
     @Test
@@ -30,43 +31,53 @@ class CutoverLatencyTest {
             value = "admitted commands wait through several pauses",
             withExceptions = BrokenPromiseException.class)
     void shouldMeetBoundOnASaturatedSourceWithACpuQuota() {
-        limitSourceRate();
-        run.pausePeriodically(run.source, 20 * MILLISECOND, 25 * MILLISECOND);
-        verifyCutoverBound(CommandFlow.UNFILLED_ORDER, 60);
+        verifyCutoverBound(CutoverLatencyTest::limitSourceCpuTime, CommandFlow.UNFILLED_ORDER, 60);
     }
 
     @Test
     @ExpectedToFail(value = "admission never refuses a cancel", withExceptions = BrokenPromiseException.class)
     void shouldMeetBoundWhileCancelsSaturateTheSource() {
-        limitSourceRate();
-        verifyCutoverBound(CommandFlow.UNKNOWN_ORDER_CANCEL, 60);
+        verifyCutoverBound(CutoverLatencyTest::limitSourceRate, CommandFlow.UNKNOWN_ORDER_CANCEL, 60);
     }
 
     @Test
     void shouldMeetBoundWithASlowJournal() {
-        slowJournalSyncs();
-        verifyCutoverBound(CommandFlow.UNFILLED_ORDER, 5);
+        verifyCutoverBound(CutoverLatencyTest::slowJournalSyncs, CommandFlow.UNFILLED_ORDER, 5);
     }
 
     @Test
     @ExpectedToFail(value = "credits do not bound the journal's queue", withExceptions = BrokenPromiseException.class)
     void shouldMeetBoundWithASaturatedJournal() {
-        slowJournalSyncs();
-        verifyCutoverBound(CommandFlow.UNFILLED_ORDER, 100);
+        verifyCutoverBound(CutoverLatencyTest::slowJournalSyncs, CommandFlow.UNFILLED_ORDER, 200);
     }
 
     /** The source then applies about 40 work units per millisecond. */
-    private void limitSourceRate() {
+    private static void limitSourceRate(ScriptedRun run) {
         run.cluster.getProcess(run.source).setRoundDelayNanos(400 * MICROSECOND);
     }
 
-    private void slowJournalSyncs() {
+    private static void slowJournalSyncs(ScriptedRun run) {
         for (Member journal : run.journals) {
             run.cluster.getDisk(journal).setSyncLatencyNanos(5 * MILLISECOND, 5 * MILLISECOND);
         }
     }
 
-    private void verifyCutoverBound(Trader.Command command, int commandsPerMillisecond) {
+    private static void limitSourceCpuTime(ScriptedRun run) {
+        limitSourceRate(run);
+        run.pausePeriodically(run.source, 20 * MILLISECOND, 25 * MILLISECOND);
+    }
+
+    private static void verifyCutoverBound(
+            Consumer<ScriptedRun> applyLimit, Trader.Command command, int commandsPerMillisecond) {
+        for (long seed = 1; seed <= SEED_COUNT; seed++) {
+            ScriptedRun run = new ScriptedRun(seed, PLAN);
+            applyLimit.accept(run);
+            long p99Millis = measureCutoverP99Millis(run, command, commandsPerMillisecond);
+            checkPromise(p99Millis < 50, "p99Millis=" + p99Millis + ", seed=" + seed);
+        }
+    }
+
+    private static long measureCutoverP99Millis(ScriptedRun run, Trader.Command command, int commandsPerMillisecond) {
         run.cluster.callAdmin(admin -> admin.setPolicyEnabled(false));
         CommandFlow flow = new CommandFlow(run, 0);
         flow.sendPeriodically(command, commandsPerMillisecond, MILLISECOND);
@@ -78,7 +89,6 @@ class CutoverLatencyTest {
         run.runAtPhase(MigrationPhase.COMPLETED, () -> endNanos.set(run.world.getMonotonicNanos()));
         assertThat(run.waitUntilFinished(run.startMigration()).isCompleted()).isTrue();
         run.world.runFor(200 * MILLISECOND);
-        long p99Millis = flow.computePercentileMillis(99, startNanos.get(), endNanos.get());
-        checkPromise(p99Millis < 50, "p99Millis=" + p99Millis);
+        return flow.computePercentileMillis(99, startNanos.get(), endNanos.get());
     }
 }

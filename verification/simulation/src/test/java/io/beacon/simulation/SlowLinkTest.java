@@ -22,7 +22,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Trading and takeovers while some links have a constant delay. Each case also runs with a harmless delay. */
 class SlowLinkTest {
-    private static final long MAX_LATENCY_MILLIS = 5_000;
+    private static final long MAX_LATENCY_MILLIS = 2_000;
 
     @Test
     void shouldServeDistantGatewayWithAFastQuorum() {
