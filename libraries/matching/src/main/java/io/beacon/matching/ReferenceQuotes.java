@@ -46,7 +46,7 @@ final class ReferenceQuotes {
         if (side > SELL) {
             return false;
         }
-        long order = book.getAddress(nextIndex);
+        long order = nextIndex == NO_RECORD ? 0 : book.getAddress(nextIndex);
         boolean found = nextIndex != NO_RECORD && controls.priceBand.canMoveReference(order);
         if (found
                 && controls.getRulesVersion() >= 3

@@ -10,6 +10,7 @@ import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.RulesEntryEncoder;
 import io.beacon.protocol.codec.Side;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -61,6 +62,22 @@ class PairStateTest {
 
         assertThat(measureLiveHeapBytes() - initialBytes).isLessThan(64 << 20);
         assertThat(states).allMatch(state -> state.getRestingOrderCount() == 8_300);
+    }
+
+    @Test
+    void shouldApplyAMarketOrderToABookWithABandAndNoPage() {
+        PairState state = createConfiguredState();
+        EntryEncoder rules = Entries.createEntry(EntryType.TRADING_RULES);
+        new RulesEntryEncoder()
+                .wrap(rules.buffer(), 0)
+                .priceIncrement(1)
+                .quantityIncrement(1)
+                .priceBandBasisPoints(1_000);
+        applyEntry(state, rules);
+
+        applyEntry(state, createOrder(1).orderType(OrderType.MARKET).price(0));
+
+        assertThat(state.getAppliedSequence()).isEqualTo(3);
     }
 
     @Test
