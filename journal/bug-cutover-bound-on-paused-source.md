@@ -9,3 +9,5 @@
 - **Test:** `CutoverLatencyTest.shouldMeetBoundOnASaturatedSourceWithACpuQuota`, expected to fail. The p99 is 477 ms with 5 ms of CPU
   time in each 25 ms, and 6 ms without pauses. The misses of the `venue` scenarios on separate machines have no test.
 - **Correction of the test:** It first used one seed, and met the bound by chance after an unrelated change. It now checks six.
+- **Also seen:** Without pauses, the case of `ResponseBoundTest` with five times the source's capacity failed for 4 of 40 seeds, with a
+  longest wait of up to 90 ms. The cause was not examined.

@@ -1,12 +1,16 @@
 package io.beacon.fix;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client alternates between two gateways and abandons each Logon after 5 s, while the network is slow and resets links. */
 class SlowLogonTest extends VenueTest {
@@ -92,6 +96,29 @@ class SlowLogonTest extends VenueTest {
         venue.world.getNetwork().setLatencyNanos(MILLISECONDS.toNanos(350), MILLISECONDS.toNanos(351));
 
         sendLogon(0, venue.createKey(1, 1), 1, "").expectMessage("35=A|34=1");
+    }
+
+    /** A checkpoint of this session has about 1 MB. After a gateway failure, all of its sessions load at once. */
+    @Test
+    @ExpectedToFail(
+            value = "input waits for a replay of up to nine times the checkpoint",
+            withExceptions = BrokenPromiseException.class)
+    void shouldAnswerTheFirstRequestWithoutReplayingALongLog() {
+        RawClient client = logOn(1);
+        sendClosedOrders(client, 0, 18_000);
+        restartGateways();
+        AtomicLong loadedBytes = new AtomicLong();
+        venue.world.getNetwork().addDeliveryObserver((sender, receiver, buffer, offset, length) -> {
+            if (sender.getHost().getName().startsWith("journal-")
+                    && receiver.getHost().getName().equals("gateway-1")) {
+                loadedBytes.addAndGet(length);
+            }
+        });
+
+        client = sendLogon(1, venue.createKey(1, 1), client.nextNumber, "");
+        client.expectMessage("35=A");
+        placeOrder(client, "first", BUY + "|44=1|38=1");
+        checkPromise(loadedBytes.get() < 2_000_000, "loadedBytes=" + loadedBytes);
     }
 
     private void runWithResets(int elapsedMillis, SplittableRandom random) {

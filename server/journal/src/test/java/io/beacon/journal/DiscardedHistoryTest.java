@@ -1,10 +1,12 @@
 package io.beacon.journal;
 
 import static io.beacon.journal.SimulatedGroup.SECOND;
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.journal.SimulatedClient.Reader;
 import io.beacon.journal.SimulatedClient.Writer;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A disk returns after its group has continued without entries that it holds. */
 class DiscardedHistoryTest {
@@ -80,6 +83,25 @@ class DiscardedHistoryTest {
         group.hideFromVerifier(0);
         group.hideFromVerifier(2);
         group.verifyLog(PAIR_ID);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a running replica serves reads without contact with a peer",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotServeDiscardedEntriesFromReplicaThatKeptRunning() {
+        commitEntriesWithoutReplica2();
+        group.world.getNetwork().isolate("journal-1");
+        acceptLossOfReplicas0And1();
+        new SimulatedClient(group, 0).takeOver(2).commitEntries(1);
+        group.world.runFor(10 * SECOND);
+
+        SimulatedClient client = new SimulatedClient(group, 5);
+        group.world.getNetwork().cut(client.hostName, "journal-0");
+        group.world.getNetwork().cut(client.hostName, "journal-2");
+        Reader reader = client.startReader(PAIR_ID, 1);
+        group.world.runFor(SECOND);
+        checkPromise(reader.nextSequence == 1, "nextSequence=" + reader.nextSequence);
     }
 
     @Test

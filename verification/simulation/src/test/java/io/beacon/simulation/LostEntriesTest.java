@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,7 @@ import io.beacon.protocol.codec.JournalAppendDecoder;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.Disk;
 import io.beacon.runtime.DiskFile;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.io.IOException;
@@ -221,6 +223,33 @@ class LostEntriesTest {
         restoreJournal(member -> false);
         placeOrders(NEW_ORDER_ID, 4);
         assertFeedServesOnlyNewOrders(4);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a new leader checks the journal before its takeovers",
+            withExceptions = BrokenPromiseException.class)
+    void shouldAppendToNoLogIfDisksAreExchangedUnderRunningCoordinators() {
+        run.world.runFor(3 * SECOND);
+        oldImages = copyJournals();
+        run.sendOrders(4);
+        run.world.runFor(3 * SECOND);
+        restoreJournal(member -> member.role() == Role.COORDINATOR);
+        List<AtomicInteger> appendCounts = run.cluster.catalog.getMembers(Role.PARTITION).stream()
+                .map(member -> run.countSends(member, JournalAppendDecoder.TEMPLATE_ID))
+                .toList();
+
+        // The holders of evidence reach the new disks later than the partitions do.
+        for (Member member : run.cluster.catalog.members()) {
+            if (member.role() == Role.COORDINATOR || member.equals(feed)) {
+                run.journals.forEach(journal -> run.world.getNetwork().cut(member.host(), journal.host()));
+            }
+        }
+        run.world.runFor(8 * SECOND);
+        run.world.getNetwork().healAll();
+
+        assertStopped();
+        checkPromise(appendCounts.stream().allMatch(count -> count.get() == 0), "appendCounts=" + appendCounts);
     }
 
     @Test
