@@ -214,6 +214,17 @@
     <field name="stopTimestampNanos" id="8" type="int64"/>
   </sbe:message>
 
+  <!-- Gateway to gateway, while the sender has no subscription to some pair. The answer is ActivePairs. -->
+  <sbe:message name="ListActivePairs" id="113">
+  </sbe:message>
+
+  <!-- Gateway to gateway: the pairs whose owners have accepted the sender's current subscriptions. -->
+  <sbe:message name="ActivePairs" id="114">
+    <group name="pairs" id="1">
+      <field name="pairId" id="2" type="int32"/>
+    </group>
+  </sbe:message>
+
   <!-- Consumer to partition: it needs no further outcomes of this subscription. -->
   <sbe:message name="Unsubscribe" id="174">
     <field name="pairId" id="1" type="int32"/>

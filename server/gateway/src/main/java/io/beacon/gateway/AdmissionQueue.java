@@ -1,5 +1,7 @@
 package io.beacon.gateway;
 
+import java.util.stream.Stream;
+import java.util.List;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -66,6 +68,13 @@ final class AdmissionQueue {
 
     boolean hasWaitingSessions() {
         return !orders.sessions.isEmpty() || !cancels.sessions.isEmpty();
+    }
+
+    List<Session> listWaitingSessions() {
+        return Stream.concat(orders.sessions.stream(), cancels.sessions.stream())
+                .filter(SessionPair::hasQueuedCommands)
+                .map(sessionPair -> sessionPair.session)
+                .toList();
     }
 
     int getOrderCount() {

@@ -41,6 +41,7 @@ public final class GatewayShard {
     private final Router router;
     private final SessionManager sessionManager;
     private final BinaryAdapter binaryAdapter;
+    private final PeerGateways peerGateways;
     private volatile Catalog newestCatalog;
 
     /** Creates the only shard of a gateway, which then serves its links on the same environment. */
@@ -70,6 +71,7 @@ public final class GatewayShard {
         router = new Router(resources, gateway.createPartitionConnector(environment), catalog);
         sessionManager = new SessionManager(resources, router, apiKeys);
         binaryAdapter = new BinaryAdapter(sessionManager);
+        peerGateways = new PeerGateways(environment, router, self, catalog);
     }
 
     public void start() {
@@ -85,6 +87,7 @@ public final class GatewayShard {
         environment.addPoller(this::poll);
         environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(SessionManager.TICK_MILLIS), () -> {
             sessionManager.onTick();
+            peerGateways.onTick();
             pipe.publishReadiness();
         });
         environment.addMetricSource(new MetricSource() {
@@ -97,6 +100,7 @@ public final class GatewayShard {
         });
         if (shardIndex == 0) {
             new PartitionMonitor(resources, router, this::getCatalog, pipe).start();
+            peerGateways.startServer();
         }
     }
 
@@ -163,6 +167,7 @@ public final class GatewayShard {
             router.updateCatalog(catalog);
             sessionManager.updateCatalog(catalog);
             binaryAdapter.updateCatalog(catalog);
+            peerGateways.updateCatalog(catalog);
             resources.sessionTable().copySessions().forEach(Session::runDeferredTasks);
         }
 

@@ -20,6 +20,11 @@ final class OwnerContact {
 
     private boolean lost;
 
+    /** The successive ticks at which {@link PeerGateways} found no subscription, and found this gateway to be the cause. */
+    long detachedTickCount;
+
+    long localFaultTickCount;
+
     OwnerContact(PartitionLinks links, PairSubscription subscription, RunClock clock, long nowNanos) {
         this.links = links;
         connection = new PeerLiveness(clock);
@@ -30,6 +35,19 @@ final class OwnerContact {
     /** Returns whether, at the last tick, the owner may have journaled GATEWAY_LOST. */
     boolean isLost() {
         return lost;
+    }
+
+    boolean isActive() {
+        return subscription.isActive();
+    }
+
+    boolean isConnected() {
+        return subscription.isOwnerConnected();
+    }
+
+    /** Returns whether the pair has no subscription, and none is pending or catching up. */
+    boolean isDetached() {
+        return !subscription.isSubscribed() && !(subscription.isRecovering() && isConnected());
     }
 
     /** Runs every {@link SessionManager#TICK_MILLIS}. A pause of this process counts as time without a subscription. */

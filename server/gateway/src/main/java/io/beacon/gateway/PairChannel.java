@@ -1,5 +1,7 @@
 package io.beacon.gateway;
 
+import java.util.ArrayList;
+import java.util.List;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
@@ -45,6 +47,7 @@ final class PairChannel implements PairSubscription.Listener {
     /** The entries that have arrived since the last batch, refused ones included. */
     private int offeredCount;
 
+    private boolean cutOff;
     private @Nullable Slot firstUnsent;
     private @Nullable GapRecovery gapRecovery;
 
@@ -80,6 +83,26 @@ final class PairChannel implements PairSubscription.Listener {
 
     boolean hasOwner() {
         return subscription.canSendCommands();
+    }
+
+    /** Records whether this gateway, unlike others, does not reach the owner. If so, it ends the sessions that wait. */
+    void setCutOff(boolean newCutOff) {
+        cutOff = newCutOff;
+        if (cutOff) {
+            List<Session> sessions = new ArrayList<>(queue.listWaitingSessions());
+            for (Slot slot = window.peekFirst(); slot != null; slot = slot.next) {
+                sessions.add(slot.getSessionPair().session);
+            }
+            sessions.forEach(this::disconnectIfCutOff);
+        }
+    }
+
+    void disconnectIfCutOff(Session session) {
+        if (cutOff && !session.isClosed()) {
+            session.disconnect(
+                    DisconnectReason.UNAVAILABLE,
+                    "the gateway does not reach the owner of pairId=" + pairId + "; use another gateway");
+        }
     }
 
     /** Returns the age of the first forwarded entry that has no outcome, or 0. */

@@ -370,8 +370,12 @@ public final class Session {
     }
 
     void refuseCommand(Slot command, RefusalReason reason) {
+        SessionPair sessionPair = command.sessionPair;
         reorderBuffer.refuseCommand(command, reason);
         recordOutput();
+        if (sessionPair != null && (reason == RefusalReason.PAIR_UNAVAILABLE || reason == RefusalReason.OVERLOADED)) {
+            sessionPair.channel.disconnectIfCutOff(this);
+        }
     }
 
     private boolean checkCommand(long requestSequence) {

@@ -1,0 +1,161 @@
+package io.beacon.gateway;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.ActivePairsDecoder;
+import io.beacon.protocol.codec.ActivePairsEncoder;
+import io.beacon.protocol.codec.ListActivePairsDecoder;
+import io.beacon.protocol.codec.ListActivePairsEncoder;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.ConnectionHandler;
+import io.beacon.runtime.ConnectionKind;
+import io.beacon.runtime.Environment;
+import io.beacon.runtime.Link;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.IntHashSet;
+
+/**
+ * Ends the sessions that need a pair which only another gateway can serve. A shard cannot tell a failed link from a pair
+ * without an owner, so it asks the other gateways. If they lack the owner too, the sessions stay: a resume would wait for that
+ * pair, and they could no longer trade on the others.
+ */
+final class PeerGateways {
+    /** A shard asks after this long without a subscription, and acts on answers that have agreed for as long again. */
+    private static final int TIMEOUT_TICK_COUNT = 1000 / SessionManager.TICK_MILLIS;
+
+    private static final int REQUEST_INTERVAL_TICK_COUNT = TIMEOUT_TICK_COUNT / 2;
+
+    private final Environment environment;
+    private final Router router;
+    private final Member self;
+    private final MessageBuffer message = new MessageBuffer();
+    /** Empty while every pair has a subscription. */
+    private final List<Peer> peers = new ArrayList<>();
+
+    private List<Address> peerAddresses = List.of();
+    private long tickCount;
+
+    PeerGateways(Environment environment, Router router, Member self, Catalog catalog) {
+        this.environment = environment;
+        this.router = router;
+        this.self = self;
+        updateCatalog(catalog);
+    }
+
+    void updateCatalog(Catalog catalog) {
+        List<Address> addresses = catalog.getMembers(Role.GATEWAY).stream()
+                .filter(member -> member.index() != self.index())
+                .map(Member::getInternalAddress)
+                .toList();
+        if (!addresses.equals(peerAddresses)) {
+            peerAddresses = addresses;
+            closeLinks();
+        }
+    }
+
+    /** One shard answers for its gateway. */
+    void startServer() {
+        environment.listen(self.getInternalAddress(), ConnectionKind.INTERNAL, () -> (connection, buffer, offset, length) -> {
+            if (Messages.getTemplateId(buffer, offset) == ListActivePairsDecoder.TEMPLATE_ID) {
+                sendActivePairs(connection);
+            }
+        });
+    }
+
+    /** Runs every {@link SessionManager#TICK_MILLIS}. */
+    void onTick() {
+        tickCount++;
+        boolean needsAnswers = checkChannel(router.getRegistryChannel());
+        for (PairChannel channel : router.getTradingChannels()) {
+            needsAnswers |= checkChannel(channel);
+        }
+        if (!needsAnswers) {
+            closeLinks();
+        } else if (peers.isEmpty()) {
+            peerAddresses.forEach(address -> peers.add(new Peer(address)));
+        } else if (tickCount % REQUEST_INTERVAL_TICK_COUNT == 0) {
+            peers.forEach(Peer::sendRequest);
+        }
+    }
+
+    /** Returns whether the channel has been without a subscription for the timeout. */
+    private boolean checkChannel(PairChannel channel) {
+        OwnerContact contact = channel.ownerContact;
+        contact.detachedTickCount = contact.isDetached() ? contact.detachedTickCount + 1 : 0;
+        boolean overdue = contact.detachedTickCount >= TIMEOUT_TICK_COUNT;
+        boolean localFault =
+                overdue && (isActiveOnPeer(channel.getPairId()) || (!contact.isConnected() && !reachesMajority()));
+        contact.localFaultTickCount = localFault ? contact.localFaultTickCount + 1 : 0;
+        channel.setCutOff(contact.localFaultTickCount >= TIMEOUT_TICK_COUNT);
+        return overdue;
+    }
+
+    private boolean isActiveOnPeer(int pairId) {
+        return peers.stream().anyMatch(peer -> peer.isResponding() && peer.activePairIds.contains(pairId));
+    }
+
+    private boolean reachesMajority() {
+        return 2 * (1 + peers.stream().filter(Peer::isResponding).count()) > 1 + peerAddresses.size();
+    }
+
+    private void closeLinks() {
+        peers.forEach(peer -> peer.link.close());
+        peers.clear();
+    }
+
+    private void sendActivePairs(Connection connection) {
+        List<PairChannel> channels = Stream.concat(
+                        Stream.of(router.getRegistryChannel()), router.getTradingChannels().stream())
+                .filter(channel -> channel.ownerContact.isActive())
+                .toList();
+        ActivePairsEncoder.PairsEncoder pairs =
+                message.beginMessage(new ActivePairsEncoder()).pairsCount(channels.size());
+        channels.forEach(channel -> pairs.next().pairId(channel.getPairId()));
+        connection.send(message.getBuffer(), message.getLength());
+    }
+
+    private final class Peer implements ConnectionHandler {
+        final IntHashSet activePairIds = new IntHashSet();
+        final Link link;
+        private long expiryTickCount;
+
+        Peer(Address address) {
+            link = new Link(environment, address, this);
+        }
+
+        boolean isResponding() {
+            return tickCount < expiryTickCount;
+        }
+
+        void sendRequest() {
+            Connection connection = link.getConnection();
+            if (connection != null) {
+                message.beginMessage(new ListActivePairsEncoder());
+                connection.send(message.getBuffer(), message.getLength());
+            }
+        }
+
+        @Override
+        public void onOpen(Connection connection) {
+            sendRequest();
+        }
+
+        @Override
+        public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+            if (Messages.getTemplateId(buffer, offset) == ActivePairsDecoder.TEMPLATE_ID) {
+                expiryTickCount = tickCount + TIMEOUT_TICK_COUNT;
+                activePairIds.clear();
+                Messages.wrapMessage(new ActivePairsDecoder(), buffer, offset)
+                        .pairs()
+                        .forEach(pair -> activePairIds.add(pair.pairId()));
+            }
+        }
+    }
+}

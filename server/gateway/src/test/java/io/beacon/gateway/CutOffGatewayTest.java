@@ -1,0 +1,76 @@
+package io.beacon.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+
+/** Times are simulated. A link that is cut closes after 3 s. */
+class CutOffGatewayTest {
+    private static final String DISCONNECT = "DISCONNECT UNAVAILABLE retryable";
+
+    private final ScriptedCluster cluster = new ScriptedCluster();
+    private final TestClient client = TestClient.createLoggedIn(cluster, 1, 0);
+
+    @Test
+    void shouldDisconnectOnlyTheSessionThatWaitsForTheUnreachableOwner() {
+        TestClient otherClient = TestClient.createLoggedIn(cluster, 2, 0);
+        otherClient.sendOrders(1, 1);
+        otherClient.waitForResults();
+        cluster.world.getNetwork().cut("gateway-0", "partition-1");
+        client.sendCancel(1, 1);
+
+        cluster.runForMillis(6000);
+
+        assertThat(client.takeEvents()).containsExactly(DISCONNECT);
+        otherClient.sendOrders(2, 1);
+        assertThat(otherClient.waitForResults()).containsExactly("ACCEPTED 2");
+        client.logIn(1);
+        assertThat(client.takeEvents()).containsExactly("NOT_SEQUENCED 1 retryable", "LOGIN 2");
+    }
+
+    @Test
+    void shouldDisconnectAfterRefusingAnOrderThatAnotherGatewayCanServe() {
+        cluster.world.getNetwork().cut("gateway-0", "partition-1");
+        cluster.runForMillis(6000);
+
+        client.sendOrders(1, 1);
+        cluster.runForMillis(200);
+
+        assertThat(client.takeEvents()).endsWith(DISCONNECT);
+    }
+
+    @Test
+    void shouldEndALoginInTheMinorityOfASplit() {
+        cluster.world.getNetwork().cut("gateway-0", "partition-0");
+        cluster.world.getNetwork().cut("gateway-0", "gateway-1");
+        client.connect(0);
+        client.sendLogin();
+
+        cluster.runForMillis(6000);
+
+        assertThat(client.takeEvents()).containsExactly(DISCONNECT);
+    }
+
+    @Test
+    void shouldKeepTheSessionIfNoGatewayReachesTheOwner() {
+        cluster.partitions.get(1).process.kill();
+        cluster.runForMillis(6000);
+
+        client.sendOrders(1, 1);
+        client.sendCancel(1, 1);
+        cluster.runForMillis(6000);
+
+        assertThat(client.takeEvents()).containsExactly("PAIR_UNAVAILABLE 1 retryable");
+    }
+
+    @Test
+    void shouldServeThePairAgainAfterTheCut() {
+        cluster.world.getNetwork().cut("gateway-0", "partition-1");
+        cluster.runForMillis(6000);
+        cluster.world.getNetwork().heal("gateway-0", "partition-1");
+        cluster.runForMillis(3000);
+
+        client.sendOrders(1, 1);
+
+        assertThat(client.waitForResults()).containsExactly("ACCEPTED 1");
+    }
+}
