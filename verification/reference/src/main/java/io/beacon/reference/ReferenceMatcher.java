@@ -131,6 +131,11 @@ public final class ReferenceMatcher {
             publishControl(OutcomeReason.DISCONNECTED);
             return;
         }
+        long lastInstanceId = session.lastLoginNonce == null ? 0 : session.lastLoginNonce >>> Integer.SIZE;
+        if (entry.relatedId() != 0 && entry.clientOrderId() >>> Integer.SIZE != lastInstanceId) {
+            publishControl(OutcomeReason.DISCONNECTED);
+            return;
+        }
         int previousGeneration = session.getGeneration();
         int previousGatewayId = session.gatewayId;
         session.lastLoginNonce = entry.clientOrderId();
