@@ -240,6 +240,10 @@
     <field name="previousGeneration" id="2" type="int32"/>
     <field name="firstUnresolvedRequestSequence" id="3" type="int64"/>
     <field name="unresolvedCount" id="4" type="int32"/>
+    <!-- The block may end before these two. instanceId is random and positive, and the same in each login of one client, or 0.
+         A conditional login is refused unless the session's latest login has the same instanceId. -->
+    <field name="instanceId" id="9" type="int32"/>
+    <field name="conditional" id="10" type="BooleanType"/>
     <group name="cursors" id="5">
       <field name="pairId" id="6" type="int32"/>
       <field name="sequence" id="7" type="int64"/>

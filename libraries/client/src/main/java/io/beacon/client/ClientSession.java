@@ -50,6 +50,11 @@ public final class ClientSession {
     /** Logins that were sent and not answered. A slow gateway can still complete one, which supersedes a later one. */
     private int abandonedLoginCount;
 
+    private int instanceId;
+
+    /** Whether the session was superseded, and may log in again only if one of its own abandoned logins did that. */
+    private boolean conditionalLogin;
+
     /** gateways has client addresses, tried in order and cyclically; the session prefers the first */
     public ClientSession(
             ClientContext context,
@@ -71,6 +76,7 @@ public final class ClientSession {
     }
 
     public void start() {
+        instanceId = context.environment.getRandom().nextInt(1, Integer.MAX_VALUE);
         link.start();
     }
 
@@ -226,7 +232,9 @@ public final class ClientSession {
                 .cancelOnDisconnect(cancelOnDisconnect ? BooleanType.TRUE : BooleanType.FALSE)
                 .previousGeneration(generation)
                 .firstUnresolvedRequestSequence(unresolved.getFirstRequestSequence())
-                .unresolvedCount(unresolved.getCount());
+                .unresolvedCount(unresolved.getCount())
+                .instanceId(instanceId)
+                .conditional(conditionalLogin ? BooleanType.TRUE : BooleanType.FALSE);
         LoginEncoder.CursorsEncoder group = login.cursorsCount(cursors.size());
         cursors.forEach((pairId, sequence) -> group.next().pairId(pairId).sequence(sequence));
         login.apiKey(apiKey);
@@ -248,6 +256,7 @@ public final class ClientSession {
         maxUnresolvedCount = login.maxUnresolvedCount();
         unresolved.restartAt(login.firstRequestSequence());
         abandonedLoginCount--;
+        conditionalLogin = false;
         loggedIn = true;
         link.recordProgress();
         selector.onLogin();
@@ -328,7 +337,8 @@ public final class ClientSession {
             if (!loggedIn && reason == DisconnectReason.SUPERSEDED) {
                 abandonedLoginCount--; // The current login was answered.
             }
-            if (reason == DisconnectReason.SUPERSEDED && abandonedLoginCount > 0) {
+            if (reason == DisconnectReason.SUPERSEDED && abandonedLoginCount > 0 && !conditionalLogin) {
+                conditionalLogin = true;
                 abandonedLoginCount--;
             } else if (!retryable) {
                 close();

@@ -61,7 +61,8 @@ final class SessionProcessor {
             outcomes.appendControl(entry, OutcomeReason.ACCOUNT_MISMATCH);
             return;
         }
-        if (SessionTable.hasLaterLogin(session, nonce)) {
+        boolean conditional = EntryRecord.getRelatedId(entry) != 0;
+        if (SessionTable.hasLaterLogin(session, nonce) || (conditional && !SessionTable.hasLoginOfInstance(session, nonce))) {
             outcomes.appendControl(entry, OutcomeReason.DISCONNECTED);
             return;
         }

@@ -160,6 +160,11 @@ final class SessionTable extends RecordPool {
         return lastNonce < 0 && nonce < lastNonce;
     }
 
+    /** The upper half of a nonce identifies a client instance. */
+    static boolean hasLoginOfInstance(long session, long nonce) {
+        return getLong(session + LOGIN_NONCE) >>> Integer.SIZE == nonce >>> Integer.SIZE;
+    }
+
     static boolean isRevoked(long session) {
         return (getInt(session + FLAGS) & FLAG_REVOKED) != 0;
     }

@@ -188,7 +188,8 @@ final class EntryGenerator {
             case 6 -> {
                 startLogin(session);
                 entry.accountId(random.nextInt(4) == 0 ? -1 : session % profile.accountCount());
-                yield entry.entryType(EntryType.SESSION_LOGIN).clientOrderId(random.nextInt(6) - 3);
+                int nonce = random.nextInt(6) - 3;
+                yield entry.entryType(EntryType.SESSION_LOGIN).clientOrderId(nonce).relatedId(nonce & 1);
             }
             case 7 -> entry.entryType(random.nextBoolean() ? EntryType.EPOCH_START : EntryType.SEAL);
             case 8, 9 -> {

@@ -132,7 +132,8 @@ final class BinaryDecoder {
     }
 
     private LoginRequest decodeLogin(DirectBuffer buffer, int endOffset) throws MalformedFrameException {
-        wrapBlock(login, LoginDecoder.BLOCK_LENGTH);
+        wrapBlock(login, LoginDecoder.instanceIdEncodingOffset());
+        boolean hasInstanceId = header.blockLength() >= LoginDecoder.BLOCK_LENGTH;
         if (login.cancelOnDisconnectRaw() > 1) {
             throw new MalformedFrameException("cancelOnDisconnect=" + login.cancelOnDisconnectRaw() + " is not 0 or 1");
         }
@@ -158,7 +159,7 @@ final class BinaryDecoder {
                 login.firstUnresolvedRequestSequence(),
                 login.unresolvedCount(),
                 cursors,
-                0);
+                0, hasInstanceId ? login.instanceId() : 0, hasInstanceId && login.conditionalRaw() != 0);
     }
 
     private void wrapBlock(MessageDecoderFlyweight decoder, int blockLength) throws MalformedFrameException {

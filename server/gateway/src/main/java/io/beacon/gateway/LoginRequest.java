@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * The untrusted fields of a login, in any client protocol.
  *
  * @param replaySinceNanos unless it is 0, the outcomes since this time are replayed on each pair without a cursor
+ * @param instanceId identifies the logins of one client, or is 0
+ * @param conditional whether the session's latest login must have the same instanceId
  */
 public record LoginRequest(
         String apiKey,
@@ -17,8 +19,15 @@ public record LoginRequest(
         long firstUnresolvedRequestSequence,
         int unresolvedCount,
         List<PairCursor> cursors,
-        long replaySinceNanos) {
+        long replaySinceNanos,
+        int instanceId,
+        boolean conditional) {
     static final int MAX_UNRESOLVED_COUNT = 1 << 24;
+
+    public LoginRequest(String apiKey, boolean cancelOnDisconnect, int previousGeneration, long firstUnresolvedRequestSequence,
+            int unresolvedCount, List<PairCursor> cursors, long replaySinceNanos) {
+        this(apiKey, cancelOnDisconnect, previousGeneration, firstUnresolvedRequestSequence, unresolvedCount, cursors, replaySinceNanos, 0, false);
+    }
 
     LoginRequest withReplaySinceNanos(long timestampNanos) {
         return new LoginRequest(
@@ -28,7 +37,7 @@ public record LoginRequest(
                 firstUnresolvedRequestSequence,
                 unresolvedCount,
                 cursors,
-                timestampNanos);
+                timestampNanos, instanceId, conditional);
     }
 
     /** Returns why the fields contradict each other, or null if they do not. */
@@ -46,6 +55,9 @@ public record LoginRequest(
         if (unresolvedCount > 0 && !isUnresolvedRangeValid()) {
             return "firstUnresolvedRequestSequence=" + firstUnresolvedRequestSequence + " and unresolvedCount="
                     + unresolvedCount + " are not commands of previousGeneration=" + previousGeneration;
+        }
+        if (instanceId < 0 || (conditional && instanceId == 0)) {
+            return "instanceId=" + instanceId + " must be positive, or 0 in a login that is not conditional";
         }
         IntHashSet pairIds = new IntHashSet();
         for (PairCursor cursor : cursors) {

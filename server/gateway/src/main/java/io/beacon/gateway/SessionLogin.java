@@ -57,6 +57,10 @@ final class SessionLogin {
         return request.cursors().size() + unnamedCursors.size();
     }
 
+    boolean isConditional() {
+        return request.conditional();
+    }
+
     boolean isAbandoned() {
         return session.isClosed();
     }
@@ -64,8 +68,12 @@ final class SessionLogin {
     void requestGeneration() {
         PairChannel registry = manager.getRouter().getRegistryChannel();
         CommandFields fields = manager.getControlFields().reset(EntryType.SESSION_LOGIN, 0, registry.getPairId());
-        fields.clientOrderId = session.getTransport()
-                .selectLoginNonce(resources.environment().getRandom().nextLong(1, Long.MAX_VALUE));
+        long nonce = resources.environment().getRandom().nextLong(1, Long.MAX_VALUE);
+        if (request.instanceId() > 0) {
+            nonce = ((long) request.instanceId() << Integer.SIZE) | Integer.toUnsignedLong((int) nonce);
+        }
+        fields.clientOrderId = session.getTransport().selectLoginNonce(nonce);
+        fields.relatedId = request.conditional() ? 1 : 0;
         session.submitControlEntry(registry, fields);
     }
 
