@@ -5,10 +5,10 @@
   refusals. In the minority of a split, a login waited 10 s and an order had no result.
 - **Cause:** Only the Java client's progress timeout moved a session. The gateway acted only if no partition at all responded.
 - **Fix:** After 1 s without a subscription to a pair, the registry included, a shard asks the other gateways (`PeerGateways`). If
-  for another second one of them is subscribed, or the shard reaches neither the owner nor a majority of the gateways, it
+  for another 2 s one of them is subscribed, or the shard reaches neither the owner nor a majority of the gateways, it
   disconnects each session that waits for that pair or is refused on it. A plain timeout was rejected: when a pair is down
   everywhere, the resume would wait for it and lock the session out of its other pairs. The Java client still counts reports as
   progress, because its result can be behind a backlog of them.
 - **Test:** `CutOffGatewayTest`.
 - **Cost:** Two messages between nodes, and gateways listen at port offset 0. If half of the gateways are down and an owner stays
-  dead for 2 s, the sessions that need it are disconnected without benefit.
+  dead for 3 s, the sessions that need it are disconnected without benefit.

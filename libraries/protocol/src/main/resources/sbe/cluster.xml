@@ -202,7 +202,8 @@
   <!-- Gateway to feed: the outcomes of the session chain in (cursor, lastSequence], where lastSequence is in that
        chain. The answer is OutcomeBatch messages with subscriptionId = requestId, in ascending order; it ends after
        maxOutcomeCount outcomes, or with cursor = lastSequence. Unless minTimestampNanos is 0, one empty batch
-       skips those before the first that is not older than it. That one follows all that are older than stopTimestampNanos. -->
+       skips those before the first that is not older than it. That one follows all that are older than stopTimestampNanos.
+       An empty batch that leaves the cursor unchanged reports that the feed's backward walk has advanced. -->
   <sbe:message name="ReadSessionOutcomes" id="111">
     <field name="pairId" id="1" type="int32"/>
     <field name="requestId" id="2" type="int32"/>

@@ -359,6 +359,12 @@ public final class ClientSession {
             }
         }
 
+        /** Only the gateway sees the progress of a login, and it ends one that makes none. */
+        @Override
+        public boolean hasProgressTimeout() {
+            return loggedIn;
+        }
+
         @Override
         public boolean isWaiting() {
             return !loggedIn || unresolved.getCount() > 0;

@@ -7,7 +7,8 @@ package io.beacon.client;
  *     1 s, 60,000 idle sessions cost as much as 60,000 commands/s. A subscriber uses at most 1 s.
  * @param waitingHeartbeatMillis silence after which a client that waits for a result sends a heartbeat
  * @param heartbeatTimeoutMillis time for a connection attempt, or for any frame after a heartbeat
- * @param progressTimeoutMillis time after which a client leaves a server that answers heartbeats but delivers no result
+ * @param progressTimeoutMillis time after which a client leaves a server that answers heartbeats but delivers no result.
+ *     The gateway's login timeout applies to a login instead.
  * @param maxReconnectDelayMillis upper bound of the exponential backoff between connection attempts
  */
 public record ClientSettings(

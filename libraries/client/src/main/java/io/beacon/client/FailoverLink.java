@@ -35,6 +35,11 @@ final class FailoverLink {
         /** Returns whether the server owes the owner a message. */
         boolean isWaiting();
 
+        /** Returns whether the progress timeout applies to the open connection. */
+        default boolean hasProgressTimeout() {
+            return true;
+        }
+
         /** Runs every {@link ClientContext#TICK_MILLIS} unless reading is paused. */
         default void onTick() {}
     }
@@ -197,7 +202,8 @@ final class FailoverLink {
         ClientSettings settings = context.settings;
         boolean waiting = owner.isWaiting();
         silentMillis += ClientContext.TICK_MILLIS;
-        stalledMillis = waiting ? stalledMillis + ClientContext.TICK_MILLIS : 0;
+        boolean timed = waiting && (connection == null || owner.hasProgressTimeout());
+        stalledMillis = timed ? stalledMillis + ClientContext.TICK_MILLIS : 0;
         if (stalledMillis > settings.progressTimeoutMillis()) {
             failOver("no result from " + getAddress() + " for " + stalledMillis + " ms");
         } else if (awaitingAnswer) {

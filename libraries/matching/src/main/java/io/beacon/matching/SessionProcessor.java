@@ -62,7 +62,8 @@ final class SessionProcessor {
             return;
         }
         boolean conditional = EntryRecord.getRelatedId(entry) != 0;
-        if (SessionTable.hasLaterLogin(session, nonce) || (conditional && !SessionTable.hasLoginOfInstance(session, nonce))) {
+        if (SessionTable.hasLaterLogin(session, nonce)
+                || (conditional && !SessionTable.hasLoginOfInstance(session, nonce))) {
             outcomes.appendControl(entry, OutcomeReason.DISCONNECTED);
             return;
         }

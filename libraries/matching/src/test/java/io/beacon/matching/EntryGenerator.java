@@ -189,7 +189,9 @@ final class EntryGenerator {
                 startLogin(session);
                 entry.accountId(random.nextInt(4) == 0 ? -1 : session % profile.accountCount());
                 int nonce = random.nextInt(6) - 3;
-                yield entry.entryType(EntryType.SESSION_LOGIN).clientOrderId(nonce).relatedId(nonce & 1);
+                yield entry.entryType(EntryType.SESSION_LOGIN)
+                        .clientOrderId(nonce)
+                        .relatedId(nonce & 1);
             }
             case 7 -> entry.entryType(random.nextBoolean() ? EntryType.EPOCH_START : EntryType.SEAL);
             case 8, 9 -> {

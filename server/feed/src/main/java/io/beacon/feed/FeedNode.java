@@ -110,7 +110,7 @@ public final class FeedNode {
                     relay,
                     this::disconnectReaders);
             streams = new PairStreams(environment, catalogSource.get(), member, shared);
-            gateways = new RecoveryServer(streams);
+            gateways = new RecoveryServer(environment, streams);
             subscribers = new SubscriberServer(
                     environment, streams, catalogFreshness, apiKeys, settings.maxSubscriberCount());
             environment.addPoller(this::poll);

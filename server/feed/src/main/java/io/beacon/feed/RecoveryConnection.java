@@ -63,6 +63,10 @@ final class RecoveryConnection implements ConnectionHandler {
         }
     }
 
+    long getMonotonicNanos() {
+        return server.environment.getMonotonicNanos();
+    }
+
     boolean canSend() {
         return getConnection().getQueuedBytes() < MAX_QUEUED_BYTES;
     }

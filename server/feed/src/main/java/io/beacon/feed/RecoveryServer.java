@@ -1,6 +1,7 @@
 package io.beacon.feed;
 
 import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
+import io.beacon.runtime.Environment;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ final class RecoveryServer {
     private record ChainKey(int pairId, int sessionId, long lastSequence) {}
 
     final List<RecoveryConnection> connections = new ArrayList<>();
+    final Environment environment;
     final BatchSender sender = new BatchSender();
     final ExpandableArrayBuffer batchBuffer = new ExpandableArrayBuffer();
     private final ReadScheduler scans;
@@ -24,7 +26,8 @@ final class RecoveryServer {
     /** In order of last use. */
     private final Map<ChainKey, SessionChain> chains = new LinkedHashMap<>(16, 0.75f, true);
 
-    RecoveryServer(PairStreams streams) {
+    RecoveryServer(Environment environment, PairStreams streams) {
+        this.environment = environment;
         scans = new ReadScheduler(streams, MAX_ACTIVE_SCAN_COUNT);
         chainReads = new ReadScheduler(streams, MAX_ACTIVE_CHAIN_COUNT);
     }

@@ -5,6 +5,7 @@ import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class SessionChainRead extends RecoveryRead {
     private static final Logger LOG = LoggerFactory.getLogger(SessionChainRead.class);
     private static final int INTERVAL_OUTCOME_COUNT = 256;
+    private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final SessionChain chain;
     private final long stopTimestampNanos;
@@ -30,10 +32,12 @@ final class SessionChainRead extends RecoveryRead {
 
     private int remainingCount;
     private long nextSequence;
+    private long lastProgressNanos;
 
     SessionChainRead(RecoveryConnection gateway, ReadSessionOutcomesDecoder request, SessionChain chain) {
         super(gateway, request.pairId(), request.requestId(), request.cursor());
         this.chain = chain;
+        lastProgressNanos = gateway.getMonotonicNanos();
         stopTimestampNanos = request.stopTimestampNanos();
         search = request.minTimestampNanos() == 0 ? null : chain.findOrStartSearch(request.minTimestampNanos());
         remainingCount = Math.max(1, request.maxOutcomeCount());
@@ -63,7 +67,7 @@ final class SessionChainRead extends RecoveryRead {
             }
         }
         if (nextSequence > cursor) {
-            chain.addSequence(nextSequence);
+            recordWalkProgress(stream);
         } else {
             sendInterval(stream);
         }
@@ -100,8 +104,8 @@ final class SessionChainRead extends RecoveryRead {
         while (current.nextSequence > cursor) {
             nextSequence = current.nextSequence;
             if (collected.size() == INTERVAL_OUTCOME_COUNT) {
+                recordWalkProgress(stream);
                 releaseOutcomes();
-                chain.addSequence(nextSequence);
                 return Progress.RUNNING;
             }
             Progress progress = readOutcome(stream);
@@ -121,11 +125,21 @@ final class SessionChainRead extends RecoveryRead {
         return cursor == chain.lastSequence ? Progress.FINISHED : Progress.RUNNING;
     }
 
+    /** The empty batch keeps the gateway's login from timing out while the walk advances. */
+    private void recordWalkProgress(PairStream stream) {
+        chain.addSequence(nextSequence);
+        long nowNanos = gateway.getMonotonicNanos();
+        if (!collected.isEmpty() && nowNanos - lastProgressNanos >= PROGRESS_INTERVAL_NANOS) {
+            lastProgressNanos = nowNanos;
+            sendBatch(stream, 0, 0, cursor, gateway.getBatchBuffer(), 0);
+        }
+    }
+
     /** Returns RUNNING if it has collected the outcome nextSequence. */
     private Progress readOutcome(PairStream stream) {
         Block block = stream.requestChainBlock(nextSequence);
         if (block == null && stream.isMissing(nextSequence)) {
-            chain.addSequence(nextSequence);
+            recordWalkProgress(stream);
             return Progress.MISSING;
         } else if (block == null) {
             return Progress.WAITING;

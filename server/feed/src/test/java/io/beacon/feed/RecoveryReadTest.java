@@ -57,6 +57,23 @@ class RecoveryReadTest {
         assertThat(received).isEqualTo(chain.subList(deliveredCount, chainLength));
     }
 
+    @Test
+    void shouldReportTheProgressOfASlowWalk() {
+        startCluster(false);
+        long lastSequence = fixture.partition.outcomes.size() + 1L;
+        sendSessionRead(SESSION_ID, 0, lastSequence);
+        fixture.runMillis(200);
+        assertThat(gateway.frames).isEmpty();
+
+        assertThat(getSequence(fixture.addSessionOutcome(SESSION_ID))).isEqualTo(lastSequence);
+        fixture.runMillis(1000);
+
+        assertThat(Messages.wrapMessage(new OutcomeBatchDecoder(), gateway.frames.get(0), 0)
+                        .cursor())
+                .isZero();
+        assertThat(gateway.frames).flatMap(Emitted::copyBatch).isEqualTo(getChain());
+    }
+
     /** A gateway asks again from its cursor each time that it has emptied its buffer. */
     @Test
     void shouldRepeatSessionChainFromAnyLaterOrEarlierCursor() {

@@ -213,6 +213,11 @@ final class TradingSession implements FixApplication, SessionTransport {
     }
 
     @Override
+    public void onReplayProgress() {
+        resumeSilenceMillis = 0;
+    }
+
+    @Override
     public void sendReport(int pairId, int partitionId, long epoch, DirectBuffer source, int offset) {
         resumeSilenceMillis = 0;
         if (!cursorCheck.checkOutcome(pairId, outcome.wrap(source, offset))) {

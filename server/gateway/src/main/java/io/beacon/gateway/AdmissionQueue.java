@@ -1,14 +1,14 @@
 package io.beacon.gateway;
 
-import java.util.stream.Stream;
-import java.util.List;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.PairSubscription;
 import io.beacon.protocol.codec.RefusalReason;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

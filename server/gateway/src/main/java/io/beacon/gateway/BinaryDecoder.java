@@ -159,7 +159,9 @@ final class BinaryDecoder {
                 login.firstUnresolvedRequestSequence(),
                 login.unresolvedCount(),
                 cursors,
-                0, hasInstanceId ? login.instanceId() : 0, hasInstanceId && login.conditionalRaw() != 0);
+                0,
+                hasInstanceId ? login.instanceId() : 0,
+                hasInstanceId && login.conditionalRaw() != 0);
     }
 
     private void wrapBlock(MessageDecoderFlyweight decoder, int blockLength) throws MalformedFrameException {

@@ -13,7 +13,8 @@ import static io.beacon.cluster.SettingChecks.requireRange;
  * @param maxOrdersPerSecond rate limit of one session, with a burst of one second; cancels are exempt
  * @param maxSessionBufferBytes memory for the commands and undelivered reports of one session
  * @param maxShardBufferBytes the same for all sessions of a shard; beyond it, the largest users are disconnected
- * @param maxPendingFenceCount session fences in flight in a shard; further logins wait
+ * @param maxPendingFenceCount session fences in flight in a shard; beyond it, a login waits if one of its pairs has
+ *     used its equal share
  * @param loginTimeoutMillis how long a connection may make no progress toward LoginAccepted
  * @param idleTimeoutMillis how long a logged-in client may be silent
  * @param feedTimeoutMillis how long a feed may leave a request unanswered before the pair's next feed is asked

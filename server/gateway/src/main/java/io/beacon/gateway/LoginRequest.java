@@ -24,9 +24,24 @@ public record LoginRequest(
         boolean conditional) {
     static final int MAX_UNRESOLVED_COUNT = 1 << 24;
 
-    public LoginRequest(String apiKey, boolean cancelOnDisconnect, int previousGeneration, long firstUnresolvedRequestSequence,
-            int unresolvedCount, List<PairCursor> cursors, long replaySinceNanos) {
-        this(apiKey, cancelOnDisconnect, previousGeneration, firstUnresolvedRequestSequence, unresolvedCount, cursors, replaySinceNanos, 0, false);
+    public LoginRequest(
+            String apiKey,
+            boolean cancelOnDisconnect,
+            int previousGeneration,
+            long firstUnresolvedRequestSequence,
+            int unresolvedCount,
+            List<PairCursor> cursors,
+            long replaySinceNanos) {
+        this(
+                apiKey,
+                cancelOnDisconnect,
+                previousGeneration,
+                firstUnresolvedRequestSequence,
+                unresolvedCount,
+                cursors,
+                replaySinceNanos,
+                0,
+                false);
     }
 
     LoginRequest withReplaySinceNanos(long timestampNanos) {
@@ -37,7 +52,9 @@ public record LoginRequest(
                 firstUnresolvedRequestSequence,
                 unresolvedCount,
                 cursors,
-                timestampNanos, instanceId, conditional);
+                timestampNanos,
+                instanceId,
+                conditional);
     }
 
     /** Returns why the fields contradict each other, or null if they do not. */

@@ -2,10 +2,13 @@ package io.beacon.gateway;
 
 import io.beacon.runtime.Environment;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2IntCounterMap;
 
 /**
  * Bounds the work and memory of a login storm: the fences in flight, and the fences and replayed messages of one round.
+ * Beyond the total of fences each pair keeps an equal share, so an unavailable pair delays only the logins that need it.
  * The limits of a round grow with the length of the previous one, so that a saturated shard still completes logins.
  */
 final class LoginScheduler {
@@ -22,14 +25,23 @@ final class LoginScheduler {
 
     private static final int MAX_PERIOD_COUNT = 32;
 
+    private record BlockedLogin(SessionLogin login, int pairId) {}
+
     private final Environment environment;
+    private final Router router;
     private final int maxPendingFenceCount;
     private final ArrayDeque<SessionLogin> loginsToFence = new ArrayDeque<>();
     private final ArrayDeque<SessionLogin> loginsToReplay = new ArrayDeque<>();
+    private final ArrayDeque<BlockedLogin> blockedLogins = new ArrayDeque<>();
+    private final Int2IntCounterMap fenceCountsByPairId = new Int2IntCounterMap(0);
+    /** Whether a blocked login may be able to continue. */
+    private boolean fencesReleased;
+
     private int pendingFenceCount;
     private long lastBusyNanos;
 
-    LoginScheduler(Environment environment, GatewaySettings settings) {
+    LoginScheduler(Environment environment, GatewaySettings settings, Router router) {
+        this.router = router;
         this.environment = environment;
         maxPendingFenceCount = settings.maxPendingFenceCount();
     }
@@ -38,8 +50,23 @@ final class LoginScheduler {
         loginsToFence.addLast(login);
     }
 
-    void addPendingFences(int fenceCount) {
-        pendingFenceCount += fenceCount;
+    /** If it returns false, the scheduler later calls the login's sendFences again. */
+    boolean tryReserveFences(SessionLogin login, List<PairChannel> channels) {
+        for (PairChannel channel : channels) {
+            if (!hasFenceBudget(channel.getPairId())) {
+                blockedLogins.addLast(new BlockedLogin(login, channel.getPairId()));
+                return false;
+            }
+        }
+        channels.forEach(channel -> fenceCountsByPairId.incrementAndGet(channel.getPairId()));
+        pendingFenceCount += channels.size();
+        return true;
+    }
+
+    void releaseFence(int pairId) {
+        fenceCountsByPairId.decrementAndGet(pairId);
+        pendingFenceCount--;
+        fencesReleased = true;
     }
 
     void scheduleReplay(SessionLogin login) {
@@ -51,6 +78,7 @@ final class LoginScheduler {
 
     void removeAbandonedLogins() {
         loginsToFence.removeIf(SessionLogin::isAbandoned);
+        blockedLogins.removeIf(blocked -> blocked.login.isAbandoned());
     }
 
     /** Returns true if work remains that needs no further event. */
@@ -59,18 +87,37 @@ final class LoginScheduler {
         int periodCount = (int) Math.min(MAX_PERIOD_COUNT, 1 + (busyNanos - lastBusyNanos) / BUDGET_PERIOD_NANOS);
         lastBusyNanos = busyNanos;
         int roundFenceLimit = pendingFenceCount + periodCount * MAX_ROUND_FENCE_COUNT;
-        while (canSendFences() && pendingFenceCount < roundFenceLimit) {
+        if (fencesReleased) {
+            retryBlockedLogins(roundFenceLimit);
+        }
+        while (!loginsToFence.isEmpty() && pendingFenceCount < roundFenceLimit) {
             SessionLogin login = loginsToFence.removeFirst();
             if (!login.isAbandoned()) {
                 login.sendFences();
             }
         }
         boolean replayReady = continueReplays(periodCount * MAX_ROUND_MESSAGE_COUNT);
-        return replayReady || canSendFences();
+        return replayReady || fencesReleased || !loginsToFence.isEmpty();
     }
 
-    private boolean canSendFences() {
-        return !loginsToFence.isEmpty() && pendingFenceCount < maxPendingFenceCount;
+    /** Keeps the order of the logins that stay blocked. */
+    private void retryBlockedLogins(int roundFenceLimit) {
+        for (int remainingCount = blockedLogins.size(); remainingCount > 0; remainingCount--) {
+            BlockedLogin blocked = blockedLogins.removeFirst();
+            if (pendingFenceCount >= roundFenceLimit || !hasFenceBudget(blocked.pairId)) {
+                blockedLogins.addLast(blocked);
+            } else if (!blocked.login.isAbandoned()) {
+                blocked.login.sendFences();
+            }
+        }
+        fencesReleased = pendingFenceCount >= roundFenceLimit;
+    }
+
+    private boolean hasFenceBudget(int pairId) {
+        return pendingFenceCount < maxPendingFenceCount
+                || (long) fenceCountsByPairId.get(pairId)
+                                * router.getTradingChannels().size()
+                        < maxPendingFenceCount;
     }
 
     private boolean continueReplays(int maxMessageCount) {

@@ -112,7 +112,8 @@ final class MissedOutcomes implements FeedLinks.Reader {
                 storeOutcome(batch);
             }
         }
-        if (cursor == previousCursor) {
+        boolean feedIsWalking = endOffset == 0 && batch.previousCursor() == cursor && batch.cursor() == cursor;
+        if (cursor == previousCursor && !feedIsWalking) {
             return;
         }
         suspended = cursor < range.lastSequence() && requestedCount <= 0;

@@ -1,7 +1,5 @@
 package io.beacon.gateway;
 
-import java.util.ArrayList;
-import java.util.List;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
@@ -17,6 +15,8 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.runtime.LatencyStage;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;

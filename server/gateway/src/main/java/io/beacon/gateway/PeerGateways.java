@@ -15,8 +15,10 @@ import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Link;
+import io.beacon.runtime.TransportTimeouts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.IntHashSet;
@@ -27,8 +29,12 @@ import org.agrona.collections.IntHashSet;
  * pair, and they could no longer trade on the others.
  */
 final class PeerGateways {
-    /** A shard asks after this long without a subscription, and acts on answers that have agreed for as long again. */
+    /** A shard asks after this long without a subscription, and an answer is valid for as long. */
     private static final int TIMEOUT_TICK_COUNT = 1000 / SessionManager.TICK_MILLIS;
+
+    /** How long the answers must agree. The time contains one whole connection attempt, whenever the last one began. */
+    private static final long CONFIRMATION_TICK_COUNT =
+            2 * TimeUnit.NANOSECONDS.toMillis(TransportTimeouts.CONNECT_TIMEOUT_NANOS) / SessionManager.TICK_MILLIS;
 
     private static final int REQUEST_INTERVAL_TICK_COUNT = TIMEOUT_TICK_COUNT / 2;
 
@@ -62,11 +68,12 @@ final class PeerGateways {
 
     /** One shard answers for its gateway. */
     void startServer() {
-        environment.listen(self.getInternalAddress(), ConnectionKind.INTERNAL, () -> (connection, buffer, offset, length) -> {
-            if (Messages.getTemplateId(buffer, offset) == ListActivePairsDecoder.TEMPLATE_ID) {
-                sendActivePairs(connection);
-            }
-        });
+        environment.listen(
+                self.getInternalAddress(), ConnectionKind.INTERNAL, () -> (connection, buffer, offset, length) -> {
+                    if (Messages.getTemplateId(buffer, offset) == ListActivePairsDecoder.TEMPLATE_ID) {
+                        sendActivePairs(connection);
+                    }
+                });
     }
 
     /** Runs every {@link SessionManager#TICK_MILLIS}. */
@@ -93,7 +100,7 @@ final class PeerGateways {
         boolean localFault =
                 overdue && (isActiveOnPeer(channel.getPairId()) || (!contact.isConnected() && !reachesMajority()));
         contact.localFaultTickCount = localFault ? contact.localFaultTickCount + 1 : 0;
-        channel.setCutOff(contact.localFaultTickCount >= TIMEOUT_TICK_COUNT);
+        channel.setCutOff(contact.localFaultTickCount >= CONFIRMATION_TICK_COUNT);
         return overdue;
     }
 

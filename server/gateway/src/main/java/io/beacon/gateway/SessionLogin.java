@@ -8,6 +8,7 @@ import io.beacon.protocol.codec.OutcomeReason;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ final class SessionLogin {
     private final List<PairCursor> unnamedCursors = new ArrayList<>();
     private final List<MissedOutcomes.Range> missedRanges = new ArrayList<>();
     private final SlotQueue deferredReports = new SlotQueue();
-    private int pendingFenceCount;
+    private final IntHashSet pendingFencePairIds = new IntHashSet();
     private boolean everyPairFenced;
     /** Whether an unresolved command is on none of the pairs that the client names. */
     private boolean searchingCommand;
@@ -113,14 +114,17 @@ final class SessionLogin {
                 : request.cursors().stream()
                         .map(cursor -> router.getTradingChannel(cursor.pairId()))
                         .toList();
+        if (!manager.getLoginScheduler().tryReserveFences(this, channels)) {
+            return;
+        }
         long requestSequence = RequestSequences.createRequestSequence(session.getGeneration(), 0);
         for (PairChannel channel : channels) {
+            pendingFencePairIds.add(channel.getPairId());
             session.submitControlEntry(
                     channel,
                     manager.getControlFields().reset(EntryType.SESSION_FENCE, requestSequence, channel.getPairId()));
         }
-        addPendingFences(channels.size());
-        if (pendingFenceCount == 0) {
+        if (channels.isEmpty()) {
             startReplay();
         }
     }
@@ -149,8 +153,9 @@ final class SessionLogin {
         } else if (cursor < chainEnd) {
             missedRanges.add(new MissedOutcomes.Range(pairId, cursor, chainEnd, 0, 0));
         }
-        addPendingFences(-1);
-        if (pendingFenceCount == 0) {
+        pendingFencePairIds.remove(pairId);
+        manager.getLoginScheduler().releaseFence(pairId);
+        if (pendingFencePairIds.isEmpty()) {
             startReplay();
         }
     }
@@ -192,7 +197,8 @@ final class SessionLogin {
     }
 
     void close() {
-        addPendingFences(-pendingFenceCount);
+        pendingFencePairIds.forEachInt(manager.getLoginScheduler()::releaseFence);
+        pendingFencePairIds.clear();
         resources.slotPool().releaseSlots(deferredReports);
         if (replay != null) {
             replay.close();
@@ -204,20 +210,20 @@ final class SessionLogin {
         return resources.settings().maxSessionBufferBytes() / 32;
     }
 
-    private void addPendingFences(int fenceCount) {
-        pendingFenceCount += fenceCount;
-        manager.getLoginScheduler().addPendingFences(fenceCount);
-    }
-
     private void startReplay() {
         session.getTransport().onPairsFenced();
         LoginScheduler scheduler = manager.getLoginScheduler();
         if (replay == null) {
-            replay = new ResumeReplay(resources, session, request, missedRanges, () -> scheduler.scheduleReplay(this));
+            replay = new ResumeReplay(resources, session, request, missedRanges, this::onFeedProgress);
         } else {
             replay.searchUnnamedPairs(unnamedCursors);
         }
         scheduler.scheduleReplay(this);
+    }
+
+    private void onFeedProgress() {
+        session.getTransport().onReplayProgress();
+        manager.getLoginScheduler().scheduleReplay(this);
     }
 
     private void acceptLogin() {

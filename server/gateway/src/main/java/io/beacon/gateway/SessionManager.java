@@ -28,7 +28,7 @@ final class SessionManager {
         budget = new BufferBudget(resources, router);
         sweep = new SessionSweep(resources.environment(), budget::onSweep);
         accessControl = new AccessControl(apiKeys);
-        loginScheduler = new LoginScheduler(resources.environment(), resources.settings());
+        loginScheduler = new LoginScheduler(resources.environment(), resources.settings(), router);
         router.getPartitionLinks().setAccessListener(this::applyAccessLists);
     }
 

@@ -1,6 +1,7 @@
 package io.beacon.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 
 /** Times are simulated. A link that is cut closes after 3 s. */
@@ -10,6 +11,10 @@ class CutOffGatewayTest {
     private final ScriptedCluster cluster = new ScriptedCluster();
     private final TestClient client = TestClient.createLoggedIn(cluster, 1, 0);
 
+    CutOffGatewayTest() {
+        cluster.publishCatalog(); // The initial catalog of gateway-0 lacks gateway-1.
+    }
+
     @Test
     void shouldDisconnectOnlyTheSessionThatWaitsForTheUnreachableOwner() {
         TestClient otherClient = TestClient.createLoggedIn(cluster, 2, 0);
@@ -18,7 +23,7 @@ class CutOffGatewayTest {
         cluster.world.getNetwork().cut("gateway-0", "partition-1");
         client.sendCancel(1, 1);
 
-        cluster.runForMillis(6000);
+        cluster.runForMillis(7000);
 
         assertThat(client.takeEvents()).containsExactly(DISCONNECT);
         otherClient.sendOrders(2, 1);
@@ -30,7 +35,7 @@ class CutOffGatewayTest {
     @Test
     void shouldDisconnectAfterRefusingAnOrderThatAnotherGatewayCanServe() {
         cluster.world.getNetwork().cut("gateway-0", "partition-1");
-        cluster.runForMillis(6000);
+        cluster.runForMillis(7000);
 
         client.sendOrders(1, 1);
         cluster.runForMillis(200);
@@ -45,7 +50,7 @@ class CutOffGatewayTest {
         client.connect(0);
         client.sendLogin();
 
-        cluster.runForMillis(6000);
+        cluster.runForMillis(7000);
 
         assertThat(client.takeEvents()).containsExactly(DISCONNECT);
     }
@@ -53,11 +58,11 @@ class CutOffGatewayTest {
     @Test
     void shouldKeepTheSessionIfNoGatewayReachesTheOwner() {
         cluster.partitions.get(1).process.kill();
-        cluster.runForMillis(6000);
+        cluster.runForMillis(7000);
 
         client.sendOrders(1, 1);
         client.sendCancel(1, 1);
-        cluster.runForMillis(6000);
+        cluster.runForMillis(7000);
 
         assertThat(client.takeEvents()).containsExactly("PAIR_UNAVAILABLE 1 retryable");
     }
@@ -65,9 +70,9 @@ class CutOffGatewayTest {
     @Test
     void shouldServeThePairAgainAfterTheCut() {
         cluster.world.getNetwork().cut("gateway-0", "partition-1");
-        cluster.runForMillis(6000);
+        cluster.runForMillis(7000);
         cluster.world.getNetwork().heal("gateway-0", "partition-1");
-        cluster.runForMillis(3000);
+        cluster.waitUntil(() -> cluster.gateways[0].getNotReadyReason() == null);
 
         client.sendOrders(1, 1);
 

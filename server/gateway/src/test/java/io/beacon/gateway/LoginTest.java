@@ -197,6 +197,35 @@ class LoginTest {
         assertThat(cluster.getPair(1).maxUncommittedCount).isLessThanOrEqualTo(17);
     }
 
+    @Test
+    void shouldNotDelayOtherLoginsWhileResumesWaitForAnUnavailablePair() {
+        client.logIn(0);
+        client.sendOrders(2, 1);
+        client.waitForResults();
+        cluster.getPair(1).committing = false;
+        List<TestClient> waitingClients = new ArrayList<>();
+        for (int sessionId = 10; sessionId < 50; sessionId++) {
+            TestClient.createLoggedIn(cluster, sessionId, 1);
+            TestClient stateless = new TestClient(cluster, sessionId);
+            stateless.connect(0);
+            stateless.sendLogin();
+            waitingClients.add(stateless);
+        }
+
+        TestClient newClient = new TestClient(cluster, 2);
+        for (TestClient each : List.of(client, newClient)) {
+            each.connect(0);
+            each.sendLogin();
+        }
+        cluster.runForMillis(20);
+
+        assertThat(client.takeEvents()).containsExactly("LOGIN 2");
+        assertThat(newClient.takeEvents()).containsExactly("LOGIN 1");
+        cluster.getPair(1).committing = true;
+        cluster.runForMillis(100);
+        assertThat(waitingClients).allMatch(each -> each.takeEvents().equals(List.of("LOGIN 2")));
+    }
+
     private void sendHeartbeat() {
         client.message.beginMessage(new HeartbeatEncoder());
         client.sendMessage();

@@ -24,6 +24,8 @@ final class ScriptedFeed implements ConnectionHandler {
     final SimulatedProcess process;
     int requestCount;
     int cancelCount;
+    /** While true, a session read gets only the empty batch that reports a walk's progress. */
+    boolean walking;
 
     private final Map<Integer, ScriptedPair> pairs;
     private final OutcomeBatches batches = new OutcomeBatches();
@@ -60,6 +62,11 @@ final class ScriptedFeed implements ConnectionHandler {
 
     private void sendChain(Connection connection, ReadSessionOutcomesDecoder request) {
         ScriptedPair pair = pairs.get(request.pairId());
+        if (walking) {
+            batches.sendBatch(
+                    connection, pair, request.requestId(), request.cursor(), request.cursor(), outcome -> false);
+            return;
+        }
         List<OutcomeDecoder> chain = pair.getChain(request.sessionId()).stream()
                 .filter(outcome ->
                         outcome.sequence() > request.cursor() && outcome.sequence() <= request.lastSequence())

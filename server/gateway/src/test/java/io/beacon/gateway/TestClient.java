@@ -86,7 +86,9 @@ final class TestClient implements ConnectionHandler {
                 .cancelOnDisconnect(cancelOnDisconnect ? BooleanType.TRUE : BooleanType.FALSE)
                 .previousGeneration(generation)
                 .firstUnresolvedRequestSequence(firstUnresolvedRequestSequence)
-                .unresolvedCount(getUnresolvedCount()).instanceId(0).conditional(BooleanType.FALSE);
+                .unresolvedCount(getUnresolvedCount())
+                .instanceId(0)
+                .conditional(BooleanType.FALSE);
         LoginEncoder.CursorsEncoder group = login.cursorsCount(cursors.size());
         cursors.forEach((pairId, sequence) -> group.next().pairId(pairId).sequence(sequence));
         login.apiKey(apiKey);

@@ -47,6 +47,7 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
     private final Session session;
     private final RateLimiter messageLimiter;
     private final RateLimiter pairListLimiter;
+    private final RateLimiter unsolicitedListLimiter;
     /** The errors whose turn in the result order has not come. The session's maxUnresolvedCount bounds them. */
     private final ArrayDeque<InvalidCommand> invalidCommands = new ArrayDeque<>(0);
 
@@ -54,6 +55,9 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
     private @Nullable MessageException disconnectCause;
 
     private boolean loggedIn;
+    private int listedPairCount;
+    /** The pair lists that wait for the newest catalog. */
+    private int pendingListCount;
 
     TraderConnection(WebSocketAdapter adapter) {
         this.adapter = adapter;
@@ -62,6 +66,7 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
         long nowNanos = adapter.environment.getMonotonicNanos();
         messageLimiter = new RateLimiter(adapter.settings.maxMessagesPerSecond(), nowNanos);
         pairListLimiter = new RateLimiter(MAX_PAIR_LISTS_PER_SECOND, nowNanos);
+        unsolicitedListLimiter = new RateLimiter(MAX_PAIR_LISTS_PER_SECOND, nowNanos);
         stream = new WebSocketStream(
                 adapter.environment, Handshake.createForServer(adapter.settings.maxMessageBytes()), this);
         stream.setPingIntervalBytes(PING_INTERVAL_BYTES);
@@ -87,7 +92,7 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
                 }
                 case "list_pairs" -> {
                     input.requireOnlyFields(Field.TYPE.bit);
-                    sendPairList();
+                    answerListPairs();
                 }
                 default -> submitCommand(type);
             }
@@ -201,7 +206,7 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
         session.startLogin(adapter.decoder.decodeLogin());
     }
 
-    private void sendPairList() throws MessageException {
+    private void answerListPairs() throws MessageException {
         if (!session.isAuthenticated()) {
             throw new MessageException(ErrorCode.PROTOCOL_ERROR, null, "list_pairs before login");
         }
@@ -210,7 +215,24 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
             throw new MessageException(
                     ErrorCode.RATE_LIMIT, null, "more than " + MAX_PAIR_LISTS_PER_SECOND + " list_pairs per second");
         }
+        sendPairList();
+    }
+
+    /** Beyond the rate limit, a list is omitted if the client has an equally new one or will get it. */
+    private void sendUnsolicitedPairList() {
+        boolean clientIsCurrent = pendingListCount > 0
+                || (session.hasEveryPair()
+                        && listedPairCount == adapter.pairs.listPairs().size());
+        if (!clientIsCurrent || unsolicitedListLimiter.tryAcquirePermit(adapter.environment.getMonotonicNanos())) {
+            sendPairList();
+        }
+    }
+
+    private void sendPairList() {
+        pendingListCount++;
         session.runWithEveryPair(() -> {
+            pendingListCount--;
+            listedPairCount = adapter.pairs.listPairs().size();
             PairMessages.sendPairList(output, stream, adapter.pairs, pair -> true);
             session.recordOutput();
         });
@@ -243,7 +265,7 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
         int pairCount = (int) input.getInteger(Field.PAIR_COUNT, Catalog.MAX_PAIR_COUNT);
         List<DecimalPair> pairs = List.copyOf(adapter.pairs.listPairs());
         if (pairCount != pairs.size() || !session.hasEveryPair()) {
-            sendPairList();
+            sendUnsolicitedPairList();
         }
         for (int index = 0; index < pairCount && !session.isClosed(); index++) {
             recordMessage();

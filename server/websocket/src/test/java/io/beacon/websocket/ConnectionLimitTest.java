@@ -10,6 +10,20 @@ class ConnectionLimitTest {
     private final JsonClient client = venue.logIn(1);
 
     @Test
+    void shouldExecuteEveryMassCancelWithAnOutdatedPairCount() {
+        for (int index = 0; index < 15; index++) {
+            client.sendCommand("'type':'mass_cancel','pair_count':1");
+        }
+        client.sendText("{'type':'list_pairs'}");
+        venue.runForMillis(1000);
+
+        assertThat(client.closed).isFalse();
+        assertThat(client.messages)
+                .filteredOn(message -> message.required("type").asText().equals("accepted"))
+                .hasSize(15);
+    }
+
+    @Test
     void shouldKeepAClientThatReadsItsBacklogForLongerThanTheIdleTimeout() {
         int orderCount = 3000;
         for (int clientOrderId = 1; clientOrderId <= orderCount; clientOrderId++) {
