@@ -10,4 +10,4 @@
   time in each 25 ms, and 6 ms without pauses. The misses of the `venue` scenarios on separate machines have no test.
 - **Correction of the test:** It first used one seed, and met the bound by chance after an unrelated change. It now checks six.
 - **Also seen:** Without pauses, the case of `ResponseBoundTest` with five times the source's capacity failed for 4 of 40 seeds, with a
-  longest wait of up to 90 ms. The cause was not examined.
+  longest wait of up to 90 ms. That had another cause: [a full write batch](bug-full-batch-stalls-commits.md).

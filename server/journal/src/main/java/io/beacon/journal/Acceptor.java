@@ -76,7 +76,8 @@ final class Acceptor {
             sendConflict(outbox.getConnection(), ownerId, log.getPromise());
             return;
         }
-        if (!canVote() || !storage.hasCapacity()) {
+        // A probe's acknowledgement follows the full batch, and restarts the stream when there is room again.
+        if (!canVote() || !(entryCount == 0 ? storage.hasUnarchivedCapacity() : storage.hasCapacity())) {
             sendRefusal(outbox.getConnection(), ownerId, streamId);
             return;
         }

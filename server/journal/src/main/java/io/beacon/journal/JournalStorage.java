@@ -231,8 +231,11 @@ final class JournalStorage {
 
     /** Returns whether more entries may be stored. */
     boolean hasCapacity() {
-        return openBatch.getRecordBytes() < settings.maxBatchBytes()
-                && closedBytes + filledBytes < settings.maxUnarchivedBytes();
+        return openBatch.getRecordBytes() < settings.maxBatchBytes() && hasUnarchivedCapacity();
+    }
+
+    boolean hasUnarchivedCapacity() {
+        return closedBytes + filledBytes < settings.maxUnarchivedBytes();
     }
 
     /** Returns whether the vector changed. */

@@ -44,6 +44,22 @@ class ReplicationTest {
     }
 
     @Test
+    void shouldResumeAsSoonAsAFullBatchIsWritten() {
+        long syncNanos = SimulatedGroup.SECOND / 200;
+        for (int index = 0; index < 3; index++) {
+            group.getDisk(index).setSyncLatencyNanos(syncNanos, syncNanos);
+        }
+
+        // The bursts start at different phases of the writer's timer.
+        for (int burst = 0; burst < 10; burst++) {
+            writer.appendEntries(3_000);
+            group.world.runFor(8 * syncNanos);
+            assertThat(writer.getUncommittedCount()).as("burst=%d", burst).isZero();
+            group.world.runFor(SimulatedGroup.SECOND);
+        }
+    }
+
+    @Test
     void shouldServeLastEntriesFromRestartedReplicasWithoutWriter() {
         writer.commitEntries(25);
         group.world.runFor(SimulatedGroup.SECOND);
