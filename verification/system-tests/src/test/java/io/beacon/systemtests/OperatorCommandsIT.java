@@ -2,18 +2,25 @@ package io.beacon.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.client.BeaconClient;
+import io.beacon.client.Order;
+import io.beacon.client.Pair;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Json;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.launcher.LocalCluster;
+import io.beacon.protocol.codec.Side;
+import io.beacon.runtime.Address;
 import io.beacon.runtime.FreePorts;
 import io.beacon.systemtests.TestCommands.CommandResult;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -73,10 +80,21 @@ class OperatorCommandsIT {
             CreatedKey key = Json.parseJson(runCommand(0, "key create 7 --json"), CreatedKey.class);
             assertThat(key.key()).startsWith("bk1." + key.sessionId() + ".7.t.");
             runCommand(0, "key revoke " + key.sessionId());
-            long sequence = admin.getStatus().findPair(1).appliedSequence();
-            runCommand(0, "account disable 7");
-            assertThat(admin.getStatus().findPair(1).appliedSequence()).isGreaterThanOrEqualTo(sequence + 2);
-            runCommand(0, "account enable 7");
+            List<Address> gateways =
+                    List.of(admin.getCatalog().getMembers(Role.GATEWAY).get(0).getClientAddress());
+            try (BeaconClient client =
+                    BeaconClient.connect(gateways, runCommand(0, "key create 7").strip(), report -> {})) {
+                Pair pair = client.getPair("XRP-USD");
+                assertThat(client.placeOrder(pair, Order.createLimitOrder(1, Side.BUY, 100, 1))
+                                .join()
+                                .isAccepted())
+                        .isTrue();
+                runCommand(0, "account disable 7");
+                assertThat(admin.getStatus().findPair(pair.pairId()).restingOrderCount())
+                        .isZero();
+                runCommand(0, "account enable 7");
+                assertThat(client.listOrders(pair).join().remainingQuantity()).isZero();
+            }
 
             int port = FreePorts.findRange(Member.PORT_COUNT);
             assertThat(runCommand(0, "partition add " + FreePorts.LOOPBACK_HOST + " " + port + " --spare"))
