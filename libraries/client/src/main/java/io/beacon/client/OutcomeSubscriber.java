@@ -140,8 +140,7 @@ public final class OutcomeSubscriber {
             context.message.beginMessage(new FeedLoginEncoder()).apiKey(apiKey);
             link.sendMessage();
             if (dropCopy) {
-                long ageMillis =
-                        1 + TimeUnit.NANOSECONDS.toMillis(context.environment.getMonotonicNanos() - startNanos);
+                long ageMillis = TimeUnit.NANOSECONDS.toMillis(context.environment.getMonotonicNanos() - startNanos);
                 context.message
                         .beginMessage(new SubscribeDropCopyEncoder())
                         .pairId(pairId)

@@ -29,8 +29,7 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
     private final StreamIndex index;
     private final BlockAppender appender;
     private final StreamVerifier verifier;
-    private final CursorHistory cursors = new CursorHistory();
-    private boolean wasCurrent;
+    private long currentTickCount;
     private long lastTickNanos;
     private List<Member> relayedFeeds = List.of();
 
@@ -89,9 +88,9 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
         return source == null ? Long.MAX_VALUE : source.getStalenessNanos();
     }
 
-    /** Returns the ends of the stream since it became current. */
-    CursorHistory getCursors() {
-        return cursors;
+    /** Returns whether the stream ends where the pair's outcomes do. An owner's retained outcomes get one tick to arrive. */
+    boolean isCurrent() {
+        return currentTickCount > 1;
     }
 
     /** Returns how far the stream may trail the pair while no owner is heard, or -1 while one is. */
@@ -149,14 +148,7 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
         if (source != null) {
             source.onTick();
         }
-        // An owner's first batches have its retained outcomes, so they get one tick to arrive.
-        boolean current = source != null && source.isCurrent();
-        if (current && wasCurrent) {
-            cursors.addSample(lastTickNanos, index.getLastSequence());
-        } else {
-            cursors.clear();
-        }
-        wasCurrent = current;
+        currentTickCount = source != null && source.isCurrent() ? currentTickCount + 1 : 0;
     }
 
     void flushBlock() {

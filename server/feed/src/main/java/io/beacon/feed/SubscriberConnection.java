@@ -4,6 +4,7 @@ import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.beacon.cluster.ApiKeys;
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
@@ -22,7 +23,6 @@ import io.beacon.runtime.ConnectionHandler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +42,7 @@ final class SubscriberConnection implements ConnectionHandler {
     private static final long OUTPUT_BUDGET_BYTES = 512 << 20;
 
     private static final int MAX_SUBSCRIPTION_COUNT = 4096;
+    private static final int MAX_SEARCH_COUNT = 2048;
     private static final int MAX_API_KEY_LENGTH = 256;
     private static final int LOGIN_TIMEOUT_SECONDS = 5;
     private static final int SILENCE_TIMEOUT_SECONDS = 30;
@@ -62,8 +63,10 @@ final class SubscriberConnection implements ConnectionHandler {
         /** For how long the subscriber may have lacked an outcome through no fault of its own. */
         private long waitNanos;
 
-        /** For a drop copy from sequence 0 that was first requested earlier: the monotonic time of that request. */
-        private OptionalLong startNanos = OptionalLong.empty();
+        /** Until a drop copy from sequence 0 has its start: the time of the request, and the next outcome to compare with it or -1. */
+        private long startEpochNanos;
+
+        private long searchSequence = -1;
 
         /** Whether the last attempt to send found the next outcome missing from memory. */
         private boolean awaitingBlock;
@@ -199,17 +202,6 @@ final class SubscriberConnection implements ConnectionHandler {
             if (stream == null) {
                 continue;
             }
-            if (subscription.nextSequence == 0
-                    && subscription.startNanos.isPresent()
-                    && server.environment.getMonotonicNanos() - subscription.startNanos.getAsLong()
-                            > CursorHistory.MIN_RETENTION_NANOS) {
-                disconnect(
-                        DisconnectReason.UNAVAILABLE,
-                        false,
-                        "no feed knows where the stream ended when the drop copy was requested: pairId="
-                                + subscription.pairId);
-                return;
-            }
             String cause = findWaitCause(subscription, stream);
             if (cause != null) {
                 subscription.waitNanos += WAIT_CHECK_NANOS;
@@ -235,12 +227,14 @@ final class SubscriberConnection implements ConnectionHandler {
             return "has not reached a partition yet";
         }
         if (subscription.nextSequence == 0) {
-            return "has not found the end of the stream yet";
+            return "has not found the start of the drop copy yet";
         }
         if (subscription.nextSequence > stream.getLastSequence() + 1) {
             return "has no outcome after lastSequence=" + stream.getLastSequence();
         }
-        return subscription.awaitingBlock ? "is reading or regenerating outcomes" : null;
+        return subscription.awaitingBlock && getConnection().getQueuedBytes() < SEND_LIMIT_BYTES
+                ? "is reading or regenerating outcomes"
+                : null;
     }
 
     /** The pair will reuse sequence numbers, so a subscriber must not continue from its position. */
@@ -312,10 +306,8 @@ final class SubscriberConnection implements ConnectionHandler {
         }
         Subscription subscription = new Subscription(pairId);
         subscription.nextSequence = firstSequence;
-        if (ageMillis > 0) {
-            subscription.startNanos =
-                    OptionalLong.of(server.environment.getMonotonicNanos() - TimeUnit.MILLISECONDS.toNanos(ageMillis));
-        }
+        subscription.startEpochNanos =
+                server.environment.getEpochNanos() - TimeUnit.MILLISECONDS.toNanos(Math.max(0, ageMillis));
         if (!subscriptions.removeIf(previous -> previous.pairId == subscription.pairId)) {
             if (server.subscriptionCount == SubscriberServer.MAX_TOTAL_SUBSCRIPTION_COUNT) {
                 disconnect(
@@ -328,6 +320,15 @@ final class SubscriberConnection implements ConnectionHandler {
         }
         subscriptions.add(subscription);
         resolveStream(subscription);
+        PairStream stream = subscription.stream;
+        if (firstSequence == 0
+                && ageMillis <= 0
+                && stream != null
+                && stream.isCurrent()
+                && canReadOutcome(subscription, stream)) {
+            subscription.nextSequence = stream.getLastSequence() + 1;
+            reportPosition(subscription);
+        }
     }
 
     private void resolveStream(Subscription subscription) {
@@ -353,19 +354,33 @@ final class SubscriberConnection implements ConnectionHandler {
         }
     }
 
-    private void startDropCopy(Subscription subscription, PairStream stream) {
-        if (!stream.getCursors().isEmpty()) {
-            subscription.nextSequence = 1
-                    + (subscription.startNanos.isEmpty()
-                            ? stream.getLastSequence()
-                            : stream.getCursors().findCursor(subscription.startNanos.getAsLong()));
-            reportPosition(subscription);
+    /** Searches the stream backward for the last outcome before a request that could not be served at once. */
+    private void findDropCopyStart(Subscription subscription, PairStream stream) {
+        if (subscription.searchSequence < 0) {
+            if (!stream.isCurrent()) {
+                return;
+            }
+            subscription.searchSequence = stream.getLastSequence();
         }
+        for (int count = 0; subscription.searchSequence > 0; subscription.searchSequence--) {
+            Block block = stream.requestBlock(subscription.searchSequence, ReadPattern.SUBSCRIPTION);
+            if (block == null || ++count > MAX_SEARCH_COUNT) {
+                hasMoreOutcomes |= block != null;
+                return;
+            }
+            if (EntryMark.readOutcomeMark(block.outcomes, block.getOffset(subscription.searchSequence))
+                            .timestampNanos()
+                    < subscription.startEpochNanos) {
+                break;
+            }
+        }
+        subscription.nextSequence = subscription.searchSequence + 1;
+        reportPosition(subscription);
     }
 
     private int sendBlock(Subscription subscription, PairStream stream) {
         if (subscription.nextSequence == 0) {
-            startDropCopy(subscription, stream);
+            findDropCopyStart(subscription, stream);
             return 0;
         }
         Block block = stream.requestBlock(subscription.nextSequence, ReadPattern.SUBSCRIPTION);

@@ -1,27 +1,35 @@
 package io.beacon.feed;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
-import io.beacon.protocol.codec.BooleanType;
-import io.beacon.protocol.codec.DisconnectDecoder;
 import io.beacon.protocol.codec.DropCopyPositionDecoder;
 import io.beacon.protocol.codec.FeedLoginEncoder;
 import io.beacon.protocol.codec.SubscribeDropCopyEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DropCopyStartTest {
     private final FeedFixture fixture = new FeedFixture(1);
     private final List<Long> reportedSequences = new ArrayList<>();
+
+    @BeforeEach
+    void stampEntries() {
+        fixture.stampsEntries = true;
+    }
 
     @Test
     void shouldStartAtEndOfStreamThatIsBeingVerified() {
@@ -73,17 +81,16 @@ class DropCopyStartTest {
     }
 
     @Test
-    void shouldEndADropCopyWhoseStartNoFeedCanKnow() {
-        fixture.startFeed();
+    void shouldNotSkipTheOutcomesOfAWaitForTheOwner() {
+        assertThat(countSkippedOutcomes()).isZero();
+    }
 
-        TestConnection subscriber = subscribeFromNow(20_000);
-        fixture.runMillis(500);
-
-        assertThat(readPositions(subscriber)).isEmpty();
-        assertThat(subscriber.getFrames(DisconnectDecoder.TEMPLATE_ID))
-                .map(frame ->
-                        Messages.wrapMessage(new DisconnectDecoder(), frame, 0).retryable())
-                .containsExactly(BooleanType.FALSE);
+    @Test
+    @ExpectedToFail(value = "a delayed start compares two clocks", withExceptions = BrokenPromiseException.class)
+    void shouldNotSkipOutcomesIfTheFeedsClockIsAhead() {
+        fixture.world.getHost(FeedFixture.FEED.host()).setClockSkewNanos(TimeUnit.SECONDS.toNanos(20));
+        long skippedCount = countSkippedOutcomes();
+        checkPromise(skippedCount == 0, "skippedCount=" + skippedCount);
     }
 
     @Test
@@ -97,6 +104,19 @@ class DropCopyStartTest {
         }
 
         assertThat(subscriber.closed).isFalse();
+    }
+
+    private long countSkippedOutcomes() {
+        fixture.addEntries(100);
+        long expectedSequence = fixture.partition.outcomes.size() + 1L;
+        fixture.world.getNetwork().cut("partition", FeedFixture.FEED.host());
+        fixture.startFeed();
+        TestConnection subscriber = subscribeFromNow(0);
+        fixture.runMillis(10);
+        fixture.addEntries(100);
+        fixture.world.getNetwork().healAll();
+        fixture.runMillis(2000);
+        return readPositions(subscriber).get(0) - expectedSequence;
     }
 
     private TestConnection subscribeFromNow(int ageMillis) {

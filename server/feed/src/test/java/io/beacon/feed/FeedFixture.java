@@ -62,6 +62,9 @@ final class FeedFixture {
     SimulatedProcess feedProcess;
     FeedSettings settings = createSettings(1000);
 
+    /** Whether entries get the owner's time, as on a real partition, instead of that of the order flow. */
+    boolean stampsEntries;
+
     final OrderFlow flow;
     private final SimulatedHost feedHost;
     private final SimulatedProcess partitionProcess;
@@ -167,6 +170,11 @@ final class FeedFixture {
     void applyEntries(DirectBuffer entries, int firstIndex, int count) {
         int previousCount = partition.outcomes.size();
         DirectBuffer slice = new UnsafeBuffer(entries, firstIndex * Records.ENTRY_LENGTH, count * Records.ENTRY_LENGTH);
+        for (int index = 0; stampsEntries && index < count; index++) {
+            new EntryEncoder()
+                    .wrap(new UnsafeBuffer(slice), index * Records.ENTRY_LENGTH)
+                    .timestampNanos(partitionProcess.getEnvironment().getEpochNanos());
+        }
         partitionProcess.execute(() -> partition.appendEntries(slice, count));
         waitUntil(() -> partition.outcomes.size() > previousCount && partition.isIdle());
     }

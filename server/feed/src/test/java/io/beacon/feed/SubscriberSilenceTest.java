@@ -161,6 +161,29 @@ class SubscriberSilenceTest {
         fixture.assertServesFrom(1);
     }
 
+    @Test
+    void shouldNotChargeASubscribersOwnPauseToTheFeed() {
+        List<PairDefinition> pairs = List.of(addPairWithExpiredOutcomes(10), addPairWithExpiredOutcomes(11));
+        fixture.world.getNetwork().setSocketBufferBytes(16 << 10);
+        fixture.startFeed(new Catalog(0, members, pairs, 1, List.of(), List.of()));
+        subscribeToPair(pairs.get(0));
+        fixture.runMillis(1000);
+
+        // The second pair waits for its regeneration while the first fills the send queue.
+        fixture.journals.forEach(SimulatedProcess::pause);
+        TestConnection subscriber = subscribeToPair(pairs.get(1));
+        subscriber.setReadPaused(true);
+        subscriber.sendMessage(
+                new SubscribeOutcomesEncoder(), request -> request.pairId(10).firstSequence(1));
+        fixture.runMillis(500);
+        fixture.journals.forEach(SimulatedProcess::resume);
+        fixture.runMillis(5000);
+        subscriber.setReadPaused(false);
+        fixture.runMillis(2000);
+
+        assertThat(subscriber.closed).isFalse();
+    }
+
     private static void assertRetryableDisconnect(TestConnection subscriber, String expectedText) {
         assertThat(subscriber.getFrames(StreamOutcomesDecoder.TEMPLATE_ID)).isEmpty();
         assertThat(subscriber.closed).isTrue();
