@@ -11,7 +11,8 @@ feeds: 2
 coordinators: 3
 zookeepers: 3
 
-# An order trades at most 10% away from the last price. "beacon pair set" changes that for an existing pair.
+# An order trades at most 10% away from the reference price: the last trade's, raised to other accounts' best bid or
+# lowered to their best ask. "beacon pair set" changes the band of an existing pair.
 pairs:
   - {symbol: BTC-USD, tick_size: 0.01, lot_size: 0.00000001, price_band_basis_points: 1000}
   - {symbol: ETH-USD, tick_size: 0.01, lot_size: 0.00000001, price_band_basis_points: 1000}

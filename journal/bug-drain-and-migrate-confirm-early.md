@@ -9,3 +9,5 @@
   as in its cutover, so the next leader records the move.
 - **Tests:** the two `shouldNotReport...AsDrained` tests and `shouldReportAnOperatorsMigrationAsCompletedOnlyOnceTheMoveIsStored` of `AdminServiceTest`.
 - **Limit:** if the leader fails before ZooKeeper has the migration's start, its trigger is `UNKNOWN` and no move is recorded.
+  That case is open: `AdminServiceTest.shouldKeepAnOperatorsMoveWhenTheLeaderFailsBeforeItsStartIsStored` is expected to fail. The migration
+  is reported as completed, and the policy then returns the pair.

@@ -13,3 +13,6 @@ owner can decide; the error now says so.
 
 **Tests:** `ReplicationTest.shouldServeLastEntriesFromRestartedReplicasWithoutWriter` and
 `shouldNotCommitEntriesOfOneRestartedReplica`.
+
+**Open:** `ReplicationTest.shouldServeLastEntriesFromRestartedReplicasAfterInterruptedTakeover` is expected to fail. After 60 s, a
+reader has 21 of 26 committed entries. The interrupted append has no test.

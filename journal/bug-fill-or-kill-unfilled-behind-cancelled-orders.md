@@ -15,3 +15,7 @@ tests of `CommandCostTest` that assert these limits now name rules version 2, wi
 **Cost:** An order that fails only because of 200,000 own orders takes 20 to 215 ms (`FillOrKillBenchmark`, on a loaded machine);
 version 2 took up to 0.7 ms. One that only cancelled orders could fill visits every order within its limit. An order at an order
 limit completes the queued scans, lists included, until one frees an order.
+
+**Open:** Such an order leaves the book unchanged, so an account can repeat it and keep delaying its pair.
+`LargeCommandTest.shouldRespondWithinBoundToAnOrderBehindARepeatedFillOrKillOrder` is expected to fail. It uses 20,000 own orders on a
+slowed partition; the case of cancelled orders has no test.

@@ -8,3 +8,5 @@
 - **Cost:** a pair that really crashes its processes now also stops the empty partitions, with the same delays. Two tests required
   exactly three stopped partitions. They now require that each further one had no other pair.
 - **Limit:** if every ready partition owns a pair, the quarantined pair still waits, because a retry could stop those pairs.
+  That case is open: `QuarantineTest.shouldRetryAHealthyPairAfterThreeKillsWhileEveryPartitionOwnsAPair` is expected to fail, with no owner
+  after 60 s.

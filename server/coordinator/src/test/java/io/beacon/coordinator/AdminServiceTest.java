@@ -1,5 +1,6 @@
 package io.beacon.coordinator;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,12 +16,14 @@ import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.coordinator.admin.AdminMessages.MigrateRequest;
 import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdminServiceTest {
     private final ScriptedCluster cluster = ScriptedCluster.startCluster(1);
@@ -270,6 +273,28 @@ class AdminServiceTest {
         assertThat(cluster.callAdmin(admin -> admin.getMigration(migrationId)).isCompleted())
                 .isTrue();
         assertThat(cluster.getStatus().findPair(1).homePartitionId()).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the stored start of a migration names the operator as its trigger",
+            withExceptions = BrokenPromiseException.class)
+    void shouldKeepAnOperatorsMoveWhenTheLeaderFailsBeforeItsStartIsStored() {
+        String leaderName = cluster.findLeaderName();
+        cluster.ensemble.setAvailable(false);
+        long migrationId = cluster.callAdmin(admin -> admin.migratePair(1, 1)).migrationId();
+        cluster.runMillis(5);
+        cluster.getProcess(leaderName).kill();
+        cluster.runMillis(100);
+        cluster.ensemble.setAvailable(true);
+        cluster.runMillis(4_000);
+        assertThat(cluster.callAdmin(admin -> admin.getMigration(migrationId)).isCompleted())
+                .isTrue();
+
+        cluster.runMillis(60_000);
+
+        assertThat(cluster.getOwnerId(1)).isNotNegative();
+        checkPromise(cluster.getOwnerId(1) == 1, "ownerId=" + cluster.getOwnerId(1) + ", expected=1");
     }
 
     @Test

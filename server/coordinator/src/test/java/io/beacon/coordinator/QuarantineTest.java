@@ -1,10 +1,12 @@
 package io.beacon.coordinator;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import io.beacon.protocol.codec.PairRole;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pair that crashes its partitions, and healthy pairs whose partitions are killed. All durations are simulated time. */
 class QuarantineTest {
@@ -223,6 +226,31 @@ class QuarantineTest {
         cluster.runMillis(1_000);
 
         assertThat(cluster.getStatus().findPair(1).unavailableReason()).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a quarantined pair is not retried on a partition that owns another pair",
+            withExceptions = BrokenPromiseException.class)
+    void shouldRetryAHealthyPairAfterThreeKillsWhileEveryPartitionOwnsAPair() {
+        cluster.callAdmin(admin -> admin.migratePair(4, 3));
+        cluster.callAdmin(admin -> admin.migratePair(7, 4));
+        cluster.runMillis(3_000);
+        assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).contains(0, 1, 2, 3, 4);
+        AtomicInteger killCount = new AtomicInteger();
+        cluster.getLog(1).onApply = partition -> {
+            if (killCount.incrementAndGet() <= 3) {
+                partition.crashProcess();
+            }
+        };
+
+        cluster.runMillis(60_000);
+
+        assertThat(listStoppedPartitionIds()).hasSize(3);
+        assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).doesNotContain(-1);
+        checkPromise(
+                cluster.getOwnerId(1) >= 0,
+                "unavailableReason=" + cluster.getStatus().findPair(1).unavailableReason());
     }
 
     private void recordStop(ScriptedPartition partition) {

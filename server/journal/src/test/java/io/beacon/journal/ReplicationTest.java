@@ -1,6 +1,7 @@
 package io.beacon.journal;
 
 import static io.beacon.journal.SimulatedGroup.SECOND;
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,12 +9,15 @@ import io.beacon.journal.SimulatedClient.Handoff;
 import io.beacon.journal.SimulatedClient.Reader;
 import io.beacon.journal.SimulatedClient.Writer;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.JournalAppendDecoder;
 import io.beacon.protocol.codec.JournalCommitNoticeDecoder;
 import io.beacon.protocol.codec.JournalFenceDecoder;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks writers and readers against three real replicas. */
 class ReplicationTest {
@@ -71,6 +75,39 @@ class ReplicationTest {
         group.startStoppedReplicas();
 
         group.verifyLog(PAIR_ID);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a new writer commits loaded entries below the promised epoch",
+            withExceptions = BrokenPromiseException.class)
+    void shouldServeLastEntriesFromRestartedReplicasAfterInterruptedTakeover() {
+        writer.commitEntries(25);
+        group.world.runFor(SECOND);
+        source.process.kill();
+        AtomicInteger appendCount = new AtomicInteger();
+        group.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
+            if (Messages.getTemplateId(buffer, offset) == JournalAppendDecoder.TEMPLATE_ID
+                    && appendCount.incrementAndGet() == 1) {
+                group.world.getNetwork().isolate(target.hostName);
+            }
+        });
+        target.startTakeover(PAIR_ID);
+        group.world.runFor(SECOND);
+        assertThat(appendCount).hasPositiveValue();
+        target.process.kill();
+        for (int index = 0; index < 3; index++) {
+            group.killReplica(index);
+        }
+
+        group.startStoppedReplicas();
+        group.waitUntilReady();
+        Reader reader = new SimulatedClient(group, 2).startReader(PAIR_ID, 1);
+        group.world.runFor(60 * SECOND);
+
+        checkPromise(
+                reader.nextSequence > writer.committedSequence,
+                "nextSequence=" + reader.nextSequence + ", committedSequence=" + writer.committedSequence);
     }
 
     @Test

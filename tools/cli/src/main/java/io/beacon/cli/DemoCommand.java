@@ -18,8 +18,8 @@ import picocli.CommandLine.Spec;
 /** Runs a surge with migrations at a load that suits this machine. */
 @Command(
         name = "demo",
-        description =
-                "Start a cluster, move a hot pair mid-surge, verify every promise, and stop. Takes about a minute.")
+        description = "Start a cluster, move a hot pair mid-surge, check its history and the cutover bound, and stop."
+                + " Takes about a minute.")
 final class DemoCommand implements Callable<Integer> {
     @Spec
     @SuppressWarnings("NullAway.Init") // Injected by picocli.

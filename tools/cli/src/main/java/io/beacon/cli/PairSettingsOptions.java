@@ -44,7 +44,8 @@ final class PairSettingsOptions {
     @Option(
             names = "--price-band-basis-points",
             paramLabel = "N",
-            description = "How far from the last price, or other accounts' quotes beyond it, an order may trade;"
+            description = "How far an order may trade from the reference price: the last trade's, raised to other"
+                    + " accounts' best bid or lowered to their best ask."
                     + " 100 is 1%%, and 0 is no band.")
     @Nullable
     Integer priceBandBasisPoints;

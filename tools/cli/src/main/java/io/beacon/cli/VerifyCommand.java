@@ -22,8 +22,8 @@ import picocli.CommandLine.Spec;
 /** Checks a recorded history. */
 @Command(
         name = "verify",
-        description =
-                "Check a recorded history against every promise. Exits with 1 on a violation or an unresolved command.")
+        description = "Check a recorded history against the promises, except latency."
+                + " Exits with 1 on a violation or an unresolved command.")
 @SuppressWarnings("NullAway.Init") // Injected by picocli.
 final class VerifyCommand implements Callable<Integer> {
 

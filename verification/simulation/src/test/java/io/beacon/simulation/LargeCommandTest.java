@@ -100,6 +100,35 @@ class LargeCommandTest {
         checkPromise(latencyMillis < 50, "latencyMillis=" + latencyMillis);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "each fill-or-kill check visits all of its account's orders",
+            withExceptions = BrokenPromiseException.class)
+    void shouldRespondWithinBoundToAnOrderBehindARepeatedFillOrKillOrder() {
+        fillBook();
+        fillBook();
+        setRoundDelayNanos(MILLISECOND);
+        CommandFlow flow = new CommandFlow(run, 0);
+        flow.sendPeriodically(CommandFlow.UNFILLED_ORDER, 1, 5 * MILLISECOND);
+        assertThat(flow.measureMaxLatencyMillis(200 * MILLISECOND)).isLessThan(50);
+
+        long minLatencyMillis = Long.MAX_VALUE;
+        for (int index = 0; index < 3; index++) {
+            run.trader.sendCommand(new Trader.Command(
+                    ScriptedRun.PAIR_ID,
+                    EntryType.NEW_ORDER,
+                    Side.SELL,
+                    OrderType.FILL_OR_KILL,
+                    SelfTradePrevention.CANCEL_MAKER,
+                    2_000_000 + index,
+                    1,
+                    5_000,
+                    0));
+            minLatencyMillis = Math.min(minLatencyMillis, flow.measureMaxLatencyMillis(2_000 * MILLISECOND));
+        }
+        checkPromise(minLatencyMillis < 50, "minLatencyMillis=" + minLatencyMillis);
+    }
+
     private void fillBook() {
         for (int batch = 0; batch < 100; batch++) {
             run.sendOrders(100);

@@ -40,6 +40,10 @@ public final class ReportText {
                 bound.boundMs(),
                 formatMillis(bound.worstCutoverAnswerP99Ms()),
                 formatMillis(bound.worstCutoverP99Ms()));
+        if (!met) {
+            appendLine(
+                    "NOT ALL PROMISES HELD: promise 4 includes this bound. The verification and the exit code omit latency.");
+        }
     }
 
     private void appendMigration(Report.Migration migration) {

@@ -115,6 +115,7 @@ class ReportBuilderTest {
                 .isEqualTo("false");
         assertThat(report.violationCount()).isEqualTo(report.verification().violationCount());
         assertThat(ReportText.formatReport(report)).contains("Cutover bound MISSED: 0 of 1", "withheld 12.5%");
+        assertThat(ReportText.formatReport(report).lines()).last().asString().startsWith("NOT ALL PROMISES HELD");
     }
 
     @Test
@@ -122,7 +123,9 @@ class ReportBuilderTest {
         addMigration(3500, 4000, 4020);
         Report report = buildReport(millis -> millis >= 4000 && millis < 4010 ? Sample.INFINITE_MICROS : 100);
 
-        assertThat(ReportText.formatReport(report)).contains("Cutover bound MET: 1 of 1", "infinite ms with retries");
+        assertThat(ReportText.formatReport(report))
+                .contains("Cutover bound MET: 1 of 1", "infinite ms with retries")
+                .doesNotContain("NOT ALL PROMISES HELD");
     }
 
     @Test
