@@ -5,6 +5,9 @@ import static io.beacon.protocol.codec.TradingStatus.OPEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.protocol.Epochs;
+import io.beacon.protocol.codec.AbortReason;
+import io.beacon.protocol.codec.MigrationPhase;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -29,9 +32,35 @@ class RevisionOrderTest {
     }
 
     @Test
+    void shouldNotSealUntilTheTargetHasTheLogsAccessRevision() {
+        coordinator.sendAccessRevision(0, 20);
+        coordinator.takeRoles(0);
+
+        coordinator.migratePair(0, coordinator.getEpoch(0));
+
+        assertThat(coordinator.submitTradingStatus(0, HALTED, 30)).isEqualTo(HALTED);
+        coordinator.getWorld().runFor(TimeUnit.SECONDS.toNanos(10));
+        assertThat(coordinator.takeRoles(0)).containsExactly("OWNER");
+
+        coordinator.sendAccessRevision(1, 20);
+        coordinator.migratePair(0, coordinator.getEpoch(0));
+        assertThat(coordinator.submitTradingStatus(1, OPEN, 40)).isEqualTo(OPEN);
+    }
+
+    @Test
+    void shouldTakePairBackIfTheAccessRevisionShortlyPrecedesTheSeal() {
+        coordinator.runAtPhase(MigrationPhase.CATCH_UP, () -> coordinator.sendCatalog(0, 20));
+
+        coordinator.migratePair(0, coordinator.getEpoch(0));
+
+        assertThat(coordinator.getAbortReason()).isEqualTo(AbortReason.HANDOFF_UNCONFIRMED);
+        assertThat(coordinator.submitTradingStatus(0, HALTED, 30)).isEqualTo(HALTED);
+    }
+
+    @Test
     void shouldAdmitNothingUntilTheCatalogHasTheLogsAccessRevision() {
         coordinator.sendAccessRevision(0, 20);
-        coordinator.migratePair(0, coordinator.getEpoch(0));
+        coordinator.takeOverPair(1, coordinator.getEpoch(0));
         assertThat(coordinator.takeRoles(1)).endsWith("OWNER");
 
         coordinator.sendAccessRevision(1, 10);

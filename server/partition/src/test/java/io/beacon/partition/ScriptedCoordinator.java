@@ -177,9 +177,14 @@ final class ScriptedCoordinator implements ConnectionHandler {
     }
 
     void sendAccessRevision(int partitionId, long revision) {
+        sendCatalog(partitionId, revision);
+        runUntilSettled();
+    }
+
+    /** Does not advance the simulated time, so a callback may call it. */
+    void sendCatalog(int partitionId, long revision) {
         new CatalogFrames(catalog.withVersion(revision).withKeys(catalog.keys().withAccessRevision(revision)))
                 .sendTo(connections[partitionId]);
-        runUntilSettled();
     }
 
     void runAtPhase(MigrationPhase expectedPhase, Runnable action) {

@@ -5,9 +5,7 @@ import io.beacon.partition.context.AccessRules;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.partition.sequencer.Sequencer;
-import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
-import io.beacon.protocol.codec.AccessEntryDecoder;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
 import java.util.ArrayList;
@@ -52,7 +50,7 @@ final class AccessReconciler {
         this.context = context;
         this.replica = replica;
         this.sequencer = sequencer;
-        journaledRevision = findJournaledRevision(replica);
+        journaledRevision = replica.findLastAccessRevision(replica.getEntries());
         rules = context.getAccessRules();
         startScan();
     }
@@ -98,19 +96,6 @@ final class AccessReconciler {
 
     void close() {
         phase = Phase.CLOSED;
-    }
-
-    /** After a handoff, the end of the log is queued and not yet applied. */
-    private static long findJournaledRevision(PairReplica replica) {
-        RecordQueue entries = replica.getEntries();
-        AccessEntryDecoder entry = new AccessEntryDecoder();
-        for (long sequence = entries.getNextSequence() - 1; sequence > replica.getAppliedSequence(); sequence--) {
-            entry.wrap(entries.getBuffer(sequence), entries.getOffset(sequence));
-            if (entry.entryType() == EntryType.ACCESS_REVISION) {
-                return entry.revision();
-            }
-        }
-        return replica.getAccessRevision();
     }
 
     private void startScan() {

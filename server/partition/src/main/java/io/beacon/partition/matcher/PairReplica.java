@@ -7,7 +7,9 @@ import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.codec.AccessEntryDecoder;
 import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.TradingStatus;
 import java.nio.ByteOrder;
 import java.util.concurrent.TimeUnit;
@@ -201,6 +203,19 @@ public final class PairReplica {
 
     public long getAccessRevision() {
         return progress.accessRevision;
+    }
+
+    /** Returns the revision of the last unapplied ACCESS_REVISION in logEntries, or else the applied revision. */
+    public long findLastAccessRevision(RecordQueue logEntries) {
+        AccessEntryDecoder entry = new AccessEntryDecoder();
+        long firstSequence = Math.max(logEntries.getFirstSequence(), getAppliedSequence() + 1);
+        for (long sequence = logEntries.getNextSequence() - 1; sequence >= firstSequence; sequence--) {
+            entry.wrap(logEntries.getBuffer(sequence), logEntries.getOffset(sequence));
+            if (entry.entryType() == EntryType.ACCESS_REVISION) {
+                return entry.revision();
+            }
+        }
+        return getAccessRevision();
     }
 
     public TradingStatus getTradingStatus() {

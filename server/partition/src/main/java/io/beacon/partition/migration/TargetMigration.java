@@ -120,7 +120,7 @@ public final class TargetMigration implements ConnectionHandler {
     public void reportReachedProbe() {
         PairReplica replica = pair.getReplica();
         if (awaitedProbeSequence >= 0
-                && canAppend()
+                && canServePair()
                 && replica != null
                 && !replica.isProbePending()
                 && replica.getAppliedSequence() >= awaitedProbeSequence) {
@@ -210,6 +210,23 @@ public final class TargetMigration implements ConnectionHandler {
         return journal.isQuorumReachable() && journal.isQuorumAccepting(pair.getPairId());
     }
 
+    private boolean canServePair() {
+        PairReplica replica = pair.getReplica();
+        return replica != null && canAppend() && hasAccessRevision(replica.getAccessRevision());
+    }
+
+    /** An owner whose catalog lacks its log's revision admits nothing, and only a coordinator can send that catalog. */
+    private boolean hasAccessRevision(long revision) {
+        return context.getAccessRules().revision() >= revision;
+    }
+
+    private boolean hasLastAccessRevision(RecordQueue tail) {
+        PairReplica replica = pair.getReplica();
+        return replica != null
+                && hasAccessRevision(replica.findLastAccessRevision(replica.getEntries()))
+                && hasAccessRevision(replica.findLastAccessRevision(tail));
+    }
+
     /** Waits for the state, because even a lagging replica would accept an append at the start of the log. */
     private void probeJournal() {
         PairReplica replica = pair.getReplica();
@@ -224,7 +241,7 @@ public final class TargetMigration implements ConnectionHandler {
                 .stepCount(replica == null ? stepCount : replica.getWorkUnitCount())
                 .appliedSequence(replica == null ? -1 : replica.getAppliedSequence())
                 .probeSequence(
-                        replica == null || !canAppend()
+                        replica == null || !canServePair()
                                 ? -1
                                 : replica.getReachedProbe().sequence())
                 .probeHash(replica == null ? 0 : replica.getReachedProbe().stateHash())
@@ -239,7 +256,13 @@ public final class TargetMigration implements ConnectionHandler {
         RecordQueue tail = new RecordQueue(context.getEntryPool(), handoffDecoder.firstSequence());
         tail.appendRecords(buffer, payloadOffset, Sequencer.getEntryCount(offset + length - payloadOffset));
         pair.recordCheckpoint(checkpointSequence);
-        if (JournalClient.endsWithSeal(tail, Epochs.getNextHandoffEpoch(sourceEpoch), context.getIncarnation())
+        if (!hasLastAccessRevision(tail)) {
+            LOG.warn(
+                    "refused a handoff, because the catalog is older than the log: pairId={}, accessRevision={}",
+                    pair.getPairId(),
+                    context.getAccessRules().revision());
+            pair.onMigrationLost();
+        } else if (JournalClient.endsWithSeal(tail, Epochs.getNextHandoffEpoch(sourceEpoch), context.getIncarnation())
                 && pair.acceptHandoff(
                         sourceEpoch, handoffDecoder.committedSequence(), tail, disconnectedMillis, confirmation)) {
             end();
