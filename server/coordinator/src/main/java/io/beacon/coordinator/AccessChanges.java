@@ -90,11 +90,14 @@ final class AccessChanges {
     void replaceLostRevision() {
         Catalog catalog = catalogs.getLatest();
         long revision = catalog.keys().accessRevision();
-        boolean missing = revision == 0 && !hasSameLists(catalog, Catalog.EMPTY);
-        if ((missing || streamPairRevisions().anyMatch(pairRevision -> pairRevision > revision))
-                && context.view.getCatalog().version() == catalog.version()
-                && !context.view.isCatalogBehind()) {
+        if (context.view.getCatalog().version() != catalog.version() || context.view.isCatalogBehind()) {
+            return;
+        }
+        if (streamPairRevisions().anyMatch(pairRevision -> pairRevision > revision)) {
             storeRevision(catalog, () -> {});
+        } else if (revision == 0 && !hasSameLists(catalog, Catalog.EMPTY)) {
+            catalogs.storeWithNextVersion(
+                    catalog.withKeys(catalog.keys().withAccessRevision(catalog.version() + 1)), () -> {});
         }
     }
 

@@ -103,6 +103,9 @@ final class CatalogKeeper {
             context.view.setCatalog(next);
             distributeCatalog.run();
             synchronizedOnce = true;
+        } else if (next.equals(getLatest())) {
+            // Only the clusterId is added. The log may come from a backup of release 0.2.0.
+            storeWithNextVersion(next, () -> synchronizedOnce = true);
         } else {
             storeCatalog(next, () -> synchronizedOnce = true);
         }

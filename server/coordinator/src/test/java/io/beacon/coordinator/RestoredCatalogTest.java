@@ -1,0 +1,112 @@
+package io.beacon.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.KeyState;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.catalog.ReleasedCatalogLog;
+import io.beacon.journal.JournalClient;
+import io.beacon.runtime.ClusterIdentity;
+import io.beacon.runtime.Environment;
+import io.beacon.simulatedruntime.SimulatedDisk;
+import io.beacon.simulatedruntime.SimulatedProcess;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** A cluster runs on a backup without any newer copy of the catalog. Then its newer journal disks are put back. */
+class RestoredCatalogTest {
+    private static final int ACCOUNT_ID = 7;
+    private static final int OTHER_ACCOUNT_ID = 8;
+
+    private final ScriptedCluster cluster = new ScriptedCluster(1);
+    private final List<Member> replicas = cluster.fileCatalog.getMembers(Role.JOURNAL);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldKeepNewerCatalogAfterUpgradingARestoredOne(boolean hasAccessLists) {
+        writeReleasedCatalog(CatalogAdditions.setAccountDisabled(createCatalog(), OTHER_ACCOUNT_ID, hasAccessLists)
+                .withClusterId(ClusterIdentity.NONE));
+
+        assertThat(isDisabledAfterUndoingRestore(() -> {})).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the change gives the restored catalog the higher version",
+            withExceptions = AssertionFailedError.class)
+    void shouldKeepNewerCatalogAfterChangingARestoredOne() {
+        writeReleasedCatalog(createCatalog());
+
+        assertThat(isDisabledAfterUndoingRestore(
+                        () -> cluster.completeRequest(admin -> admin.setAccountDisabled(OTHER_ACCOUNT_ID, true))))
+                .isTrue();
+    }
+
+    /** Returns a catalog that agrees with the cluster file and the secret. */
+    private static Catalog createCatalog() {
+        return ScriptedCluster.startCluster(2)
+                .callAdmin(AdminService::getCatalog)
+                .withKeys(new ApiKeys(ScriptedCluster.SECRET).applySecrets(KeyState.EMPTY, Stream.empty()))
+                .withVersion(Catalog.MIN_COMMITTED_VERSION);
+    }
+
+    private void writeReleasedCatalog(Catalog catalog) {
+        replicas.forEach(cluster::startMember);
+        SimulatedProcess writer = cluster.world.startProcess("writer", environment -> {});
+        Environment environment = writer.getEnvironment();
+        ReleasedCatalogLog log =
+                new ReleasedCatalogLog(environment, new JournalClient(environment, cluster.fileCatalog, 0), catalog);
+        cluster.waitUntil("the commit of the catalog", log::isCommitted);
+        writer.kill();
+    }
+
+    /** Takes the backup, then disables ACCOUNT_ID. onRestored runs while the cluster uses the backup. */
+    private boolean isDisabledAfterUndoingRestore(Runnable onRestored) {
+        List<SimulatedDisk.Image> backups = copyImages();
+        List<Member> otherMembers = cluster.fileCatalog.members().stream()
+                .filter(member -> member.role() != Role.JOURNAL)
+                .toList();
+        otherMembers.forEach(cluster::startMember);
+        cluster.waitUntilReady();
+        cluster.completeRequest(admin -> admin.setAccountDisabled(ACCOUNT_ID, true));
+        List<SimulatedDisk.Image> newerImages = copyImages();
+
+        otherMembers.forEach(member -> cluster.getProcess(member.getName()).kill());
+        cluster.fileCatalog.pairs().forEach(pair -> cluster.getLog(pair.pairId()).accessRevision = 0);
+        restartReplicas(backups);
+        otherMembers.forEach(cluster::startMember);
+        cluster.waitUntilReady();
+        onRestored.run();
+        cluster.runMillis(2_000);
+
+        restartReplicas(newerImages);
+        cluster.restartMembers(Role.COORDINATOR);
+        cluster.waitUntilReady();
+        cluster.runMillis(2_000);
+        return cluster.gatewayShards.get(0).getCatalog().disabledAccountIds().contains(ACCOUNT_ID);
+    }
+
+    private List<SimulatedDisk.Image> copyImages() {
+        return replicas.stream().map(replica -> getDisk(replica).copyImage()).toList();
+    }
+
+    private void restartReplicas(List<SimulatedDisk.Image> images) {
+        for (Member replica : replicas) {
+            cluster.getProcess(replica.getName()).kill();
+            getDisk(replica).restoreImage(images.get(replica.index()));
+            cluster.startMember(replica);
+        }
+    }
+
+    private SimulatedDisk getDisk(Member replica) {
+        return cluster.world.getHost(replica.host()).getDisk();
+    }
+}

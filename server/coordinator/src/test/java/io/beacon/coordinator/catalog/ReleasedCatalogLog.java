@@ -1,0 +1,37 @@
+package io.beacon.coordinator.catalog;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CatalogChange;
+import io.beacon.cluster.Json;
+import io.beacon.journal.JournalClient;
+import io.beacon.runtime.Environment;
+
+/** Appends the first catalog without a clusterId, as release 0.2.0 did. */
+public final class ReleasedCatalogLog implements DocumentLog.Listener {
+    private final Catalog catalog;
+    private final DocumentLog log;
+    private boolean committed;
+
+    public ReleasedCatalogLog(Environment environment, JournalClient journal, Catalog catalog) {
+        this.catalog = catalog;
+        log = new DocumentLog(environment, journal, CatalogLog.LOG_ID, -2, this);
+    }
+
+    public boolean isCommitted() {
+        return committed;
+    }
+
+    @Override
+    public void onDocument(String document) {
+        throw new IllegalStateException("the catalog's log is not empty: document=" + document);
+    }
+
+    @Override
+    public void onReplayed() {
+        CatalogChange change = CatalogChange.computeChange(Catalog.EMPTY, catalog);
+        log.appendDocument(Json.formatJson(new CatalogLog.Document(change, null, null)), () -> committed = true);
+    }
+
+    @Override
+    public void onFenced() {}
+}
