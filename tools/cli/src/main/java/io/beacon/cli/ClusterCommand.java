@@ -4,6 +4,8 @@ import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminClient;
+import io.beacon.coordinator.admin.AdminException;
+import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.launcher.LocalCluster;
 import io.beacon.node.LiveCatalog;
 import io.beacon.node.MemberLookup;
@@ -139,12 +141,24 @@ final class ClusterCommand {
 
     /** Lost entries need an operator's decision, and the command for it needs the running cluster. */
     private static @Nullable String findStartProblem(AdminClient admin, LocalCluster cluster) {
-        String reason = admin.getNotReadyReason();
-        if (reason != null && reason.contains("beacon journal accept-loss")) {
+        ClusterStatus status;
+        try {
+            status = admin.getStatus();
+        } catch (AdminException e) {
+            return e.getMessage();
+        }
+        String reason = String.join("; ", status.problems());
+        if (hasUnacceptedLoss(status)) {
             cluster.detach();
             throw new IllegalStateException("the cluster keeps running, but is not ready: " + reason);
         }
-        return reason;
+        return status.problems().isEmpty() ? null : reason;
+    }
+
+    /** Until a leader has read the acceptances from the catalog's log, coordinators also report accepted losses. */
+    static boolean hasUnacceptedLoss(ClusterStatus status) {
+        return status.leader()
+                && status.problems().stream().anyMatch(problem -> problem.contains("beacon journal accept-loss"));
     }
 
     @Command(name = "status", description = "List the processes. Exits with 1 unless all run and the cluster is ready.")
