@@ -43,11 +43,13 @@ class ManyPairsMemoryTest {
         }
         assertThat(storingPairIds).isEmpty();
 
+        setSyncLatencyNanos(300 * MILLISECOND);
         assertThat(run.world.runUntil(() -> !storingPairIds.isEmpty(), 5 * SECOND))
                 .isTrue();
-        run.journals.forEach(journal -> run.injectFault(journal, NodeFault.PAUSE, 300 * MILLISECOND));
         run.world.runFor(200 * MILLISECOND);
         assertThat(storingPairIds).hasSize(8);
+
+        setSyncLatencyNanos(MILLISECOND);
 
         run.world.runFor(5 * SECOND);
         assertThat(storingPairIds).hasSize(PAIR_COUNT);
@@ -76,6 +78,10 @@ class ManyPairsMemoryTest {
                                 .mapToLong(count -> count)
                                 .sum())
                 .isBetween(1L, MemoryBudget.divideLimit(limitBytes).entryCount());
+    }
+
+    private void setSyncLatencyNanos(long nanos) {
+        run.journals.forEach(journal -> run.cluster.getDisk(journal).setSyncLatencyNanos(nanos, nanos));
     }
 
     private void observeSends(Member member, int templateId, ObjIntConsumer<DirectBuffer> observer) {
