@@ -14,3 +14,4 @@ subscriptions end with `unavailable`.
 `TraderFeaturesTest.shouldGiveNoFinalAnswerFromACatalogThatTheFeedCannotConfirm`.
 
 **Cost and limits:** A former owner of the registry that is cut off together with the feed still confirms its old catalog.
+That case is open: `MissedPairTest.shouldNotDenyTheAddedPairOnAFeedThatReachesOnlyAFormerRegistryOwner` is expected to fail.

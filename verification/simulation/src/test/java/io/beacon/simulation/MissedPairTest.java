@@ -1,18 +1,28 @@
 package io.beacon.simulation;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.client.ClientContext;
+import io.beacon.client.ClientSettings;
+import io.beacon.client.OutcomeSubscriber;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.Side;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pair is added while a gateway or feed reaches no coordinator. */
 class MissedPairTest {
@@ -59,6 +69,44 @@ class MissedPairTest {
 
         assertThat(run.simulation.workload.findLaggingSubscriber(pairId -> chainEnd))
                 .isNull();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a replaced owner of the session registry confirms its old catalog",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotDenyTheAddedPairOnAFeedThatReachesOnlyAFormerRegistryOwner() {
+        Member feed = run.cluster.getMember(Role.FEED, 0);
+        List<Member> isolatedMembers = List.of(feed, run.cluster.findOwner(0));
+        List<Member> otherMembers = run.cluster.catalog.members().stream()
+                .filter(member -> !isolatedMembers.contains(member))
+                .toList();
+        isolatedMembers.forEach(member -> run.injectFault(member, NodeFault.CUT, PERMANENT_NANOS, otherMembers));
+        run.world.runFor(3 * SECOND);
+        addPairAndSendCommand();
+
+        List<DisconnectReason> terminationReasons = new ArrayList<>();
+        OutcomeSubscriber.Listener listener = new OutcomeSubscriber.Listener() {
+            @Override
+            public void onOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome) {}
+
+            @Override
+            public void onTerminated(DisconnectReason reason, String text) {
+                terminationReasons.add(reason);
+            }
+        };
+        run.world.startProcess("added-pair-subscriber", environment -> new OutcomeSubscriber(
+                        new ClientContext(environment, ClientSettings.createDefault()),
+                        List.of(feed.getClientAddress()),
+                        run.simulation.workload.createPrivilegedKey(),
+                        ADDED_PAIR_ID,
+                        1,
+                        listener)
+                .start());
+        run.world.runFor(15 * SECOND);
+
+        assertThat(terminationReasons).isSubsetOf(DisconnectReason.UNKNOWN_PAIR);
+        checkPromise(terminationReasons.isEmpty(), "terminationReasons=" + terminationReasons);
     }
 
     private Trader addPairAndSendCommand() {
