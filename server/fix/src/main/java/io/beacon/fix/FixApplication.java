@@ -6,8 +6,11 @@ import quickfix.UnsupportedMessageType;
 
 /** What a {@link FixSession} carries. Its durable state is in the session's log. */
 interface FixApplication {
-    /** If true, the client receives nothing until the application calls {@link FixSession#releaseLogonAnswer}. */
-    default boolean delaysLogonAnswer() {
+    /**
+     * If true, the client receives nothing until the application calls {@link FixSession#releaseLogonAnswer}, and {@link
+     * #close} does not wait for the commit of a Logout.
+     */
+    default boolean hasCancelOnDisconnect() {
         return false;
     }
 

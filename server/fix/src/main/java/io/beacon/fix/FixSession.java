@@ -238,10 +238,9 @@ final class FixSession {
             heartbeats.recordInput();
         }
         if (closing) {
-            // Requests that precede a Logout get a tick to be submitted. Cancel-on-disconnect waits no longer for the
-            // journal.
+            // Requests that precede a Logout are submitted once durable. Cancel-on-disconnect waits one tick for that.
             closingMillis += FixAcceptor.TICK_MILLIS;
-            if (closingMillis > FixAcceptor.TICK_MILLIS) {
+            if (application.hasCancelOnDisconnect() && closingMillis > FixAcceptor.TICK_MILLIS) {
                 application.close();
             }
         } else if (stateLoaded && heartbeats.advanceSilence()) {
@@ -301,7 +300,7 @@ final class FixSession {
         if (!protocol.isLoggedOn()) {
             closeAfterOutput();
         }
-        output.setSuspended(!closing && application.delaysLogonAnswer());
+        output.setSuspended(!closing && application.hasCancelOnDisconnect());
     }
 
     void releaseLogonAnswer() {

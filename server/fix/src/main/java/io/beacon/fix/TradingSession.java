@@ -96,7 +96,7 @@ final class TradingSession implements FixApplication, SessionTransport {
     }
 
     @Override
-    public boolean delaysLogonAnswer() {
+    public boolean hasCancelOnDisconnect() {
         return cancelOnDisconnect;
     }
 

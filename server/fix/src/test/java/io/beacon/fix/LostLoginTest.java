@@ -23,6 +23,24 @@ class LostLoginTest extends VenueTest {
     }
 
     @Test
+    void shouldExecuteACancelBeforeALogoutThatWaitsForTheJournal() {
+        RawClient client = logOn(1);
+        placeOrder(client, "bid", BUY + "|44=1|38=1");
+        venue.catalog.getJournalGroup(0).forEach(replica -> venue.getProcess(replica)
+                .pause());
+        client.sendMessage("F", "11=cancel|41=bid|" + BUY);
+        client.sendMessage("5", "");
+        venue.runForMillis(300);
+        venue.catalog.getJournalGroup(0).forEach(replica -> venue.getProcess(replica)
+                .resume());
+        client.expectMessage("35=5");
+        venue.runForMillis(500);
+        RawClient seller = logOn(2);
+        placeOrder(seller, "ask", SELL + "|44=1|38=1|59=3");
+        seller.expectMessage("150=4|58=UNFILLED");
+    }
+
+    @Test
     void shouldKeepALogonWhenTheLoginOfAnEarlierOneArrivesAfterIt() {
         String apiKey = venue.createKey(1, 1);
         logOn(2);
