@@ -192,6 +192,11 @@ final class TradingSession implements FixApplication, SessionTransport {
     }
 
     @Override
+    public boolean hasCompleteCursors() {
+        return true; // A command is submitted only after the log has its request.
+    }
+
+    @Override
     public void onPairsFenced() {
         resuming = true;
         resumeSilenceMillis = 0;

@@ -41,6 +41,24 @@ class LostLoginTest extends VenueTest {
     }
 
     @Test
+    void shouldRefuseAnUnsequencedOrderWhileAnUnusedPairHasNoOwner() {
+        RawClient first = logOn(1);
+        placeOrder(first, "bid", BUY + "|44=1|38=1");
+        venue.getProcess(venue.catalog.findMember(Role.COORDINATOR, 0)).kill();
+        venue.getProcess(venue.catalog.findMember(Role.PARTITION, 1)).kill();
+        venue.world.getNetwork().cut("gateway-0", "partition-0");
+        first.sendMessage("D", "11=lost|40=2|44=1|38=1|" + BUY);
+        venue.runForMillis(20);
+
+        RawClient second = sendLogon(1, venue.createKey(1, 1), first.nextNumber, "");
+
+        second.expectMessage("35=A");
+        second.expectMessage("11=lost|150=8|58=NOT_SEQUENCED retryable=true...");
+        second.sendMessage("F", "11=cancel|41=bid|" + BUY);
+        second.expectMessage("11=cancel|150=4");
+    }
+
+    @Test
     void shouldKeepALogonWhenTheLoginOfAnEarlierOneArrivesAfterIt() {
         String apiKey = venue.createKey(1, 1);
         logOn(2);

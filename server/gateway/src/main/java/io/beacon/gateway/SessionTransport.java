@@ -25,6 +25,11 @@ public interface SessionTransport {
         return requestedCursor;
     }
 
+    /** Returns whether the gateway itself keeps the cursors, so that they name the pair of every unresolved command. */
+    default boolean hasCompleteCursors() {
+        return false;
+    }
+
     /** The login's fences are committed, so its cancel-on-disconnect flag is in effect. The replay follows. */
     default void onPairsFenced() {}
 

@@ -2,7 +2,10 @@ package io.beacon.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Times are simulated. A link that is cut closes after 3 s. */
 class CutOffGatewayTest {
@@ -65,6 +68,21 @@ class CutOffGatewayTest {
         cluster.runForMillis(7000);
 
         assertThat(client.takeEvents()).containsExactly("PAIR_UNAVAILABLE 1 retryable");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a stopped peer counts as a network split", withExceptions = BrokenPromiseException.class)
+    void shouldKeepSessionsWhileTheOtherGatewayAndAnOwnerAreDown() {
+        cluster.gatewayProcesses[1].kill();
+        cluster.partitions.get(1).process.kill();
+        cluster.runForMillis(7000);
+
+        client.sendOrders(1, 1);
+        cluster.runForMillis(1000);
+
+        List<String> events = client.takeEvents();
+        assertThat(events).isNotEmpty();
+        BrokenPromiseException.checkPromise(!events.contains(DISCONNECT), "events=" + events);
     }
 
     @Test

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.Side;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResumeTest {
     private final ScriptedCluster cluster = new ScriptedCluster();
@@ -75,6 +78,24 @@ class ResumeTest {
 
         assertThat(client.takeEvents())
                 .containsExactly("ACCEPTED 2", "NOT_SEQUENCED 3 retryable", hasLaterLogin ? "LOGIN 3" : "LOGIN 2");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a refusal needs a fence on every pair", withExceptions = BrokenPromiseException.class)
+    void shouldRefuseACommandWhileAnUnusedPairIsUnavailable() {
+        cluster.getPair(2).committing = false;
+        cluster.gatewayProcesses[0].kill();
+        client.sendOrders(1, 1);
+
+        client.connect(1);
+        client.sendLogin();
+        cluster.runForMillis(1000);
+        List<String> events = List.copyOf(client.takeEvents());
+        cluster.takeOverPair(2, SPARE_PARTITION_ID);
+        client.waitForLogin();
+
+        BrokenPromiseException.checkPromise(
+                events.equals(List.of("NOT_SEQUENCED 1 retryable", "LOGIN 2")), "events=" + events);
     }
 
     @Test
