@@ -1,7 +1,13 @@
 package io.beacon.fix;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pair is added while the gateway reaches no coordinator. */
 class MissedPairTest extends VenueTest {
@@ -26,5 +32,25 @@ class MissedPairTest extends VenueTest {
         client.expectMessage("35=r|531=7|55=ETH-USD");
         client.expectMessage("35=r|531=7|55=SOL-USD");
         client.expectNoMessage();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
+    void shouldNotOmitAnAddedPairWhoseAnnouncementIsDelayed() {
+        RawClient client = logOn(1);
+        venue.world.getNetwork().cut("gateway-0", "coordinator-0");
+        for (Member partition : venue.catalog.getMembers(Role.PARTITION)) {
+            venue.world.getNetwork().setLinkDelayNanos("gateway-0", partition.host(), 100_000_000);
+        }
+        venue.waitUntil(
+                venue.callAdmin(admin -> admin.addPair(new AddPairRequest("SOL-USD", null, null, null, null)))::isDone);
+        venue.runForMillis(10);
+
+        client.sendMessage("q", "11=a|530=7|60=<TIME>");
+        venue.runForMillis(2000);
+
+        client.expectMessage("35=r|11=a|531=7|55=BTC-USD");
+        client.expectMessage("35=r|11=a|531=7|55=ETH-USD");
+        checkPromise(client.hasMessage("35=r"), "no report cancels SOL-USD or refuses the request");
     }
 }

@@ -12,6 +12,7 @@ import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
@@ -24,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A pair is added while a gateway or feed reaches no coordinator. */
+/** A pair is added while a gateway or feed is cut off from a coordinator or a partition. */
 class MissedPairTest {
     private static final long PERMANENT_NANOS = 100 * SECOND;
     private static final int ADDED_PAIR_ID = 2;
@@ -107,6 +108,32 @@ class MissedPairTest {
 
         assertThat(terminationReasons).isSubsetOf(DisconnectReason.UNKNOWN_PAIR);
         checkPromise(terminationReasons.isEmpty(), "terminationReasons=" + terminationReasons);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
+    void shouldNotSequenceASupersededLoginsCommandOnAnAddedPair() {
+        Trader earlier = startTrader(0);
+        earlier.markKeyShared();
+        run.simulation.waitUntil("the first login", () -> earlier.canSend() ? null : "it is pending");
+        int registryOwnerId = run.cluster
+                .callAdmin(admin -> admin.getStatus().findPair(Records.SESSION_REGISTRY_PAIR_ID))
+                .ownerPartitionId();
+        run.injectFault(
+                run.cluster.getMember(Role.GATEWAY, 0),
+                NodeFault.CUT,
+                PERMANENT_NANOS,
+                List.of(run.cluster.getMember(Role.PARTITION, registryOwnerId)));
+        Trader later = startTrader(1);
+        run.simulation.waitUntil("the second login", () -> later.canSend() ? null : "it is pending");
+        int partitionId = registryOwnerId == 0 ? 1 : 0;
+        run.cluster.callAdmin(admin -> admin.addPair(new AddPairRequest("ADDED", null, partitionId, null, null)));
+        run.world.runFor(500 * MILLISECOND);
+
+        earlier.sendCommand(Trader.Command.createWithoutOrder(ADDED_PAIR_ID, EntryType.LIST_ORDERS, Side.NONE, 0));
+        run.world.runFor(500 * MILLISECOND);
+
+        checkPromise(earlier.getAckCount() == 0, "ackCount=" + earlier.getAckCount());
     }
 
     private Trader addPairAndSendCommand() {
