@@ -8,6 +8,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.AdminService;
 import io.beacon.partition.PartitionSettings;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.EntryType;
@@ -17,6 +18,7 @@ import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -95,6 +97,9 @@ final class LivenessCheck {
 
     /** Draws faults that leave every pair a partition that can serve it. All gateways are on one side, and feeds on none. */
     Faults drawFaults() {
+        simulation.waitUntilReady();
+        List<PairDefinition> pairs = Objects.requireNonNull(cluster.callAdmin(AdminService::getCatalog))
+                .pairs();
         while (true) {
             List<List<Member>> groups =
                     List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
@@ -113,7 +118,7 @@ final class LivenessCheck {
                     cluster.catalog.members().stream()
                             .filter(member -> simulation.choices.drawPercent(10))
                             .toList());
-            if (cluster.catalog.pairs().stream().allMatch(pair -> faults.canServePair(cluster.catalog, pair))) {
+            if (pairs.stream().allMatch(pair -> faults.canServePair(cluster.catalog, pair))) {
                 return faults;
             }
         }
