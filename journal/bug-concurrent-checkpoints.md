@@ -7,3 +7,5 @@
   migrations have the same limit.
 - **Test:** `ManyPairsMemoryTest.shouldLimitConcurrentCheckpointStoresAndServeEveryPair`.
 - **Cost:** When many are due, a checkpoint is later, and a takeover without a standby replays more.
+- **Failed attempt:** The test first paused the replicas to hold the stores. A store whose connection was not open by then sent nothing
+  and was not counted, so the count depended on the trace. A slow disk holds them instead.

@@ -8,3 +8,5 @@
   The owner regenerates outcomes only if no feed answers.
 - **Test:** `SlowLinkTest.shouldCatchUpWhileTheFeedIsSlowerThanTheRetention`, expected to fail. A command waits for over 7 s, against 3
   ms with a fast feed.
+- **Also seen:** Seed 51013419 at commit 5f0d6af. Each recovery from the slow feed, and then from the owner, took 750 ms against a
+  retention of 20 ms or 128 outcomes.

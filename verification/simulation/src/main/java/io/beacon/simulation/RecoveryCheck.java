@@ -21,6 +21,7 @@ import io.beacon.protocol.codec.PartitionLoadDecoder;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.TransportTimeouts;
 import io.beacon.simulatedruntime.SimulatedProcess;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -119,11 +120,21 @@ final class RecoveryCheck {
 
     /** Sends a command to every pair, and returns their number. */
     private int listOrders(Trader trader, long clientOrderId) {
-        for (int pairId : workload.getPairIds()) {
-            trader.sendCommand(
-                    Trader.Command.createWithoutOrder(pairId, EntryType.LIST_ORDERS, Side.NONE, clientOrderId));
-        }
+        createListCommands(clientOrderId).forEach(trader::sendCommand);
         return workload.getPairIds().size();
+    }
+
+    private List<Trader.Command> createListCommands(long clientOrderId) {
+        return workload.getPairIds().stream()
+                .map(pairId ->
+                        Trader.Command.createWithoutOrder(pairId, EntryType.LIST_ORDERS, Side.NONE, clientOrderId))
+                .toList();
+    }
+
+    private static void sendCommands(Trader trader, ArrayDeque<Trader.Command> commands) {
+        while (!commands.isEmpty() && trader.canSend()) {
+            trader.sendCommand(commands.remove());
+        }
     }
 
     private void stopAutomaticMigrations() {
@@ -281,7 +292,10 @@ final class RecoveryCheck {
     private void waitUntilOrdersCancelled(String cause, int accountId) {
         Trader auditor = workload.startTrader(new ApiKeys.Identity(AUDIT_SESSION_ID + accountId, accountId, false));
         long[] expectedCounts = {Long.MAX_VALUE, 0};
+        // The session's limit on unresolved commands may be below the size of two rounds.
+        ArrayDeque<Trader.Command> unsentCommands = new ArrayDeque<>();
         simulation.waitUntil(cause, PROBE_INTERVAL_NANOS, () -> {
+            sendCommands(auditor, unsentCommands);
             if (!auditor.canSend() || auditor.session.getUnresolvedCount() > 0) {
                 return describeTrader(auditor);
             }
@@ -289,7 +303,10 @@ final class RecoveryCheck {
                 return null;
             }
             // The acks of the second round follow all reports of the first.
-            expectedCounts[0] = auditor.getAckCount() + listOrders(auditor, 0) + listOrders(auditor, Long.MAX_VALUE);
+            unsentCommands.addAll(createListCommands(0));
+            unsentCommands.addAll(createListCommands(Long.MAX_VALUE));
+            expectedCounts[0] = auditor.getAckCount() + unsentCommands.size();
+            sendCommands(auditor, unsentCommands);
             expectedCounts[1] = auditor.getOpenOrderReportCount();
             return "accountId=" + accountId + " has open orders";
         });
