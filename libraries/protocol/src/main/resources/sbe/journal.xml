@@ -137,13 +137,17 @@
     <field name="incarnationVector" id="1" type="int64"/>
     <field name="firstPairId" id="2" type="int32"/>
     <field name="configurationId" id="3" type="int64"/>
+    <!-- Names the origin and the destination, so that a writer or the third replica can relay it; see PeerRelay. -->
+    <field name="requestId" id="4" type="int64"/>
+    <field name="relayed" id="5" type="BooleanType"/>
     <field name="diskGenerations" id="20" type="GenerationArray"/>
   </sbe:message>
 
-  <!-- Peer to learner. requestVector and firstPairId repeat the request. The page has every log up to lastPairId.
+  <!-- Peer to learner. requestId, requestVector and firstPairId repeat the request. The page has every log up to lastPairId.
        incomplete: the peer's disk was empty or damaged and has not caught up since. archiveIntact: its archive has no gap
        and no known damage.  -->
   <sbe:message name="JournalRecoveryState" id="221">
+    <field name="requestId" id="16" type="int64"/>
     <field name="requestVector" id="1" type="int64"/>
     <field name="incarnationVector" id="2" type="int64"/>
     <field name="incomplete" id="10" type="BooleanType"/>

@@ -7,6 +7,8 @@ import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.JournalReadResultDecoder;
+import io.beacon.protocol.codec.JournalRecoverDecoder;
+import io.beacon.protocol.codec.JournalRecoveryStateDecoder;
 import io.beacon.protocol.codec.JournalVectorUpdateEncoder;
 import io.beacon.runtime.Connection;
 import java.util.Arrays;
@@ -14,11 +16,15 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Forwards, in a writer's process, what two voters need from each other to form a quorum: missing entries and incarnation
- * vectors. They may have no direct link. A replica's requestId has the origin in bits 0 and 1, and the destination in bits 2
- * and 3.
+ * Forwards, in a writer's process, what replicas need from each other to form a quorum: missing entries, incarnation
+ * vectors and a learner's recovery. They may have no direct link. A replica's requestId has the origin in bits 0 and 1, and
+ * the destination in bits 2 and 3.
  */
 final class PeerRelay {
+    /** The requestId of a writer's own status probes, from which a replica learns that the connection has a relay. */
+    static final long PROBE_REQUEST_ID = 0;
+
+    private static final int INDEX_SUM = JOURNAL_GROUP_SIZE * (JOURNAL_GROUP_SIZE - 1) / 2;
     private static final int INDEX_BITS = 2;
     private static final int INDEX_MASK = (1 << INDEX_BITS) - 1;
 
@@ -38,8 +44,34 @@ final class PeerRelay {
                 | (origin.index() % JOURNAL_GROUP_SIZE);
     }
 
+    static long decodeRequestId(DirectBuffer buffer, int offset) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        return switch (templateId) {
+            case JournalReadDecoder.TEMPLATE_ID ->
+                Messages.wrapMessage(new JournalReadDecoder(), buffer, offset).requestId();
+            case JournalReadResultDecoder.TEMPLATE_ID ->
+                Messages.wrapMessage(new JournalReadResultDecoder(), buffer, offset)
+                        .requestId();
+            case JournalRecoverDecoder.TEMPLATE_ID ->
+                Messages.wrapMessage(new JournalRecoverDecoder(), buffer, offset)
+                        .requestId();
+            case JournalRecoveryStateDecoder.TEMPLATE_ID ->
+                Messages.wrapMessage(new JournalRecoveryStateDecoder(), buffer, offset)
+                        .requestId();
+            default -> throw new IllegalArgumentException("message has no requestId: templateId=" + templateId);
+        };
+    }
+
+    static boolean isDestination(long requestId, Member replica) {
+        return getDestinationIndex(requestId) == replica.index() % JOURNAL_GROUP_SIZE;
+    }
+
     static int getDestinationIndex(long requestId) {
         return (int) (requestId >> INDEX_BITS) & INDEX_MASK;
+    }
+
+    private static int getOriginIndex(long requestId) {
+        return (int) requestId & INDEX_MASK;
     }
 
     void onLinkChange() {
@@ -54,18 +86,20 @@ final class PeerRelay {
         }
     }
 
-    void forwardRead(DirectBuffer buffer, int offset, int length) {
-        long requestId =
-                Messages.wrapMessage(new JournalReadDecoder(), buffer, offset).requestId();
-        forwardFrame(getDestinationIndex(requestId), buffer, offset, length);
+    /** Without a link to the destination, the third replica's {@link ReplicaRelay} gets the request. */
+    void forwardRequest(DirectBuffer buffer, int offset, int length) {
+        long requestId = decodeRequestId(buffer, offset);
+        int replicaIndex = getDestinationIndex(requestId);
+        if (!links.isConnected(replicaIndex)) {
+            replicaIndex = INDEX_SUM - replicaIndex - getOriginIndex(requestId);
+        }
+        forwardFrame(replicaIndex, buffer, offset, length);
     }
 
-    /** The writer's own probes have the requestId 0. */
-    void forwardReadResult(DirectBuffer buffer, int offset, int length) {
-        long requestId = Messages.wrapMessage(new JournalReadResultDecoder(), buffer, offset)
-                .requestId();
-        if (requestId != 0) {
-            forwardFrame((int) requestId & INDEX_MASK, buffer, offset, length);
+    void forwardResponse(DirectBuffer buffer, int offset, int length) {
+        long requestId = decodeRequestId(buffer, offset);
+        if (requestId != PROBE_REQUEST_ID) {
+            forwardFrame(getOriginIndex(requestId), buffer, offset, length);
         }
     }
 

@@ -3,11 +3,17 @@ package io.beacon.journal;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.runtime.Connection;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The routes on which a replica reads from its two peers: 0 and 1 are direct, 2 and 3 pass through a {@link PeerRelay}. */
+/**
+ * The routes from a replica to its two peers: 0 and 1 are direct, 2 and 3 are relayed. A voter uses the {@link PeerRelay} of
+ * the log's writer. A learner has no writer, so it searches all writers and the third replica's {@link ReplicaRelay}.
+ */
 final class PeerRoutes {
     static final int ROUTE_COUNT = 4;
 
@@ -19,6 +25,14 @@ final class PeerRoutes {
     private long requestNumber;
 
     private int preferredRoute;
+
+    private final List<Connection> writerConnections = new ArrayList<>();
+
+    /** By peerIndex, the connection that has relayed the last answer to this learner. */
+    private final Map<Integer, Connection> recoveryRelays = new HashMap<>();
+
+    /** By peerIndex, the next relay to try: 0 is the third replica, and the others are writerConnections. */
+    private final int[] nextRelayIndexes = new int[2];
 
     PeerRoutes(Member self, List<Member> peerMembers, ReplicaLinks links, RandomGenerator random) {
         this.self = self;
@@ -48,6 +62,37 @@ final class PeerRoutes {
         }
     }
 
+    void addWriterConnection(Connection connection) {
+        if (!writerConnections.contains(connection)) {
+            writerConnections.add(connection);
+        }
+    }
+
+    void onConnectionClosed(Connection connection) {
+        writerConnections.remove(connection);
+    }
+
+    /** Returns the relay that last worked, unless the request is a repetition. Otherwise it returns each one in turn. */
+    @Nullable
+    Connection selectRecoveryRelay(int peerIndex, boolean repeated) {
+        if (!repeated && recoveryRelays.containsKey(peerIndex)) {
+            return recoveryRelays.get(peerIndex);
+        }
+        int relayIndex = nextRelayIndexes[peerIndex] % (writerConnections.size() + 1);
+        nextRelayIndexes[peerIndex] = relayIndex + 1;
+        return relayIndex == 0 ? links.getConnection(1 - peerIndex) : writerConnections.get(relayIndex - 1);
+    }
+
+    void onRecoveryAnswer(int peerIndex, @Nullable Connection connection) {
+        if (connection != null && connection != links.getConnection(peerIndex)) {
+            recoveryRelays.put(peerIndex, connection);
+        }
+    }
+
+    void clearRecoveryRelays() {
+        recoveryRelays.clear();
+    }
+
     boolean isRelayed(int route) {
         return route >= peerMembers.size();
     }
@@ -69,6 +114,8 @@ final class PeerRoutes {
     }
 
     private @Nullable Connection findConnection(int route, PairLog log) {
-        return isRelayed(route) ? log.getWriterConnection() : links.getConnection(route);
+        return isRelayed(route)
+                ? recoveryRelays.getOrDefault(route % peerMembers.size(), log.getWriterConnection())
+                : links.getConnection(route);
     }
 }

@@ -3,6 +3,7 @@ package io.beacon.journal;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.JournalRecoverDecoder;
 import io.beacon.protocol.codec.JournalRecoverEncoder;
 import io.beacon.protocol.codec.JournalRecoveryStateDecoder;
@@ -45,6 +46,9 @@ final class Recovery {
         private boolean lost;
         private boolean requestOutstanding;
 
+        /** Repetitions keep it, and only the first answer counts, so a relay can neither replay nor reorder answers. */
+        private long requestId;
+
         /** The newest answer in the current phase. */
         private @Nullable RecoveryPage answer;
 
@@ -67,6 +71,7 @@ final class Recovery {
     private final JournalStorage storage;
     private final DurableReplies replies;
     private final ReplicaLinks links;
+    private final PeerRoutes routes;
     private final CatchUp catchUp;
     private final DiskHistory history;
     private final List<Peer> peers;
@@ -98,6 +103,7 @@ final class Recovery {
             JournalStorage storage,
             DurableReplies replies,
             ReplicaLinks links,
+            PeerRoutes routes,
             CatchUp catchUp,
             DiskHistory history,
             int pageLogCount) {
@@ -108,6 +114,7 @@ final class Recovery {
         this.storage = storage;
         this.replies = replies;
         this.links = links;
+        this.routes = routes;
         this.catchUp = catchUp;
         replicaIndex = self.index() % Catalog.JOURNAL_GROUP_SIZE;
         peers = group.listPeers().stream().map(Peer::new).toList();
@@ -207,6 +214,11 @@ final class Recovery {
         if (phase == Phase.AWAITING_STORAGE) {
             skipHistory();
         }
+        for (int peerIndex = 0; peerIndex < peers.size() && isCollecting(); peerIndex++) {
+            if (peers.get(peerIndex).requestOutstanding && !links.isConnected(peerIndex)) {
+                sendRequest(peerIndex, true);
+            }
+        }
         sendRequests();
     }
 
@@ -214,6 +226,16 @@ final class Recovery {
     void answerPeer(Connection connection, JournalRecoverDecoder request, boolean archiveIntact) {
         RecoveryPage.encodePage(message, request, storage, archiveIntact, pageLogCount);
         replies.sendWhenDurable(connection, message);
+    }
+
+    /** Returns the index of the peer whose outstanding request has requestId, or -1. */
+    int findRequestedPeer(long requestId) {
+        for (int peerIndex = 0; peerIndex < peers.size(); peerIndex++) {
+            if (peers.get(peerIndex).requestOutstanding && peers.get(peerIndex).requestId == requestId) {
+                return peerIndex;
+            }
+        }
+        return -1;
     }
 
     /** Receives a peer's answer, whose vector and generations the caller has merged. */
@@ -290,28 +312,39 @@ final class Recovery {
 
     /** Asks again if a peer has truncated the log that was chosen from its answer, or may have caught up since. */
     private void sendRequests() {
-        for (int index = 0; index < peers.size() && isCollecting(); index++) {
-            int peerIndex = index;
+        for (int peerIndex = 0; peerIndex < peers.size() && isCollecting(); peerIndex++) {
             Peer peer = peers.get(peerIndex);
             if (!peer.requestOutstanding
-                    && links.isConnected(peerIndex)
                     && (peer.answer == null
                             || catchUp.hasUnavailableTarget()
                             || blocked
                             || (skipPrevented && tickCount % SKIP_RETRY_TICKS == 0))) {
                 peer.requestOutstanding = true;
-                long vector = storage.getState().getIncarnationVector();
-                DiskGenerations generations = history.getGenerations();
-                replies.runWhenDurable(() -> {
-                    JournalRecoverEncoder request = message.beginMessage(new JournalRecoverEncoder())
-                            .incarnationVector(vector)
-                            .configurationId(group.computeConfigurationId())
-                            .firstPairId(firstPairId);
-                    generations.encodeTo(request::putDiskGenerations);
-                    links.sendMessage(peerIndex, message);
-                });
+                peer.requestId = routes.createRequestId(peerIndex);
+                sendRequest(peerIndex, false);
             }
         }
+    }
+
+    private void sendRequest(int peerIndex, boolean repeated) {
+        long requestId = peers.get(peerIndex).requestId;
+        long vector = storage.getState().getIncarnationVector();
+        DiskGenerations generations = history.getGenerations();
+        replies.runWhenDurable(() -> {
+            boolean relayed = !links.isConnected(peerIndex);
+            Connection connection =
+                    relayed ? routes.selectRecoveryRelay(peerIndex, repeated) : links.getConnection(peerIndex);
+            if (connection != null) {
+                JournalRecoverEncoder request = message.beginMessage(new JournalRecoverEncoder())
+                        .incarnationVector(vector)
+                        .configurationId(group.computeConfigurationId())
+                        .firstPairId(firstPairId)
+                        .requestId(requestId)
+                        .relayed(relayed ? BooleanType.TRUE : BooleanType.FALSE);
+                generations.encodeTo(request::putDiskGenerations);
+                connection.send(message.getBuffer(), message.getLength());
+            }
+        });
     }
 
     private void advancePhase() {
@@ -426,6 +459,7 @@ final class Recovery {
                     return;
                 }
                 phase = Phase.RECOVERED;
+                routes.clearRecoveryRelays();
                 LOG.info("{} votes from now on: incarnation={}", self.getName(), incarnation);
             }));
         }

@@ -32,7 +32,8 @@ record RecoveryPage(
         List<PairLog> logs = storage.getState().listLogs(request.firstPairId(), maxLogCount);
         JournalRecoveryStateEncoder response = message.beginMessage(new JournalRecoveryStateEncoder());
         storage.getState().getDiskGenerations().encodeTo(response::putDiskGenerations);
-        JournalRecoveryStateEncoder.PairsEncoder pairs = response.requestVector(request.incarnationVector())
+        JournalRecoveryStateEncoder.PairsEncoder pairs = response.requestId(request.requestId())
+                .requestVector(request.incarnationVector())
                 .incarnationVector(storage.getState().getIncarnationVector())
                 .incomplete(storage.isIncomplete() ? BooleanType.TRUE : BooleanType.FALSE)
                 .archiveIntact(archiveIntact ? BooleanType.TRUE : BooleanType.FALSE)

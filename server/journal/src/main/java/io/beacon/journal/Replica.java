@@ -47,6 +47,7 @@ final class Replica {
     private final JournalStorage storage;
     private final ReplicaLinks peers;
     private final PeerRoutes routes;
+    private final ReplicaRelay relay;
     private final CatchUp catchUp;
     private final DiskHistory history;
     private final Recovery recovery;
@@ -74,9 +75,10 @@ final class Replica {
         storage = new JournalStorage(environment, files, settings, loaded, replies::releaseSealedReplies);
         peers = new ReplicaLinks(environment, group::listPeers, new PeerListener());
         routes = new PeerRoutes(self, peerMembers, peers, environment.getRandom());
+        relay = new ReplicaRelay(peerMembers, peers);
         catchUp = new CatchUp(environment, storage, routes, settings);
         history = new DiskHistory(self, storage, replies, environment::getEpochNanos);
-        recovery = new Recovery(group, storage, replies, peers, catchUp, history, settings.readEntryCount());
+        recovery = new Recovery(group, storage, replies, peers, routes, catchUp, history, settings.readEntryCount());
         acceptor = new Acceptor(storage, replies, catchUp, recovery::isRecovered);
         readServer = new ReadServer(
                 environment, storage, settings, files, history, recovery::isRecovered, this::onDamagedArchive);
@@ -208,11 +210,34 @@ final class Replica {
         if (request.configurationId() != group.computeConfigurationId()
                 || !history.admitGenerations(DiskGenerations.createFrom(request::diskGenerations))
                 || !recovery.admitVector(request.incarnationVector())) {
-            connection.close(); // The learner asks again on its next connection.
+            if (request.relayed() == BooleanType.FALSE) {
+                connection.close(); // The learner asks again on its next connection.
+            }
             return;
         }
         mergeVector(request.incarnationVector());
         recovery.answerPeer(connection, request, !storage.isSkipping() && repair.getDegradedReason() == null);
+    }
+
+    private void onRecoveryState(@Nullable Connection connection, DirectBuffer buffer, int offset) {
+        JournalRecoveryStateDecoder answer = Messages.wrapMessage(new JournalRecoveryStateDecoder(), buffer, offset);
+        int peerIndex = recovery.findRequestedPeer(answer.requestId());
+        if (peerIndex >= 0 && history.admitGenerations(DiskGenerations.createFrom(answer::diskGenerations))) {
+            routes.onRecoveryAnswer(peerIndex, connection);
+            mergeVector(answer.incarnationVector());
+            recovery.onAnswer(peerIndex, answer);
+        }
+    }
+
+    private void onRead(Connection connection, DirectBuffer buffer, int offset, int length) {
+        JournalReadDecoder request = Messages.wrapMessage(readDecoder, buffer, offset);
+        if (request.requestId() == PeerRelay.PROBE_REQUEST_ID && request.maxEntryCount() == 0) {
+            routes.addWriterConnection(connection);
+        }
+        // Only a peer's read has a target.
+        if (request.targetSequence() == 0 || !relay.tryForwardRequest(connection, buffer, offset, length)) {
+            readServer.onRead(connection, request);
+        }
     }
 
     private void onCompare(Connection connection, JournalCompareDecoder request) {
@@ -263,16 +288,19 @@ final class Replica {
                             received.decodeFrame(buffer, offset, length));
                 case JournalCommitNoticeDecoder.TEMPLATE_ID ->
                     onCommitNotice(Messages.wrapMessage(noticeDecoder, buffer, offset));
-                case JournalReadDecoder.TEMPLATE_ID ->
-                    readServer.onRead(connection, Messages.wrapMessage(readDecoder, buffer, offset));
+                case JournalReadDecoder.TEMPLATE_ID -> onRead(connection, buffer, offset, length);
                 case JournalReadResultDecoder.TEMPLATE_ID -> onReadResult(buffer, offset, length);
                 case JournalAppendProbeDecoder.TEMPLATE_ID ->
                     acceptor.onAppendProbe(
                             connection, Messages.wrapMessage(new JournalAppendProbeDecoder(), buffer, offset));
                 case JournalFenceDecoder.TEMPLATE_ID ->
                     acceptor.onFence(connection, Messages.wrapMessage(new JournalFenceDecoder(), buffer, offset));
-                case JournalRecoverDecoder.TEMPLATE_ID ->
-                    onRecover(connection, Messages.wrapMessage(new JournalRecoverDecoder(), buffer, offset));
+                case JournalRecoverDecoder.TEMPLATE_ID -> {
+                    if (!relay.tryForwardRequest(connection, buffer, offset, length)) {
+                        onRecover(connection, Messages.wrapMessage(new JournalRecoverDecoder(), buffer, offset));
+                    }
+                }
+                case JournalRecoveryStateDecoder.TEMPLATE_ID -> onRecoveryState(connection, buffer, offset);
                 case JournalVectorUpdateDecoder.TEMPLATE_ID ->
                     mergeVector(Messages.wrapMessage(new JournalVectorUpdateDecoder(), buffer, offset)
                             .incarnationVector());
@@ -317,13 +345,12 @@ final class Replica {
             routes.onDirectFrame(peerIndex);
             int templateId = Messages.getTemplateId(buffer, offset);
             if (templateId == JournalReadResultDecoder.TEMPLATE_ID) {
-                onReadResult(buffer, offset, length);
+                if (!relay.tryForwardResponse(buffer, offset, length)) {
+                    onReadResult(buffer, offset, length);
+                }
             } else if (templateId == JournalRecoveryStateDecoder.TEMPLATE_ID) {
-                JournalRecoveryStateDecoder answer =
-                        Messages.wrapMessage(new JournalRecoveryStateDecoder(), buffer, offset);
-                if (history.admitGenerations(DiskGenerations.createFrom(answer::diskGenerations))) {
-                    mergeVector(answer.incarnationVector());
-                    recovery.onAnswer(peerIndex, answer);
+                if (!relay.tryForwardResponse(buffer, offset, length)) {
+                    onRecoveryState(peers.getConnection(peerIndex), buffer, offset);
                 }
             } else if (templateId == JournalComparisonDecoder.TEMPLATE_ID) {
                 recovery.onPeerResponse(peerIndex);

@@ -18,6 +18,8 @@ import io.beacon.protocol.codec.JournalPromiseConflictDecoder;
 import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.JournalReadEncoder;
 import io.beacon.protocol.codec.JournalReadResultDecoder;
+import io.beacon.protocol.codec.JournalRecoverDecoder;
+import io.beacon.protocol.codec.JournalRecoveryStateDecoder;
 import io.beacon.protocol.codec.JournalWriterHelloEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
@@ -135,7 +137,7 @@ final class WriterChannel implements ReplicaLinks.Listener {
     private void probeLink(int index) {
         awaitingResponse[index] = true;
         message.beginMessage(new JournalReadEncoder())
-                .requestId(0)
+                .requestId(PeerRelay.PROBE_REQUEST_ID)
                 .pairId(Records.SESSION_REGISTRY_PAIR_ID)
                 .maxEntryCount(0)
                 .firstSequence(1)
@@ -295,8 +297,10 @@ final class WriterChannel implements ReplicaLinks.Listener {
                     acceptedPairIds.get(replicaIndex).remove(result.pairId());
                 }
             }
-            case JournalReadDecoder.TEMPLATE_ID -> relay.forwardRead(buffer, offset, length);
-            case JournalReadResultDecoder.TEMPLATE_ID -> relay.forwardReadResult(buffer, offset, length);
+            case JournalReadDecoder.TEMPLATE_ID, JournalRecoverDecoder.TEMPLATE_ID ->
+                relay.forwardRequest(buffer, offset, length);
+            case JournalReadResultDecoder.TEMPLATE_ID, JournalRecoveryStateDecoder.TEMPLATE_ID ->
+                relay.forwardResponse(buffer, offset, length);
             default -> {}
         }
     }

@@ -6,12 +6,12 @@ import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.journal.SimulatedClient.Writer;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedNetwork;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A replica restarts with its disk while all three replicas run, and some of its links are cut or slow. */
 class ReplicaRejoinTest {
@@ -20,7 +20,6 @@ class ReplicaRejoinTest {
     private SimulatedGroup group = SimulatedGroup.startGroup(1);
 
     @Test
-    @ExpectedToFail(value = "recovery needs a direct link to each peer", withExceptions = BrokenPromiseException.class)
     void shouldCommitWithRestartedReplicaThatReachesOnlyOnePeer() {
         SimulatedNetwork network = group.world.getNetwork();
         SimulatedClient client = new SimulatedClient(group, 0);
@@ -37,6 +36,48 @@ class ReplicaRejoinTest {
         network.heal("journal-2", "journal-1");
         writer.waitUntilCommitted();
         checkPromise(committed, "no commit in 10 s: notReadyReason=" + notReadyReason);
+    }
+
+    /** Only journal-2 still has the entries. The relay is the third replica, the writer, or both in sequence. */
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, false", "true, true"})
+    void shouldCopyEntriesThroughARelayBeforeVoting(boolean cutFromBothPeers, boolean writerCutFromSource) {
+        SimulatedNetwork network = group.world.getNetwork();
+        SimulatedClient client = new SimulatedClient(group, 0);
+        Writer writer = client.takeOver(1);
+        group.killReplica(0);
+        writer.commitEntries(20);
+        client.process.kill();
+        group.killReplica(1);
+        group.getDisk(1).wipe();
+
+        SimulatedClient successor = new SimulatedClient(group, 1);
+        network.cut("journal-1", "journal-2");
+        if (cutFromBothPeers) {
+            network.cut("journal-1", "journal-0");
+        }
+        if (writerCutFromSource) {
+            network.cut(successor.hostName, "journal-2");
+        }
+        group.startStoppedReplicas();
+        group.waitUntilReady();
+
+        group.killReplica(2);
+        successor.takeOver(1).commitEntries(1);
+        group.verifyLog(1);
+    }
+
+    @Test
+    void shouldNotVoteWhileAPeerIsDown() {
+        Writer writer = new SimulatedClient(group, 0).takeOver(1);
+        writer.commitEntries(10);
+        group.killReplica(2);
+        group.restartReplica(1);
+        writer.appendEntries(1);
+        group.world.runFor(10 * SECOND);
+
+        assertThat(group.getNotReadyReason(1)).contains("waiting for journal-2");
+        assertThat(writer.getUncommittedCount()).isOne();
     }
 
     @Test
