@@ -8,3 +8,7 @@ A model-run reading asked what each of them may hide.
 | `FixSession`, around `Session.next` | QuickFIX/J answers a client's errors itself, so an exception is the gateway's. It is now logged without its text, which may quote the key, and the connection closes. |
 | `FixConnection.runGuarded` | It stays, so that one session cannot end the gateway. `SimulatedVenue` fails every test in which it caught an exception; none does. |
 | `StoredSession.runGuarded` | It stays retryable: after a journal loss the next logon loads a fresh state, and a later release reads a later format. The cause is logged, and `SimulatedVenue` counts it too. |
+
+The same reading suspected four faults of memory and waiting. All were bugs: the [message index and stalled
+loads](bug-fix-index-and-stalled-loads.md), [fills that starve a cancel](bug-fix-fills-exceed-memory.md), and the [delayed
+cancel-on-disconnect](bug-fix-logout-delays-cancellation.md).

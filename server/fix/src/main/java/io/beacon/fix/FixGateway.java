@@ -19,6 +19,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quickfix.field.Password;
 import quickfix.field.TestMessageIndicator;
 
@@ -57,6 +59,8 @@ public final class FixGateway {
 
     /** The most that a replica sends at once. A load takes one round trip per read. */
     private static final int READ_ENTRY_COUNT = 16_384;
+
+    private static final Logger LOG = LoggerFactory.getLogger(FixGateway.class);
 
     private final Environment environment;
     private final Context context;
@@ -125,8 +129,9 @@ public final class FixGateway {
             // The session layer resends stored reports without the core, so it cannot rely on the core's check.
             AccessLists access = context.accessSource().get();
             if (access == null) {
-                throw new LogonException(
-                        "UNAVAILABLE retryable=true: the gateway has not reached a partition yet", false);
+                String text = "UNAVAILABLE retryable=true: the gateway has not reached a partition yet";
+                LOG.info("refusing a Logon: sessionId={}: {}", identity.sessionId(), text);
+                throw new LogonException(text, false);
             }
             if (access.revokedSessionIds().contains(identity.sessionId())) {
                 throw new LogonException("KEY_REVOKED retryable=false: sessionId=" + identity.sessionId(), true);

@@ -4,9 +4,13 @@ import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.PairIndex;
 import io.beacon.cluster.TradingRules;
 import io.beacon.fixprotocol.QuickFixSessions;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.Placement;
 import io.beacon.protocol.codec.Side;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import quickfix.Group;
 import quickfix.Message;
@@ -44,6 +48,13 @@ final class ListResponses {
     private final PairIndex pairs;
     private final TradingState state;
     private final ArrayDeque<Response> responses = new ArrayDeque<>(1);
+
+    /** The orders between the ack of a crossing request and its last report, which says whether they rest. */
+    private final Set<Order> incomingOrders = new HashSet<>();
+
+    /** A request that waits for those reports, and the requests after it. */
+    private final ArrayDeque<Request> waitingRequests = new ArrayDeque<>(1);
+
     private int nextMessageIndex;
 
     ListResponses(FixSession session, PairIndex pairs, TradingState state) {
@@ -69,17 +80,26 @@ final class ListResponses {
     }
 
     void startResponse(Request request) {
-        responses.addLast(
-                request.type == Request.MASS_STATUS ? createOrderStatuses(request) : createSecurityList(request));
-        sendMessages();
+        waitingRequests.addLast(request);
+        startWaitingResponses();
+    }
+
+    /** Call after the outcome's report, if it has one. requested is whether the outcome is the ack of a request. */
+    void onOrderEvent(Order order, boolean requested, OutcomeDecoder outcome) {
+        if (order.isClosed() || outcome.placement() == Placement.RESTING) {
+            incomingOrders.remove(order);
+            startWaitingResponses();
+        } else if (requested) {
+            incomingOrders.add(order);
+        }
     }
 
     boolean isSending() {
-        return !responses.isEmpty();
+        return !responses.isEmpty() || !waitingRequests.isEmpty();
     }
 
     void sendMessages() {
-        while (isSending() && session.getQueuedBytes() < MAX_QUEUED_BYTES) {
+        while (!responses.isEmpty() && session.getQueuedBytes() < MAX_QUEUED_BYTES) {
             Response response = responses.getFirst();
             session.sendMessage(response.messageFactory().apply(nextMessageIndex++));
             if (nextMessageIndex == response.messageCount()) {
@@ -89,9 +109,19 @@ final class ListResponses {
         }
     }
 
+    private void startWaitingResponses() {
+        while (incomingOrders.isEmpty() && !waitingRequests.isEmpty()) {
+            Request request = waitingRequests.removeFirst();
+            responses.addLast(
+                    request.type == Request.MASS_STATUS ? createOrderStatuses(request) : createSecurityList(request));
+            sendMessages();
+        }
+    }
+
     private Response createOrderStatuses(Request request) {
-        List<Order> orders = state.orders.listOpenOrders(order ->
-                selectsPair(request, order.pairId) && (request.side == Side.NONE || order.side == request.side));
+        List<Order> orders = state.orders.listOpenOrders(order -> selectsPair(request, order.pairId)
+                && (request.side == Side.NONE || order.side == request.side)
+                && !state.massCancels.coversOrder(order));
         return new Response(Math.max(1, orders.size()), index -> {
             Message report = orders.isEmpty()
                     ? ReportEncoder.createRejection(request, ExecType.ORDER_STATUS, "0")

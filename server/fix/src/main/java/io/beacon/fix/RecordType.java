@@ -15,7 +15,7 @@ enum RecordType {
     REFUSAL(8),
     /** Format version 1, which stored each retired ClOrdID like an active one. */
     TRADING_CHECKPOINT_V1(9),
-    /** Format versions 2 and 3, without the timestamps of cursors and the first ClOrdIDs of open orders. */
+    /** Format versions 2 and 3, without the timestamps of cursors, the first ClOrdIDs of open orders and the mass cancels. */
     TRADING_CHECKPOINT_V2(10),
     TRADING_CHECKPOINT(11),
     /** The state of an order after its pair has lost entries. */

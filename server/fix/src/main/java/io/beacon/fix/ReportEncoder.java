@@ -101,6 +101,11 @@ final class ReportEncoder implements TradingState.Listener {
 
     @Override
     public void onOrderEvent(Order order, @Nullable Request request, OutcomeDecoder outcome) {
+        sendOrderReport(order, request, outcome);
+        lists.onOrderEvent(order, request != null, outcome);
+    }
+
+    private void sendOrderReport(Order order, @Nullable Request request, OutcomeDecoder outcome) {
         char execType = getExecType(outcome);
         if (execType == ExecType.ORDER_STATUS && !outcomesIncluded) {
             return; // FIX has no event for an order that enters the book after crossing it.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.beacon.gateway.LoginRequest;
 import io.beacon.gateway.PairCursor;
+import io.beacon.protocol.Rejections;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
@@ -50,6 +51,7 @@ final class TradingState {
     private static final int REQUEST_BYTES = 1024;
 
     final OrderTable orders;
+    final MassCancels massCancels = new MassCancels();
 
     @SuppressWarnings("JdkObsolete") // An ArrayDeque would keep the capacity of the largest burst.
     private final Deque<Request> requests = new LinkedList<>();
@@ -106,6 +108,7 @@ final class TradingState {
 
     long getHeapBytes() {
         return orders.getHeapBytes()
+                + massCancels.getHeapBytes()
                 + (long) REQUEST_BYTES * requests.size()
                 + (long) SessionCache.MAP_ENTRY_BYTES * cursorsByPairId.size();
     }
@@ -203,10 +206,12 @@ final class TradingState {
             updateOrder(pairId, null, outcome, listener);
         } else if (request != null && request.type == Request.MASS_CANCEL) {
             orders.retireId(request.clOrdId);
+            massCancels.addMassCancel(pairId, request.side, outcome.entrySequence());
             listener.onMassCancel(request);
         } else if (changesOrder(outcome)) {
             updateOrder(pairId, request, outcome, listener);
         }
+        massCancels.removeFinishedMassCancels(orders);
         answerLocalRequests(listener);
     }
 
@@ -224,6 +229,7 @@ final class TradingState {
     void correctCursor(int pairId, long sequence, long timestampNanos, long lastOrderId) {
         setCursor(pairId, sequence, timestampNanos);
         orders.retiredIds.removeLostDetails(pairId, lastOrderId);
+        massCancels.removeMassCancelsAfter(pairId, lastOrderId);
     }
 
     void encodeState(RecordBuffer record) {
@@ -242,6 +248,7 @@ final class TradingState {
         }
         cursorsByPairId.keySet().forEach(pairId -> record.writeLong(getCursorTimestampNanos(pairId)));
         orders.retiredIds.encodeFirstIds(references, record);
+        massCancels.encodeState(record);
     }
 
     private void decodeState(RecordType type, RecordBuffer record) {
@@ -264,9 +271,11 @@ final class TradingState {
             requests.addLast(request);
         }
         timestampsByPairId.clear();
+        massCancels.clearState();
         if (type == RecordType.TRADING_CHECKPOINT) {
             cursorsByPairId.keySet().forEach(pairId -> setTimestamp(pairId, record.readLong()));
             orders.retiredIds.decodeFirstIds(references, record);
+            massCancels.decodeState(record);
         }
     }
 
@@ -290,7 +299,7 @@ final class TradingState {
                         && !order.isClosed()
                         && order.clientOrderId != request.clientOrderId
                 ? new Failure("ORDER_CHANGED", true, "another session replaced the order meanwhile")
-                : new Failure(reason.name(), false, "");
+                : new Failure(reason.name(), Rejections.isRetryable(reason), "");
     }
 
     private static boolean createsOrder(Request request) {

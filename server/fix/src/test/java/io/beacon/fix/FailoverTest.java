@@ -66,7 +66,7 @@ class FailoverTest extends VenueTest {
         seller.expectMessage("150=F|14=1.00000000");
 
         venue.getProcess(venue.getGateway(0)).resume();
-        first.expectClose();
+        first.expectClose("SUPERSEDED");
         seller.expectNoMessage();
     }
 
@@ -226,7 +226,7 @@ class FailoverTest extends VenueTest {
         RawClient client = sendLogon(1, apiKey, 1, "");
         venue.runForMillis(1200);
         assertThat(client.isClosed()).isTrue();
-        client.expectClose();
+        client.expectClose("UNAVAILABLE retryable=true: the gateway reaches no journal quorum");
 
         logOn(1);
     }

@@ -1,10 +1,13 @@
 package io.beacon.fix;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ListRequestTest extends VenueTest {
     @Test
@@ -25,16 +28,37 @@ class ListRequestTest extends VenueTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a list starts at the previous request's ack", withExceptions = IllegalStateException.class)
     void shouldNotListTheOrdersOfAPrecedingMassCancel() {
         RawClient client = logOn(1);
         placeOrder(client, "bid", BUY + "|44=1|38=1");
+        placeOrder(client, "ask", SELL + "|44=2|38=1");
         client.sendText(client.formatMessage("q", "11=all|530=1|" + BUY) + client.formatMessage("AF", "584=a|585=7"));
         client.expectMessage("35=r|531=1");
+        client.expectMessage("150=I|911=1|11=ask");
+        client.expectMessage("150=4|11=bid");
+    }
+
+    @Test
+    void shouldListOnlyTheLaterOrderWhileALargeMassCancelIsReported() {
+        RawClient client = logOn(1);
+        placeBids(client, 1900);
+        client.sendText(client.formatMessage("q", "11=all|530=7|60=<TIME>")
+                + client.formatMessage("D", "11=later|40=2|44=1|38=1|" + BUY)
+                + client.formatMessage("AF", "584=a|585=7"));
         venue.waitUntil(() -> client.hasMessage("912=Y"));
-        if (!client.hasMessage("911=0")) {
-            throw new IllegalStateException("the mass status lists a cancelled order");
-        }
+        assertThat(client.hasMessage("911=1")).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"38=2|59=4, 150=4, 911=0", "38=1, 150=F, 911=0", "38=3, 150=F, 911=1|151=2.00000000"})
+    void shouldListAnIncomingOrderOnlyIfItRests(String orderFields, String expectedReport, String expectedStatus) {
+        placeOrder(logOn(2), "ask", SELL + "|44=1|38=1");
+        RawClient client = logOn(1);
+        client.sendText(client.formatMessage("D", "11=bid|40=2|44=1|" + orderFields + "|" + BUY)
+                + client.formatMessage("AF", "584=a|585=7"));
+        client.expectMessage("150=0");
+        client.expectMessage(expectedReport);
+        client.expectMessage(expectedStatus);
     }
 
     @Test

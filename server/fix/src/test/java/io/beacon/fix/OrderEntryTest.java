@@ -3,6 +3,7 @@ package io.beacon.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Role;
+import io.beacon.protocol.codec.TradingStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class OrderEntryTest extends VenueTest {
     private final RawClient client = logOn(1);
+
+    @ParameterizedTest
+    @CsvSource({"HALTED, true", "CANCEL_ONLY, true", "DELISTED, false"})
+    void shouldMarkOnlyATemporaryTradingStatusAsRetryable(TradingStatus status, boolean retryable) {
+        RawClient trader = logOn(7);
+        venue.waitUntil(venue.callAdmin(admin -> admin.setTradingStatus(1, status))::isDone);
+        trader.sendMessage("D", "11=bid|40=2|44=1|38=1|" + BUY);
+        trader.expectMessage("150=8|58=PAIR_" + status + " retryable=" + retryable);
+    }
 
     @Test
     void shouldRunTheDocumentedExample() throws IOException {
@@ -155,7 +165,8 @@ class OrderEntryTest extends VenueTest {
         List.of("coordinator-0", "partition-0", "partition-1")
                 .forEach(host -> venue.world.getNetwork().cut("gateway-1", host));
         venue.startMember(venue.getGateway(1));
-        sendLogon(1, venue.createKey(1, 1), 2, "").expectClose();
+        sendLogon(1, venue.createKey(1, 1), 2, "")
+                .expectClose("UNAVAILABLE retryable=true: the gateway has not reached a partition");
 
         venue.world.getNetwork().heal("gateway-1", "partition-0");
         venue.runForMillis(2000);

@@ -112,6 +112,12 @@ final class RawClient implements ConnectionHandler {
         assertThat(readMessage()).isNull();
     }
 
+    /** Requires a close without a message, and expectedReason in the last message that a gateway has logged. */
+    void expectClose(String expectedReason) {
+        expectClose();
+        assertThat(venue.listLogMessages()).last().asString().contains(expectedReason);
+    }
+
     boolean isClosed() {
         return closed;
     }

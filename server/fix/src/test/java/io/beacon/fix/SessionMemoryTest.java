@@ -80,7 +80,7 @@ class SessionMemoryTest extends VenueTest {
             }
         }
 
-        sendLogon(0, venue.createKey(1, 1), 1, "|141=Y").expectClose();
+        sendLogon(0, venue.createKey(1, 1), 1, "|141=Y").expectClose("SESSION_MEMORY_LIMIT retryable=true");
 
         assertThat(clients).noneMatch(RawClient::isClosed);
         restartGateways();

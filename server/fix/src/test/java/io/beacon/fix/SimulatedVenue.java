@@ -3,6 +3,9 @@ package io.beacon.fix;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.KeyState;
@@ -38,6 +41,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.slf4j.LoggerFactory;
 import quickfix.Session;
 import quickfix.SystemTime;
 import quickfix.SystemTimeSource;
@@ -57,6 +61,8 @@ final class SimulatedVenue implements AutoCloseable {
     private final Map<Member, SimulatedProcess> processes = new HashMap<>();
     private final InMemoryEnsemble ensemble = new InMemoryEnsemble();
     private final List<FixGateway> fixGateways = new ArrayList<>();
+    private final Logger logger = (Logger) LoggerFactory.getLogger(FixGateway.class.getPackageName());
+    private final ListAppender<ILoggingEvent> logEvents = new ListAppender<>();
     private final FixSettings settings;
     private CoordinatorNode coordinator;
 
@@ -67,6 +73,8 @@ final class SimulatedVenue implements AutoCloseable {
     /** The trading pairs are on the last journal group. */
     SimulatedVenue(long seed, FixSettings settings, int groupCount) {
         this.settings = settings;
+        logEvents.start();
+        logger.addAppender(logEvents);
         world = new SimulatedWorld(seed);
         List<Member> members = new ArrayList<>();
         for (Role role : List.of(Role.COORDINATOR, Role.JOURNAL, Role.FEED, Role.PARTITION, Role.GATEWAY)) {
@@ -145,6 +153,11 @@ final class SimulatedVenue implements AutoCloseable {
         return answers.get(0);
     }
 
+    /** Returns the log messages of the FIX gateways. */
+    List<String> listLogMessages() {
+        return logEvents.list.stream().map(ILoggingEvent::getFormattedMessage).toList();
+    }
+
     void runForMillis(long millis) {
         world.runFor(TimeUnit.MILLISECONDS.toNanos(millis));
     }
@@ -161,6 +174,7 @@ final class SimulatedVenue implements AutoCloseable {
 
     @Override
     public void close() {
+        logger.detachAppender(logEvents);
         SystemTime.setTimeSource(null);
         // The sessions of killed and running gateways would keep the whole world reachable from this static registry.
         try {

@@ -2,6 +2,7 @@ package io.beacon.websocket;
 
 import io.beacon.cluster.DecimalPair;
 import io.beacon.protocol.Epochs;
+import io.beacon.protocol.Rejections;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
@@ -109,39 +110,37 @@ final class ReportEncoder {
     private void writeRejection(OutcomeReason reason) {
         Field newIdField = outcome.relatedId() == 0 ? Field.CLIENT_ORDER_ID : Field.NEW_CLIENT_ORDER_ID;
         switch (reason) {
-            case PAIR_NOT_CONFIGURED -> writeError(true, Field.SYMBOL, "is not open for trading yet");
-            case PAIR_HALTED -> writeError(true, Field.SYMBOL, "is halted");
-            case PAIR_CANCEL_ONLY -> writeError(true, Field.SYMBOL, "accepts only cancels");
-            case PAIR_DELISTED -> writeError(false, Field.SYMBOL, "is delisted");
-            case ACCOUNT_DISABLED -> writeError(false, null, "the account is disabled");
-            case PRICE_BAND -> writeError(false, null, "the best opposite price is outside the pair's price band");
-            case PRICE_INCREMENT -> writeError(false, Field.PRICE, "must be a multiple of price_increment");
-            case QUANTITY_INCREMENT -> writeError(false, Field.QUANTITY, "must be a multiple of quantity_increment");
-            case REPORTS_PENDING ->
-                writeError(true, null, "the account's last list or mass cancel is still being reported");
-            case INVALID_SIDE -> writeError(false, Field.SIDE, "is not valid");
-            case INVALID_ORDER_TYPE -> writeError(false, Field.ORDER_TYPE, "is not valid");
-            case INVALID_SELF_TRADE_PREVENTION -> writeError(false, Field.SELF_TRADE_PREVENTION, "is not valid");
-            case INVALID_CLIENT_ORDER_ID -> writeError(false, newIdField, "must be positive");
+            case PAIR_NOT_CONFIGURED -> writeError(Field.SYMBOL, "is not open for trading yet");
+            case PAIR_HALTED -> writeError(Field.SYMBOL, "is halted");
+            case PAIR_CANCEL_ONLY -> writeError(Field.SYMBOL, "accepts only cancels");
+            case PAIR_DELISTED -> writeError(Field.SYMBOL, "is delisted");
+            case ACCOUNT_DISABLED -> writeError(null, "the account is disabled");
+            case PRICE_BAND -> writeError(null, "the best opposite price is outside the pair's price band");
+            case PRICE_INCREMENT -> writeError(Field.PRICE, "must be a multiple of price_increment");
+            case QUANTITY_INCREMENT -> writeError(Field.QUANTITY, "must be a multiple of quantity_increment");
+            case REPORTS_PENDING -> writeError(null, "the account's last list or mass cancel is still being reported");
+            case INVALID_SIDE -> writeError(Field.SIDE, "is not valid");
+            case INVALID_ORDER_TYPE -> writeError(Field.ORDER_TYPE, "is not valid");
+            case INVALID_SELF_TRADE_PREVENTION -> writeError(Field.SELF_TRADE_PREVENTION, "is not valid");
+            case INVALID_CLIENT_ORDER_ID -> writeError(newIdField, "must be positive");
             case INVALID_PRICE ->
-                writeError(false, Field.PRICE, "must be from tick_size to max_price, or absent in a market order");
-            case INVALID_QUANTITY -> writeError(false, Field.QUANTITY, "must be from min_quantity to max_quantity");
-            case NOTIONAL_OVERFLOW ->
-                writeError(false, Field.QUANTITY, "in lots times price in ticks must be below 2^63");
-            case DUPLICATE_CLIENT_ORDER_ID -> writeError(false, newIdField, "is that of another open order");
-            case UNKNOWN_ORDER -> writeError(false, Field.CLIENT_ORDER_ID, "is not that of an open order");
-            case QUANTITY_NOT_ABOVE_FILLED -> writeError(false, Field.QUANTITY, "must be above the filled quantity");
-            case POST_ONLY_WOULD_TRADE -> writeError(false, Field.PRICE, "would make a post_only order trade");
-            case ACCOUNT_ORDER_LIMIT -> writeError(true, null, "the account has its limit of open orders on the pair");
-            case BOOK_FULL -> writeError(true, null, "the book has its limit of resting orders");
-            default -> writeError(false, null, "the matcher rejected the command");
+                writeError(Field.PRICE, "must be from tick_size to max_price, or absent in a market order");
+            case INVALID_QUANTITY -> writeError(Field.QUANTITY, "must be from min_quantity to max_quantity");
+            case NOTIONAL_OVERFLOW -> writeError(Field.QUANTITY, "in lots times price in ticks must be below 2^63");
+            case DUPLICATE_CLIENT_ORDER_ID -> writeError(newIdField, "is that of another open order");
+            case UNKNOWN_ORDER -> writeError(Field.CLIENT_ORDER_ID, "is not that of an open order");
+            case QUANTITY_NOT_ABOVE_FILLED -> writeError(Field.QUANTITY, "must be above the filled quantity");
+            case POST_ONLY_WOULD_TRADE -> writeError(Field.PRICE, "would make a post_only order trade");
+            case ACCOUNT_ORDER_LIMIT -> writeError(null, "the account has its limit of open orders on the pair");
+            case BOOK_FULL -> writeError(null, "the book has its limit of resting orders");
+            default -> writeError(null, "the matcher rejected the command");
         }
     }
 
-    private void writeError(boolean retryable, @Nullable Field field, String text) {
+    private void writeError(@Nullable Field field, String text) {
         output.writeError(
                 Labels.OUTCOME_REASONS.getLabel(outcome.reasonRaw()).getValue(),
-                retryable,
+                Rejections.isRetryable(outcome.reason()),
                 field == null ? null : field.label,
                 field == null ? text : field.label + " " + text);
     }

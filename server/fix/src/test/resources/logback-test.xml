@@ -1,0 +1,5 @@
+<configuration>
+  <!-- SimulatedVenue captures this logger's events. -->
+  <logger name="io.beacon.fix" level="INFO"/>
+  <root level="OFF"/>
+</configuration>
