@@ -8,6 +8,11 @@
 - **Fix:** a drain also needs no standby, and an owner for every pair. Until the move has committed, its migration is reported and stored
   as in its cutover, so the next leader records the move.
 - **Tests:** the two `shouldNotReport...AsDrained` tests and `shouldReportAnOperatorsMigrationAsCompletedOnlyOnceTheMoveIsStored` of `AdminServiceTest`.
-- **Limit:** if the leader fails before ZooKeeper has the migration's start, its trigger is `UNKNOWN` and no move is recorded.
-  That case is open: `AdminServiceTest.shouldKeepAnOperatorsMoveWhenTheLeaderFailsBeforeItsStartIsStored` is expected to fail. The migration
-  is reported as completed, and the policy then returns the pair.
+
+## The leader fails before the start is stored
+
+- **Symptom:** the migration was reported as completed with the trigger `UNKNOWN`, and the policy then returned the pair.
+- **Cause:** only ZooKeeper's record said that an operator had requested it.
+- **Fix:** `MigratePair` says so, and the source repeats it to all coordinators. A leader records the move of each such migration that the
+  stored history lacks, unless the pair has migrated since. A migration that no coordinator has heard of is never reported as completed.
+- **Test:** `AdminServiceTest.shouldKeepAnOperatorsMoveWhenTheLeaderFailsBeforeItsStartIsStored`.

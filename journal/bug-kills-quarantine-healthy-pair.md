@@ -7,6 +7,14 @@
 - **Test:** `QuarantineTest.shouldRetryAHealthyPairOnAnEmptyPartitionAfterThreeKills`.
 - **Cost:** a pair that really crashes its processes now also stops the empty partitions, with the same delays. Two tests required
   exactly three stopped partitions. They now require that each further one had no other pair.
-- **Limit:** if every ready partition owns a pair, the quarantined pair still waits, because a retry could stop those pairs.
-  That case is open: `QuarantineTest.shouldRetryAHealthyPairAfterThreeKillsWhileEveryPartitionOwnsAPair` is expected to fail, with no owner
-  after 60 s.
+
+## Without an empty partition
+
+- **Symptom:** if every ready partition owned a pair, the quarantined pair still had no owner after 60 s.
+- **Fix:** if no stopped partition has restarted after 2 s, `QuarantineDrain` migrates the pairs of the least loaded partition away,
+  and the retry uses that one. It drains no further partition after a failed retry, and never the last one.
+- **Tests:** `QuarantineTest.shouldRetryAHealthyPairAfterThreeKillsWhileEveryPartitionOwnsAPair` and
+  `shouldDrainOnlyOnePartitionForAPairThatCrashesEachOne`.
+- **Cost:** a pair that really crashes each process that loads it stops a fourth partition, which then has no other pair.
+- **Limit:** a healthy pair whose retry is killed too waits for a restart or an empty partition. A kill during a load and a crash give the
+  coordinator the same input, so any rule that keeps a bad pair from stopping every partition has such a number of kills.

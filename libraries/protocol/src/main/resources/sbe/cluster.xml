@@ -382,6 +382,7 @@
     <field name="replayPerSecond" id="18" type="int64"/>
     <field name="throttlePerSecond" id="19" type="int64"/>
     <field name="throttled" id="20" type="BooleanType"/>
+    <field name="requestedByOperator" id="21" type="BooleanType"/>
   </sbe:message>
 
   <!-- Gateway shard to each coordinator, twice a second: the pairs that had traffic since the last report. Latency
@@ -408,6 +409,9 @@
     <field name="observedEpoch" id="2" type="int64"/>
         <field name="observedSequence" id="3" type="int64"/>
     <field name="observedTimestampNanos" id="4" type="int64"/>
+    <!-- On the clock of the partition's PartitionLoad. After it, the partition ignores the order, and abandons its
+         takeover if it reaches no journal quorum. -->
+    <field name="expiryMonotonicNanos" id="5" type="int64"/>
   </sbe:message>
 
   <!-- Coordinator to partition: keep a standby. A migration's source keeps its book after the handoff.
@@ -441,6 +445,8 @@
     <field name="pairId" id="2" type="int32"/>
     <field name="epoch" id="3" type="int64"/>
     <field name="targetPartitionId" id="4" type="int32"/>
+    <!-- The source repeats it in MigrationStatus, for a later leader that has no record of the migration. -->
+    <field name="requestedByOperator" id="5" type="BooleanType"/>
   </sbe:message>
 
   <!-- Coordinator to source. It has no effect after the seal. -->
@@ -462,6 +468,8 @@
     <field name="epoch" id="3" type="int64"/>
     <field name="sizeBytes" id="4" type="int64"/>
     <field name="checkpointSequence" id="5" type="int64"/>
+    <!-- The work of the entries after checkpointSequence, beyond one unit for each. -->
+    <field name="extraWorkCount" id="6" type="int64"/>
   </sbe:message>
 
   <!-- Target to source, once its memory is ready. A standby needs no snapshot. -->

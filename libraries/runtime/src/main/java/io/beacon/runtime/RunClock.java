@@ -15,6 +15,7 @@ public final class RunClock {
     private long lastMonotonicNanos;
     private long nowNanos;
     private long skippedNanos;
+    private long limitNanos = Long.MAX_VALUE;
 
     /** The time between two readings that exceeds maxStepNanos is a pause. It should be at least two ticks. */
     public RunClock(Environment environment, long maxStepNanos) {
@@ -27,9 +28,17 @@ public final class RunClock {
         long monotonicNanos = environment.getMonotonicNanos();
         long stepNanos = monotonicNanos - lastMonotonicNanos;
         lastMonotonicNanos = monotonicNanos;
-        nowNanos += Math.min(stepNanos, maxStepNanos);
+        nowNanos = Math.min(nowNanos + Math.min(stepNanos, maxStepNanos), limitNanos);
         skippedNanos += Math.max(0, stepNanos - maxStepNanos);
         return nowNanos;
+    }
+
+    /**
+     * Lets the clock advance by at most maxStepNanos until the next call. A saturated thread keeps reading the clock, but
+     * reads each connection only once between two ticks.
+     */
+    public void startTick() {
+        limitNanos = getNanos() + maxStepNanos;
     }
 
     public boolean hasElapsed(long startNanos, long durationMillis) {

@@ -29,7 +29,7 @@ final class CommitStalls {
 
     void updateQuorums() {
         for (int group = context.view.getCatalog().getJournalGroupCount() - 1; group >= 0; group--) {
-            if (!isGroupReachable(group)) {
+            if (!recordJournalContacts(group)) {
                 groupUnreachableNanos.put(group, context.clock.getNanos());
             }
             if (!context.failures.hasJournalQuorum(group)) {
@@ -38,9 +38,17 @@ final class CommitStalls {
         }
     }
 
-    private boolean isGroupReachable(int group) {
-        return context.view.partitions.stream()
-                .anyMatch(partition -> context.failures.isRunning(partition) && partition.reachesJournal(group));
+    /** Returns whether a running partition reaches the group. */
+    private boolean recordJournalContacts(int group) {
+        long nowNanos = context.clock.getNanos();
+        boolean reachable = false;
+        for (PartitionView partition : context.view.partitions) {
+            if (partition.reachesJournal(group)) {
+                partition.journalContactNanosByGroup.put(group, nowNanos);
+                reachable |= context.failures.isRunning(partition);
+            }
+        }
+        return reachable;
     }
 
     /** Returns when the pair's journal group was last seen without a quorum, or {@link RunClock#NEVER}. */
@@ -49,8 +57,21 @@ final class CommitStalls {
     }
 
     /** Returns whether partition reaches no quorum of the pair's group, while another partition could serve the pair. */
-    boolean isCutOffAlone(PartitionView partition, PairView pair) {
+    private boolean isCutOffAlone(PartitionView partition, PairView pair) {
         return !partition.reachesJournal(pair.definition.journalGroup()) && context.failures.hasPossibleOwner(pair);
+    }
+
+    /**
+     * Returns whether successor has been cut off alone for longer than the phases of the partitions' probes explain. That
+     * time doubles doublingCount times, because a slow journal prolongs each phase.
+     */
+    boolean isSuccessorCutOff(PartitionView successor, PairView pair, int doublingCount) {
+        int group = pair.definition.journalGroup();
+        long startNanos = Math.max(
+                successor.journalContactNanosByGroup.getOrDefault(group, RunClock.NEVER),
+                groupUnreachableNanos.getOrDefault(group, RunClock.NEVER));
+        return isCutOffAlone(successor, pair)
+                && context.clock.getNanos() - startNanos >= PROBE_SKEW_NANOS << doublingCount;
     }
 
     boolean isCutOff(PairCopy owner) {

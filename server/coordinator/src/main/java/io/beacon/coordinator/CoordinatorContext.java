@@ -23,6 +23,9 @@ final class CoordinatorContext {
     final Catalog fileCatalog;
     final CoordinatorSettings settings;
     final RunClock clock;
+    /** Includes this coordinator's own delays, so it must not time a failure. */
+    final RunClock elapsedClock;
+
     final ClusterView view;
     final CatalogCopies copies;
     final FailureDetector failures;
@@ -58,6 +61,7 @@ final class CoordinatorContext {
         this.fileCatalog = fileCatalog;
         this.settings = settings;
         clock = new RunClock(environment, MAX_CLOCK_STEP_NANOS);
+        elapsedClock = new RunClock(environment, Long.MAX_VALUE);
         leaderHeartbeats = new PeerLiveness(clock);
         leaderHeartbeats.recordResponse(); // A leader needs one timeout to connect.
         relayedLeaderHeartbeats = new PeerLiveness(clock);

@@ -79,7 +79,10 @@ public final class CoordinatorNode {
 
     public void start() {
         environment.listen(context.member.getInternalAddress(), ConnectionKind.INTERNAL, connections::createHandler);
-        environment.scheduleRepeating(TICK_NANOS, this::runRound);
+        environment.scheduleRepeating(TICK_NANOS, () -> {
+            context.clock.startTick();
+            runRound();
+        });
         environment.scheduleRepeating(TrafficLog.SAMPLE_INTERVAL_NANOS, context.traffic::closeSecond);
         // The coordinators report to each other like any other node.
         coordinators = new CoordinatorClient(

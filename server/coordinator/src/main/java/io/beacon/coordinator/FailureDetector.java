@@ -95,6 +95,10 @@ final class FailureDetector {
         return !isIsolated(nowNanos) && nowNanos >= graceEndNanos;
     }
 
+    long getTimeoutNanos() {
+        return timeoutNanos;
+    }
+
     /** Returns when a partition was first heard, or {@link RunClock#NEVER}. */
     long getFirstContactNanos() {
         return firstContactNanos;

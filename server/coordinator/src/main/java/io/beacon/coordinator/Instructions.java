@@ -5,6 +5,7 @@ import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.AbortMigrationEncoder;
 import io.beacon.protocol.codec.AbortReason;
+import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.DelegateCheckpointsEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.FollowPairEncoder;
@@ -28,12 +29,13 @@ final class Instructions {
 
     private final MessageBuffer message = new MessageBuffer();
 
-    void sendTakeOver(PartitionView partition, PairView pair) {
+    void sendTakeOver(PartitionView partition, PairView pair, long validityNanos) {
         message.beginMessage(new TakeOverPairEncoder())
                 .pairId(pair.getId())
                 .observedEpoch(pair.highestEpoch)
                 .observedSequence(pair.newestEntry.sequence())
-                .observedTimestampNanos(pair.newestEntry.timestampNanos());
+                .observedTimestampNanos(pair.newestEntry.timestampNanos())
+                .expiryMonotonicNanos(partition.sampledMonotonicNanos + validityNanos);
         byte[] payload = pair.lastOwner == null ? null : pair.lastOwner.disconnectedGateways;
         sendMessage(partition, payload == null ? NO_PAYLOAD : new UnsafeBuffer(payload));
     }
@@ -67,9 +69,13 @@ final class Instructions {
             return false;
         }
         copy.releaseSentNanos = clock.getNanos();
-        message.beginMessage(new ReleasePairEncoder()).pairId(copy.pair.getId()).observedEpoch(endEpoch);
-        sendMessage(copy.partition, NO_PAYLOAD);
+        sendRelease(copy.partition, copy.pair, endEpoch);
         return true;
+    }
+
+    void sendRelease(PartitionView partition, PairView pair, long endEpoch) {
+        message.beginMessage(new ReleasePairEncoder()).pairId(pair.getId()).observedEpoch(endEpoch);
+        sendMessage(partition, NO_PAYLOAD);
     }
 
     void sendMigrate(PartitionView source, MigrationRecord migration) {
@@ -77,7 +83,9 @@ final class Instructions {
                 .migrationId(migration.migrationId())
                 .pairId(migration.pairId())
                 .epoch(migration.sourceEpoch())
-                .targetPartitionId(migration.targetPartitionId());
+                .targetPartitionId(migration.targetPartitionId())
+                .requestedByOperator(
+                        migration.trigger() == MigrationRecord.Trigger.OPERATOR ? BooleanType.TRUE : BooleanType.FALSE);
         sendMessage(source, NO_PAYLOAD);
     }
 

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,12 +62,28 @@ final class MigrationDriver {
         this.standbys = standbys;
         log = context.migrations;
         policy = new MigrationPolicy(context.settings.policy());
-        policyCycle = new DutyCycle(context.clock);
+        policyCycle = new DutyCycle(context.elapsedClock);
         history = new MigrationHistoryStore(store, records);
         for (MigrationRecord migration : history.listMigrations()) {
             log.mergeStoredRecord(migration);
             if (!migration.isFinished()) {
                 sentNanos.put(migration.migrationId(), RunClock.NEVER);
+            }
+        }
+    }
+
+    /** Handles the end of each operator's migration that only its source has reported, unless the pair has moved again. */
+    private void adoptUnstoredMoves() {
+        Map<Integer, MigrationRecord> lastCompletedByPairId = new TreeMap<>();
+        log.getRecords().stream()
+                .filter(MigrationRecord::isCompleted)
+                .forEach(migration -> lastCompletedByPairId.put(migration.pairId(), migration));
+        Set<Long> storedIds = history.listMigrations().stream()
+                .map(MigrationRecord::migrationId)
+                .collect(Collectors.toSet());
+        for (MigrationRecord migration : lastCompletedByPairId.values()) {
+            if (migration.trigger() == Trigger.OPERATOR && !storedIds.contains(migration.migrationId())) {
+                sentNanos.putIfAbsent(migration.migrationId(), RunClock.NEVER);
             }
         }
     }
@@ -77,7 +94,9 @@ final class MigrationDriver {
             superviseMigration(migration);
         }
         sentNanos.keySet().removeIf(this::handleEnd);
-        if (control.policyEnabled || !control.drainingPartitionIds.isEmpty()) {
+        QuarantineDrain quarantineDrain = ownership.placementInputs.quarantineDrain;
+        quarantineDrain.updateDrain();
+        if (control.policyEnabled || !control.drainingPartitionIds.isEmpty() || quarantineDrain.isActive()) {
             policyCycle.runIfDue(this::applyPolicy);
         }
         if (storedChangeCount != log.getChangeCount()) {
@@ -237,6 +256,7 @@ final class MigrationDriver {
     }
 
     private void storeHistory() {
+        adoptUnstoredMoves();
         storedChangeCount = log.getChangeCount();
         history.writeMigrations(
                 log.getRecords().stream().map(this::hideUnstoredCompletion).toList());

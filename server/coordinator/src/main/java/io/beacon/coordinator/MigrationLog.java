@@ -71,7 +71,7 @@ final class MigrationLog {
                     status.targetPartitionId(),
                     status.epoch(),
                     false,
-                    Trigger.UNKNOWN,
+                    status.requestedByOperator() == BooleanType.TRUE ? Trigger.OPERATOR : Trigger.UNKNOWN,
                     "the source reported it, and no leader stored it",
                     0,
                     0,

@@ -37,7 +37,7 @@ final class NodeConnections {
     private static final Logger LOG = LoggerFactory.getLogger(NodeConnections.class);
     private static final long CATALOG_REQUEST_INTERVAL_MILLIS = 100;
     private static final long LEADER_HEARTBEAT_INTERVAL_MILLIS = 150;
-    private static final long PING_INTERVAL_MILLIS = 100;
+
     /** A follower leaves a new version to the leader for this long, so that a node rarely receives it several times. */
     private static final long FOLLOWER_CATALOG_DELAY_MILLIS = 500;
 
@@ -79,6 +79,7 @@ final class NodeConnections {
 
     private final class Handler implements ConnectionHandler {
         private final long connectionNumber;
+        private final PartitionPings pings = new PartitionPings(context.elapsedClock);
         private final CatalogFrames.Receiver catalogReceiver = new CatalogFrames.Receiver();
         private @Nullable NodeView node;
         private @Nullable Connection openConnection;
@@ -93,8 +94,6 @@ final class NodeConnections {
         private @Nullable String degradedReason;
         private boolean unknownMemberLogged;
         private long leaderHeartbeatNanos = RunClock.NEVER;
-        private long pingNanos = RunClock.NEVER;
-        private boolean pingOutstanding;
 
         Handler(long connectionNumber) {
             this.connectionNumber = connectionNumber;
@@ -153,7 +152,11 @@ final class NodeConnections {
                         CommittedEntryDecoder.TEMPLATE_ID -> context.losses.onMessage(connection, buffer, offset);
                 case RelayedLeaderHeartbeatEncoder.TEMPLATE_ID -> context.relayedLeaderHeartbeats.recordResponse();
 
-                case PingEncoder.TEMPLATE_ID -> pingOutstanding = false;
+                case PingEncoder.TEMPLATE_ID -> {
+                    if (node instanceof PartitionView sender) {
+                        pings.recordResponse(sender.pingResponses);
+                    }
+                }
                 default -> {} // From a newer version.
             }
         }
@@ -254,14 +257,12 @@ final class NodeConnections {
                 leaderHeartbeatNanos = context.clock.getNanos();
                 connection.send(leaderMessage.getBuffer(), leaderMessage.getLength());
             }
-            if (sender instanceof PartitionView && context.clock.hasElapsed(pingNanos, PING_INTERVAL_MILLIS)) {
-                if (pingOutstanding) {
+            if (sender instanceof PartitionView) {
+                pings.recordHeartbeat(() -> connection.send(pingMessage.getBuffer(), pingMessage.getLength()));
+                if (!pings.isPartitionReceiving()) {
                     // A partition that sends but does not receive gets no commands either, so it counts as silent.
                     return;
                 }
-                pingNanos = context.clock.getNanos();
-                pingOutstanding = true;
-                connection.send(pingMessage.getBuffer(), pingMessage.getLength());
             }
             if (sender.connection == null || connectionNumber >= sender.connectionNumber) {
                 updateMember(sender, connection);

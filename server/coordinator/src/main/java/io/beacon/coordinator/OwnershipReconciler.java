@@ -44,6 +44,10 @@ final class OwnershipReconciler {
         Recovery(long startNanos) {
             this.startNanos = startNanos;
         }
+
+        int getDoublingCount() {
+            return Math.min(reassignmentCount, MAX_TIMEOUT_DOUBLING_COUNT);
+        }
     }
 
     final PlacementInputs placementInputs;
@@ -65,7 +69,7 @@ final class OwnershipReconciler {
 
         failures = context.failures;
         clock = context.clock;
-        dutyCycle = new DutyCycle(clock);
+        dutyCycle = new DutyCycle(context.elapsedClock);
         stalls = new CommitStalls(context);
         clusterStart = new ClusterStart(context, placements);
         faults = new OwnerFaults(context, control, stalls);
@@ -136,7 +140,11 @@ final class OwnershipReconciler {
                     && (copy.partition == recovery.target || !faults.isReplaceable(copy.partition, pair))) {
                 boolean timedOut = hasTimedOut(pair, recovery, copy.progressNanos)
                         && hasTimedOut(pair, recovery, findTakeoverProgressNanos(copy.partition));
-                if (!timedOut && !stalls.isCutOffAlone(copy.partition, pair)) {
+                if (!timedOut && !stalls.isSuccessorCutOff(copy.partition, pair, recovery.getDoublingCount())) {
+                    if (copy.partition == recovery.target
+                            && !copy.partition.reachesJournal(pair.definition.journalGroup())) {
+                        repeatOrder(pair, recovery, copy.partition); // It would otherwise expire.
+                    }
                     return true;
                 }
                 stuck = stuck == null || copy.partition == recovery.target ? copy : stuck;
@@ -146,15 +154,18 @@ final class OwnershipReconciler {
         if (target != null
                 && failures.isRunning(target)
                 && !pair.quarantine.hasFailedOn(target.getId(), recovery.orderedNanos)) {
-            if (!hasTimedOut(pair, recovery, recovery.orderedNanos) && !stalls.isCutOffAlone(target, pair)) {
-                if (clock.hasElapsed(recovery.sentNanos, Instructions.REPEAT_INTERVAL_MILLIS)) {
-                    sendOrder(pair, recovery, target);
-                }
+            if (!hasTimedOut(pair, recovery, recovery.orderedNanos)
+                    && !stalls.isSuccessorCutOff(target, pair, recovery.getDoublingCount())) {
+                repeatOrder(pair, recovery, target);
                 return true;
             }
             LOG.warn("takeover made no progress: pairId={}, partitionId={}", pair.getId(), target.getId());
             suspectPartition(target);
             recovery.reassignmentCount++;
+            if (stuck == null || stuck.partition != target) {
+                // The target may have started without reporting it yet, and would fence the next successor.
+                context.instructions.sendRelease(target, pair, pair.highestEpoch);
+            }
         }
         recovery.target = null;
         if (stuck != null) {
@@ -178,8 +189,7 @@ final class OwnershipReconciler {
         if (clusterStart.isFirstPlacement(pair)) {
             return false;
         }
-        long timeoutMillis = context.settings.takeoverTimeoutMillis()
-                << Math.min(recovery.reassignmentCount, MAX_TIMEOUT_DOUBLING_COUNT);
+        long timeoutMillis = context.settings.takeoverTimeoutMillis() << recovery.getDoublingCount();
         long loadMillis = pair.lastOwner == null ? 0 : StandbyPlanner.estimateRecoveryMillis(pair.lastOwner, context);
         return clock.hasElapsed(
                 Math.max(progressNanos, stalls.getQuorumMissingNanos(pair)), timeoutMillis + loadMillis);
@@ -261,13 +271,21 @@ final class OwnershipReconciler {
         plan = null;
     }
 
+    private void repeatOrder(PairView pair, Recovery recovery, PartitionView target) {
+        if (clock.hasElapsed(recovery.sentNanos, Instructions.REPEAT_INTERVAL_MILLIS)) {
+            sendOrder(pair, recovery, target);
+        }
+    }
+
     private void sendOrder(PairView pair, Recovery recovery, PartitionView target) {
         recovery.sentNanos = clock.getNanos();
         PairCopy copy = pair.findCopy(target);
         if (copy != null && copy.role == PairRole.OWNER) {
             context.instructions.sendRelease(copy, clock);
         }
-        context.instructions.sendTakeOver(target, pair);
+        // The validity counts from the target's last report, which may be one timeout old.
+        long maxDelayNanos = context.failures.getTimeoutNanos() + target.pingResponses.getMeanResponseTimeNanos();
+        context.instructions.sendTakeOver(target, pair, 2 * maxDelayNanos);
     }
 
     private String describeCause(PairView pair, @Nullable PairCopy stalledOwner) {

@@ -60,6 +60,8 @@ final class PairQuarantine {
 
     /** While the pair is quarantined and has no owner: the ready partitions whose loss would stop no other pair. */
     private List<Integer> emptyPartitionIds = List.of();
+    /** Whether the pair has no owner, and none of the stopped partitions has restarted. */
+    private boolean awaitingRestart;
 
     PairQuarantine(int pairId, RunClock clock) {
         this.pairId = pairId;
@@ -121,6 +123,7 @@ final class PairQuarantine {
         stoppedPartitionsCutOff = !restarted.isEmpty()
                 && restarted.stream()
                         .noneMatch(partition -> detector.isReady(partition) && partition.canServePair(pair));
+        awaitingRestart = !hasOwner && restarted.isEmpty();
         updateRetryCount();
         emptyPartitionIds = retryCount < 0 || hasOwner ? List.of() : listEmptyPartitionIds(partitions, detector);
     }
@@ -128,6 +131,18 @@ final class PairQuarantine {
     /** Returns whether the pair's takeover should be kept apart from other pairs, to show whether it causes the failures. */
     boolean isSuspect() {
         return failures.size() >= SUSPECT_FAILURE_COUNT;
+    }
+
+    /**
+     * Returns whether a partition should be drained for the pair's first retry. After a failed one it would stop one
+     * partition after another. A supervisor gets {@link #STABLE_MILLIS} to restart a stopped partition instead.
+     */
+    boolean needsEmptyPartition() {
+        return retryCount == 0
+                && awaitingRestart
+                && getLastFailure().exception() == null
+                && getStoppedPartitions().size() <= QUARANTINE_WEIGHT
+                && clock.hasElapsed(getLastFailure().failedNanos(), STABLE_MILLIS);
     }
 
     boolean hasFailedOn(int partitionId, long sinceNanos) {

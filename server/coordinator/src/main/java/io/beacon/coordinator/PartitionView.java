@@ -7,9 +7,12 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.policy.OverloadDetector;
 import io.beacon.coordinator.policy.PolicySettings;
 import io.beacon.protocol.codec.PeerStatus;
+import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A partition's latest report. */
 final class PartitionView extends NodeView {
@@ -18,6 +21,10 @@ final class PartitionView extends NodeView {
 
     final List<PairCopy> copies = new ArrayList<>();
     final OverloadDetector overload;
+    final PeerLiveness pingResponses;
+    /** When it last reached each journal group. Set by {@link CommitStalls}. */
+    final Map<Integer, Long> journalContactNanosByGroup = new HashMap<>();
+
     long incarnation;
     long reportCount;
     /** The connection that delivered the latest report. */
@@ -52,6 +59,7 @@ final class PartitionView extends NodeView {
     PartitionView(Member member, PolicySettings settings, RunClock clock) {
         super(member, clock);
         overload = new OverloadDetector(settings);
+        pingResponses = new PeerLiveness(clock);
     }
 
     /** Only a pair shows whether a partition is still slow, so the time until the next trial doubles. */

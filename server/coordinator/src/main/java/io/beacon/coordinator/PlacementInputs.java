@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** Converts the coordinator's view to a {@link PlacementPlan}. */
 final class PlacementInputs {
 
+    final QuarantineDrain quarantineDrain;
+
     private final CoordinatorContext context;
     private final ControlState control;
     private final Placements placements;
@@ -33,6 +35,7 @@ final class PlacementInputs {
         this.placements = placements;
         this.isRecovering = isRecovering;
         this.findSuccessor = findSuccessor;
+        quarantineDrain = new QuarantineDrain(context, control);
     }
 
     /** A takeover's order is repeated, so its partition need not know the pair yet. */
@@ -63,9 +66,10 @@ final class PlacementInputs {
                 partition.getId(),
                 partition.member.host(),
                 partition.member.spare(),
-                control.drainingPartitionIds.contains(partition.getId()),
+                control.drainingPartitionIds.contains(partition.getId()) || quarantineDrain.isDraining(partition),
                 ready ? nowNanos - partition.readyNanos : -1,
                 partition.getRemainingSuspicionNanos(nowNanos),
+                partition.pingResponses.getMeanResponseTimeNanos(),
                 partition.availableBytes,
                 partition.ownerAvailableBytes,
                 partition.overload.getThroughput());

@@ -16,14 +16,12 @@ import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.coordinator.admin.AdminMessages.MigrateRequest;
 import io.beacon.protocol.codec.TradingStatus;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdminServiceTest {
     private final ScriptedCluster cluster = ScriptedCluster.startCluster(1);
@@ -276,9 +274,6 @@ class AdminServiceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the stored start of a migration names the operator as its trigger",
-            withExceptions = BrokenPromiseException.class)
     void shouldKeepAnOperatorsMoveWhenTheLeaderFailsBeforeItsStartIsStored() {
         String leaderName = cluster.findLeaderName();
         cluster.ensemble.setAvailable(false);

@@ -18,6 +18,20 @@ class FailoverTest {
     private static final int[] ALL_PAIR_IDS = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9};
     private static final List<Integer> HOME_IDS = List.of(2, 0, 0, 0, 1, 1, 1, 2, 2, 2);
 
+    /** A saturated coordinator reads the reports of a busy partition later and later. */
+    @Test
+    void shouldKeepAnOwnerWhoseReportsAreReadWithAGrowingDelay() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(1);
+        String leaderName = cluster.findLeaderName();
+
+        for (long delayMillis = 0; delayMillis <= 2_500; delayMillis += 10) {
+            cluster.world.getNetwork().setLinkDelayNanos("partition-0", leaderName, delayMillis * 1_000_000);
+            cluster.runMillis(100);
+        }
+
+        assertThat(cluster.takeoverOrders).isEmpty();
+    }
+
     @Test
     void shouldWaitForSlowHomePartitionsAtStartup() {
         ScriptedCluster cluster = new ScriptedCluster(1);

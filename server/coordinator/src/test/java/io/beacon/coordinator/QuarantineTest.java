@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import io.beacon.protocol.codec.PairRole;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pair that crashes its partitions, and healthy pairs whose partitions are killed. All durations are simulated time. */
 class QuarantineTest {
@@ -229,14 +227,8 @@ class QuarantineTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a quarantined pair is not retried on a partition that owns another pair",
-            withExceptions = BrokenPromiseException.class)
     void shouldRetryAHealthyPairAfterThreeKillsWhileEveryPartitionOwnsAPair() {
-        cluster.callAdmin(admin -> admin.migratePair(4, 3));
-        cluster.callAdmin(admin -> admin.migratePair(7, 4));
-        cluster.runMillis(3_000);
-        assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).contains(0, 1, 2, 3, 4);
+        occupySpares();
         AtomicInteger killCount = new AtomicInteger();
         cluster.getLog(1).onApply = partition -> {
             if (killCount.incrementAndGet() <= 3) {
@@ -251,6 +243,37 @@ class QuarantineTest {
         checkPromise(
                 cluster.getOwnerId(1) >= 0,
                 "unavailableReason=" + cluster.getStatus().findPair(1).unavailableReason());
+    }
+
+    @Test
+    void shouldDrainOnlyOnePartitionForAPairThatCrashesEachOne() {
+        occupySpares();
+        for (int partitionId : new int[] {5, 6}) {
+            cluster.startMember(cluster.completeRequest(
+                    admin -> admin.addPartition(new AddPartitionRequest("partition-" + partitionId, 9_000, true))));
+            cluster.runMillis(3_000);
+            int pairId = partitionId == 5 ? 5 : 8;
+            cluster.waitUntilFinished(cluster.callAdmin(admin -> admin.migratePair(pairId, partitionId)));
+        }
+        assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).contains(0, 1, 2, 3, 4, 5, 6);
+        cluster.getLog(1).onApply = partition -> {
+            recordStop(partition);
+            partition.crashProcess();
+        };
+
+        cluster.runMillis(60_000);
+        cluster.getProcess(cluster.findLeaderName()).kill();
+        cluster.runMillis(60_000);
+
+        assertThat(emptyByStoppedPartition.values()).containsExactly(false, false, false, true);
+        assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).doesNotContain(-1);
+    }
+
+    private void occupySpares() {
+        cluster.callAdmin(admin -> admin.migratePair(4, 3));
+        cluster.callAdmin(admin -> admin.migratePair(7, 4));
+        cluster.runMillis(3_000);
+        assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).contains(0, 1, 2, 3, 4);
     }
 
     private void recordStop(ScriptedPartition partition) {

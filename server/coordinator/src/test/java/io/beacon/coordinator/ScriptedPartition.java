@@ -56,6 +56,7 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
         long prepareEpochNanos;
         long endEpochNanos;
         boolean retainsCopy;
+        BooleanType requestedByOperator;
         MigrationPhase phase = MigrationPhase.SNAPSHOT;
         AbortReason abortReason = AbortReason.NONE;
     }
@@ -314,6 +315,7 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
         migration.pairId = request.pairId();
         migration.targetId = request.targetPartitionId();
         migration.epoch = request.epoch();
+        migration.requestedByOperator = request.requestedByOperator();
         migration.prepareEpochNanos = environment.getEpochNanos();
         migrations.add(migration);
         ScriptedPartition target = cluster.getPartition(migration.targetId);
@@ -376,6 +378,7 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
                 .sourcePartitionId(partitionId)
                 .targetPartitionId(migration.targetId)
                 .phase(migration.phase)
+                .requestedByOperator(migration.requestedByOperator)
                 .abortReason(migration.abortReason)
                 .epoch(migration.epoch)
                 .prepareEpochNanos(migration.prepareEpochNanos)

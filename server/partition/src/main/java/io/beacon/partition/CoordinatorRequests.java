@@ -81,12 +81,16 @@ final class CoordinatorRequests {
     }
 
     private void takeOverPair(TakeOverPairDecoder request, Int2IntHashMap disconnectedMillis) {
+        if (context.getNanos() > request.expiryMonotonicNanos()) {
+            return; // A leader that still needs the takeover repeats its order.
+        }
         PairLifecycle pair = pairs.findOrAddPair(request.pairId());
         if (pair != null) {
             pair.requestTakeover(
                     request.observedEpoch(),
                     new EntryMark(request.observedSequence(), request.observedTimestampNanos()),
-                    disconnectedMillis);
+                    disconnectedMillis,
+                    request.expiryMonotonicNanos());
         }
     }
 

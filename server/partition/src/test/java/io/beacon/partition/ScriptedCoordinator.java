@@ -14,6 +14,7 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.AbortReason;
+import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.FollowPairEncoder;
@@ -106,7 +107,10 @@ final class ScriptedCoordinator implements ConnectionHandler {
     /** Does not advance the simulated time, so a callback may call it. */
     void sendTakeoverRequest(int partitionId, long observedEpoch) {
         assertThat(connections[partitionId].isOpen()).isTrue();
-        beginMessage(new TakeOverPairEncoder()).pairId(PAIR_ID).observedEpoch(observedEpoch);
+        beginMessage(new TakeOverPairEncoder())
+                .pairId(PAIR_ID)
+                .expiryMonotonicNanos(Long.MAX_VALUE)
+                .observedEpoch(observedEpoch);
         connections[partitionId].send(message.getBuffer(), message.getLength());
     }
 
@@ -138,7 +142,8 @@ final class ScriptedCoordinator implements ConnectionHandler {
                 .migrationId(++lastMigrationId)
                 .pairId(PAIR_ID)
                 .epoch(epoch)
-                .targetPartitionId(1 - sourceId);
+                .targetPartitionId(1 - sourceId)
+                .requestedByOperator(BooleanType.FALSE);
         sendRequest(sourceId);
     }
 

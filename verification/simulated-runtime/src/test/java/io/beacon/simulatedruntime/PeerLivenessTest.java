@@ -49,6 +49,18 @@ class PeerLivenessTest {
     }
 
     @Test
+    void shouldNotCountATickThatTheObserversWorkProlongs() {
+        peer.recordResponse();
+        clock.startTick();
+        world.runFor(50 * TICK_NANOS);
+        assertThat(peer.getSilenceNanos()).isEqualTo(2 * TICK_NANOS);
+
+        clock.startTick();
+        world.runFor(TICK_NANOS);
+        assertThat(peer.getSilenceNanos()).isEqualTo(3 * TICK_NANOS);
+    }
+
+    @Test
     void shouldFindAPeerSlowOnlyBesideAFasterOne() {
         PeerLiveness fastPeer = new PeerLiveness(clock);
         PeerLiveness similarPeer = new PeerLiveness(clock);

@@ -16,9 +16,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A pair keeps its owner when a change of owner cannot help. */
 class OwnershipStabilityTest {
     @Test
-    @ExpectedToFail(
-            value = "an unconfirmed handoff excludes its target only for 10 s",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotRepeatAReturnToAHomePartitionThatStaysSlow() {
         ScriptedRun run = new ScriptedRun(1, TestPlans.createPlan("partition: {handoff_timeout_millis: 50}"));
         run.injectFault(run.source, NodeFault.KILL, SECOND);

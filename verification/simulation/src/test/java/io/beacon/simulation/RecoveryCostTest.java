@@ -26,9 +26,6 @@ class RecoveryCostTest {
             new ScriptedRun(1, TestPlans.createPlan("partition: {checkpoint_entry_count: 1048576}"));
 
     @Test
-    @ExpectedToFail(
-            value = "an entry before the snapshot counts as one work unit",
-            withExceptions = BrokenPromiseException.class)
     void shouldKeepReplayEstimateAcrossMigrationBySnapshot() {
         AtomicLong sourceWorkCount = observeReplayWorkCount(run.source);
         AtomicLong targetWorkCount = observeReplayWorkCount(run.target);

@@ -132,7 +132,8 @@ class RegressionTest {
                 .pairId(ScriptedRun.PAIR_ID)
                 .epoch(Epochs.createEpoch(1, 0))
                 .sizeBytes(0)
-                .checkpointSequence(0);
+                .checkpointSequence(0)
+                .extraWorkCount(0);
         run.runAtPhase(
                 MigrationPhase.SNAPSHOT,
                 () -> environment.schedule(0, () -> link.send(offer.getBuffer(), offer.getLength())));

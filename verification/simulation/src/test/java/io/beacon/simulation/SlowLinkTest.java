@@ -58,9 +58,6 @@ class SlowLinkTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a probe that waits for 150 ms counts as a cut",
-            withExceptions = BrokenPromiseException.class)
     void shouldOrderOneTakeoverWithASlowJournal() {
         int successorCount = findMaxSuccessorCount(100);
         checkPromise(successorCount == 1, "successorCount=" + successorCount);

@@ -39,7 +39,7 @@ public final class MigrationPolicy {
         if (migration.isCompleted()) {
             history.recordCompletion(migration, nowNanos);
         } else {
-            history.recordAbort(migration.targetPartitionId(), nowNanos);
+            history.recordAbort(migration, nowNanos);
         }
     }
 

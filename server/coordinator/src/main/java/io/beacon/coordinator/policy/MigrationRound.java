@@ -6,6 +6,7 @@ import io.beacon.coordinator.admin.MigrationRecord.Trigger;
 import io.beacon.coordinator.policy.MigrationPolicy.Decision;
 import io.beacon.coordinator.policy.PlacementCost.Role;
 import io.beacon.coordinator.policy.SurgeDetector.State;
+import io.beacon.runtime.PeerLiveness;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,6 +21,8 @@ final class MigrationRound {
     private static final int DISPLACEMENT_FACTOR = 2;
 
     private static final double MAX_RETURN_DELAYED_FRACTION = 0.3;
+    /** The gateways report a partition as unresponsive after this time. */
+    private static final long MIN_SLOW_RESPONSE_NANOS = MILLISECONDS.toNanos(20);
 
     private final PolicySettings settings;
     private final PlacementPlan plan;
@@ -97,7 +100,8 @@ final class MigrationRound {
         boolean returns = pair.state() == State.COOL
                 && pair.ownerPartitionId() != pair.homePartitionId()
                 && pair.coolNanos() >= getHistory(pair).getCoolDownNanos()
-                && getHistory(pair).isSettled(nowNanos);
+                && getHistory(pair).isSettled(nowNanos)
+                && !getHistory(pair).isReturnHeld(nowNanos);
         return returns ? Trigger.RETURN : null;
     }
 
@@ -126,7 +130,7 @@ final class MigrationRound {
         long minGrowthBytes = Math.min(0, source.computeGrowthBytes(0));
         double sourceCost = plan.computeCost(pair, role, source);
         return filter.and(target -> target.computeGrowthBytes(pair.sizeBytes()) >= minGrowthBytes
-                && (trigger != Trigger.RETURN || hasRecovered(target.reported))
+                && (trigger != Trigger.RETURN || hasRecovered(target.reported, source.reported))
                 && (source.getThroughput().saturated() || !history.isReversal(target.getId(), nowNanos))
                 && !isAwaitedByLargerPair(target, pair)
                 && !(trigger == Trigger.OVERLOAD && isReservedForStandby(target))
@@ -134,9 +138,11 @@ final class MigrationRound {
     }
 
     /** A partition that lost its pairs for being slow looks idle afterwards. */
-    private boolean hasRecovered(PartitionLoad partition) {
+    private boolean hasRecovered(PartitionLoad partition, PartitionLoad source) {
         return partition.readyNanos() >= MILLISECONDS.toNanos(settings.coolDownMillis())
-                && partition.throughput().delayedFraction() <= MAX_RETURN_DELAYED_FRACTION;
+                && partition.throughput().delayedFraction() <= MAX_RETURN_DELAYED_FRACTION
+                && partition.responseTimeNanos()
+                        < Math.max(MIN_SLOW_RESPONSE_NANOS, PeerLiveness.SLOW_FACTOR * source.responseTimeNanos());
     }
 
     /** Cool pairs there would send the standby's pair elsewhere in its surge, by snapshot. They use another spare. */

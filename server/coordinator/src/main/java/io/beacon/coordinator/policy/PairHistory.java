@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.MigrationRecord.Trigger;
 import io.beacon.protocol.Epochs;
+import io.beacon.protocol.codec.AbortReason;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -18,6 +19,8 @@ final class PairHistory {
     private final Map<Integer, Long> exclusionEndNanos = new HashMap<>();
     private long retryNanos = Long.MIN_VALUE;
     private int abortCount;
+    private long returnRetryNanos = Long.MIN_VALUE;
+    private int unconfirmedReturnCount;
     private int earlyReturnCount;
     private int consecutiveMoveCount;
     private long movedNanos = Long.MIN_VALUE;
@@ -49,10 +52,18 @@ final class PairHistory {
         movedNanos = nowNanos;
         previousPartitionId = trigger.isAutomatic() ? migration.sourcePartitionId() : -1;
         abortCount = 0;
+        unconfirmedReturnCount = 0;
     }
 
-    void recordAbort(int targetPartitionId, long nowNanos) {
-        exclusionEndNanos.put(targetPartitionId, nowNanos + MILLISECONDS.toNanos(settings.targetExclusionMillis()));
+    /** An unconfirmed handoff stalls the pair, and a return is optional, so each such return doubles the next one's delay. */
+    void recordAbort(MigrationRecord migration, long nowNanos) {
+        if (migration.trigger() == Trigger.RETURN
+                && migration.progress().abortReason().equals(AbortReason.HANDOFF_UNCONFIRMED.name())) {
+            returnRetryNanos = nowNanos + (MILLISECONDS.toNanos(settings.coolDownMillis()) << unconfirmedReturnCount);
+            unconfirmedReturnCount = Math.min(unconfirmedReturnCount + 1, MAX_DOUBLING_COUNT);
+        }
+        exclusionEndNanos.put(
+                migration.targetPartitionId(), nowNanos + MILLISECONDS.toNanos(settings.targetExclusionMillis()));
         holdUntil(nowNanos + (MILLISECONDS.toNanos(settings.retryDelayMillis()) << abortCount));
         abortCount = Math.min(abortCount + 1, MAX_DOUBLING_COUNT);
     }
@@ -63,6 +74,10 @@ final class PairHistory {
 
     boolean isHeld(long nowNanos) {
         return nowNanos < retryNanos;
+    }
+
+    boolean isReturnHeld(long nowNanos) {
+        return nowNanos < returnRetryNanos;
     }
 
     boolean isExcluded(int partitionId, long nowNanos) {

@@ -67,6 +67,20 @@ class MigrationPolicyTest {
     private long epoch = Epochs.getNextTermEpoch(0);
 
     @Test
+    void shouldDoubleTheDelayAfterEachUnconfirmedReturn() {
+        addPairOnSpare(1_000);
+        Progress progress = Progress.NOT_STARTED.withEnd(MigrationPhase.ABORTED, "HANDOFF_UNCONFIRMED", 1);
+        for (int delaySeconds = 10; delaySeconds <= 640; delaySeconds *= 2) {
+            policy.recordResult(
+                    new MigrationRecord(1, 1, "A", 2, 0, epoch, true, Trigger.RETURN, "", 0, 0, progress), nowNanos);
+            nowNanos += SECONDS.toNanos(delaySeconds - 1);
+            assertThat(decideMigrations()).isEmpty();
+            nowNanos += SECONDS.toNanos(1);
+            assertThat(decideMigrations()).containsExactly("RETURN 1 to 0");
+        }
+    }
+
+    @Test
     void shouldGiveTheOnlySpareToThePairThatInterferesMore() {
         addPair(1, 0, State.SURGING, 0.5);
         addPair(2, 0, State.COOL, 0.01);
@@ -384,6 +398,7 @@ class MigrationPolicyTest {
                 spareIds.contains(partitionId),
                 false,
                 LONG_AGO_NANOS,
+                0,
                 0,
                 Long.MAX_VALUE,
                 Long.MAX_VALUE,

@@ -4,6 +4,7 @@ import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.FollowPairEncoder;
 import io.beacon.protocol.codec.MigratePairEncoder;
 import io.beacon.protocol.codec.PairRole;
@@ -47,6 +48,7 @@ final class WarmUpCoordinator implements ConnectionHandler {
                 message.beginMessage(new TakeOverPairEncoder())
                         .observedSequence(0)
                         .observedTimestampNanos(0)
+                        .expiryMonotonicNanos(Long.MAX_VALUE)
                         .pairId(pairId)
                         .observedEpoch(Epochs.NONE);
                 connection.send(message.getBuffer(), message.getLength());
@@ -62,7 +64,8 @@ final class WarmUpCoordinator implements ConnectionHandler {
                         .migrationId(++migrationCount)
                         .pairId(MOVED_PAIR_ID)
                         .epoch(pair.epoch())
-                        .targetPartitionId(1 - partitionId);
+                        .targetPartitionId(1 - partitionId)
+                        .requestedByOperator(BooleanType.FALSE);
                 connection.send(message.getBuffer(), message.getLength());
                 if (migrationCount % STANDBY_INTERVAL_COUNT == 0) {
                     message.beginMessage(new FollowPairEncoder()).pairId(MOVED_PAIR_ID);

@@ -61,7 +61,7 @@ public final class CheckpointSchedule {
         }
     }
 
-    /** Returns the work of a replay from the newest checkpoint. An entry that replica did not apply itself counts as 1. */
+    /** Returns the work of a replay from the newest checkpoint. */
     public long computeReplayWorkCount(PairReplica replica) {
         extraWorkCount = replica.getWorkUnitCount() - (replica.getAppliedSequence() - loadedSequence);
         checkpointExtraWorkCount = Math.min(checkpointExtraWorkCount, extraWorkCount);
@@ -72,6 +72,17 @@ public final class CheckpointSchedule {
     /** Call when a new copy of the pair starts after the entry at sequence. */
     public void recordLoad(long sequence) {
         loadedSequence = sequence;
+    }
+
+    /** Call after loading a migration's snapshot, with the source's {@link #computeInheritedWorkCount}. */
+    public void recordInheritedWork(long workCount) {
+        extraWorkCount = 0;
+        checkpointExtraWorkCount = -workCount;
+    }
+
+    /** Returns the work, beyond one unit per entry, after the sequence that {@link #planFinalStore} has just returned. */
+    public long computeInheritedWorkCount() {
+        return finalStorePlanned ? 0 : extraWorkCount - checkpointExtraWorkCount;
     }
 
     public void renewDelegation() {

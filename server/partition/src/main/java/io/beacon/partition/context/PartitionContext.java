@@ -93,6 +93,10 @@ public final class PartitionContext {
         peers.recordGatewayPing();
     }
 
+    public boolean isJournalReachable(PairDefinition pair) {
+        return peers.isJournalReachable(pair.journalGroup());
+    }
+
     public long getJournalSilenceNanos(PairDefinition pair) {
         return peers.getJournalWaitNanos(pair.journalGroup());
     }

@@ -17,11 +17,42 @@ import java.util.List;
  */
 final class PeerMonitor {
     private static final long PROBE_INTERVAL_NANOS = 4 * PartitionContext.TICK_NANOS;
-    private static final long JOURNAL_TIMEOUT_NANOS = 6 * PartitionContext.TICK_NANOS;
+    private static final long MIN_JOURNAL_TIMEOUT_NANOS = 6 * PartitionContext.TICK_NANOS;
+    /** The mean response time also includes a cut that has just ended. */
+    private static final long MAX_JOURNAL_TIMEOUT_NANOS = 80 * PartitionContext.TICK_NANOS;
     /** Each gateway pings once per heartbeat interval. */
     private static final long GATEWAY_TIMEOUT_NANOS = CoordinatorClient.OTHER_HEARTBEAT_INTERVAL_NANOS * 3 / 2;
 
-    private record JournalGroup(JournalClient client, PeerLiveness quorum) {}
+    private final class JournalGroup {
+        final JournalClient client;
+        final PeerLiveness quorum = new PeerLiveness(clock);
+        private boolean probing;
+
+        JournalGroup(JournalClient client) {
+            this.client = client;
+        }
+
+        void updateProbe(boolean probeDue) {
+            // A probe that was answered within one tick is a sample of the response time too.
+            if (probing || !client.isQuorumReachable()) {
+                quorum.recordRequest();
+            }
+            if (client.isQuorumReachable()) {
+                quorum.recordResponse();
+                probing = probeDue;
+                if (probeDue) {
+                    client.probeWriterLinks();
+                }
+            }
+        }
+
+        /** A quorum that answers every probe late is slow, and not unreachable. */
+        boolean isReachable() {
+            long timeoutNanos = PeerLiveness.SLOW_FACTOR * quorum.getMeanResponseTimeNanos();
+            return quorum.getWaitNanos()
+                    < Math.max(MIN_JOURNAL_TIMEOUT_NANOS, Math.min(timeoutNanos, MAX_JOURNAL_TIMEOUT_NANOS));
+        }
+    }
 
     private final CoordinatorClient coordinators;
     private final RunClock clock;
@@ -42,7 +73,7 @@ final class PeerMonitor {
     }
 
     void addJournalGroup(JournalClient client) {
-        groups.add(new JournalGroup(client, new PeerLiveness(clock)));
+        groups.add(new JournalGroup(client));
     }
 
     void recordGatewayPing() {
@@ -51,7 +82,11 @@ final class PeerMonitor {
 
     /** Returns how long the group's quorum has not responded to a probe. */
     long getJournalWaitNanos(int group) {
-        return groups.get(group).quorum().getWaitNanos();
+        return groups.get(group).quorum.getWaitNanos();
+    }
+
+    boolean isJournalReachable(int group) {
+        return groups.get(group).isReachable();
     }
 
     void onTick() {
@@ -60,15 +95,8 @@ final class PeerMonitor {
         boolean changed = setReachable(Role.GATEWAY, 0, gateways.getSilenceNanos() < GATEWAY_TIMEOUT_NANOS);
         for (int index = 0; index < groups.size(); index++) {
             JournalGroup group = groups.get(index);
-            if (group.client().isQuorumReachable()) {
-                group.quorum().recordResponse();
-                if (probeDue) {
-                    group.client().probeWriterLinks();
-                }
-            } else {
-                group.quorum().recordRequest();
-            }
-            changed |= setReachable(Role.JOURNAL, index, getJournalWaitNanos(index) < JOURNAL_TIMEOUT_NANOS);
+            group.updateProbe(probeDue);
+            changed |= setReachable(Role.JOURNAL, index, group.isReachable());
         }
         if (changed || probeDue) {
             statuses.broadcastReport(coordinators::broadcast);

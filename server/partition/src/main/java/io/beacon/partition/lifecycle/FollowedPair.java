@@ -21,6 +21,7 @@ import io.beacon.protocol.codec.PairRole;
 import io.beacon.replay.LogReader;
 import io.beacon.runtime.Environment;
 import io.beacon.snapshot.CheckpointLoad;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,8 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
 
     private static final Logger LOG = LoggerFactory.getLogger(FollowedPair.class);
     private static final long NO_TAKEOVER = -1;
+    /** How long a takeover order stays valid after the journal quorum was last reachable. */
+    private static final long ORDER_EXTENSION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final PairDefinition definition;
     private final PairServices services;
@@ -58,6 +61,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     private @Nullable LogWriter writer;
     private @Nullable WriterEvents writerEvents;
     private long takeoverMinimumEpoch = NO_TAKEOVER;
+    private long orderExpiryNanos = Long.MIN_VALUE;
     private Int2IntHashMap inheritedDisconnectedMillis = new Int2IntHashMap(0);
     private EntryMark observedEntry = EntryMark.NONE;
     private Environment.@Nullable Cancellable lossReport;
@@ -115,6 +119,10 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     void requestTakeBack(long grantedEpoch, Int2IntHashMap disconnectedMillis) {
         takingBack = true;
         requestTakeover(grantedEpoch, disconnectedMillis);
+    }
+
+    void extendTakeoverOrder(long expiryNanos) {
+        orderExpiryNanos = Math.max(orderExpiryNanos, expiryNanos);
     }
 
     /** Records an entry that another node knows to be committed, which a takeover must therefore find. */
@@ -177,6 +185,11 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     @Override
     public void recordCheckpoint(long sequence) {
         checkpoints.recordCheckpoint(sequence);
+    }
+
+    @Override
+    public void recordInheritedWork(long workCount) {
+        checkpoints.recordInheritedWork(workCount);
     }
 
     @Override
@@ -322,6 +335,18 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     public void onTick() {
         if (replica != null && getRole() == PairRole.STANDBY) {
             checkpoints.storeAsStandby(replica);
+        } else if (getRole() == PairRole.TAKING_OVER && !takingBack) {
+            checkOrderExpiry();
+        }
+    }
+
+    /** A takeover that waits in the minority of a split would fence a healthy owner when the split ends. */
+    private void checkOrderExpiry() {
+        if (context.isJournalReachable(definition)) {
+            extendTakeoverOrder(context.getNanos() + ORDER_EXTENSION_NANOS);
+        } else if (context.getNanos() > orderExpiryNanos) {
+            LOG.warn("the takeover order expired without a journal quorum: pairId={}", getPairId());
+            abandonTakeover();
         }
     }
 

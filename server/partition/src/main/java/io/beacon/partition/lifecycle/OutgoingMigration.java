@@ -120,6 +120,11 @@ public final class OutgoingMigration implements MigrationSource {
     }
 
     @Override
+    public long computeInheritedWorkCount() {
+        return checkpoints.computeInheritedWorkCount();
+    }
+
+    @Override
     public void limitIntake(long commandsPerSecond) {
         admission.setLimitPerSecond(commandsPerSecond);
     }

@@ -78,13 +78,15 @@ public final class PairLifecycle {
         return replica == null ? 0 : checkpoints.computeReplayWorkCount(replica);
     }
 
-    public void requestTakeover(long observedEpoch, EntryMark observedEntry, Int2IntHashMap disconnectedMillis) {
+    public void requestTakeover(
+            long observedEpoch, EntryMark observedEntry, Int2IntHashMap disconnectedMillis, long expiryNanos) {
         if (state instanceof OwnedPair source && role == PairRole.SEALED && source.getEpoch() == observedEpoch) {
             transitions.onHandoffUnconfirmed(source);
         }
         endEpochBelow(observedEpoch);
         if (state instanceof FollowedPair follower && follower.getEpoch() <= observedEpoch) {
             follower.recordObservedEntry(observedEntry);
+            follower.extendTakeoverOrder(expiryNanos);
             follower.requestTakeover(observedEpoch, disconnectedMillis);
         }
     }

@@ -33,6 +33,7 @@ public final class MigrationReport {
     private final PartitionContext context;
     private final MigrationObserver observer;
     private final Runnable onChange;
+    private final BooleanType requestedByOperator;
     private final MigrationStatusEncoder encoder = new MigrationStatusEncoder();
     private final long[] phaseEpochNanos = new long[MigrationPhase.ABORTED.value() + 1];
     private MigrationPhase phase = MigrationPhase.NONE;
@@ -48,6 +49,7 @@ public final class MigrationReport {
         pairId = request.pairId();
         targetPartitionId = request.targetPartitionId();
         epoch = request.epoch();
+        requestedByOperator = request.requestedByOperator();
     }
 
     public long getMigrationId() {
@@ -124,6 +126,7 @@ public final class MigrationReport {
                 .lagEntryCount(lagEntryCount)
                 .replayPerSecond(replayPerSecond)
                 .throttlePerSecond(throttlePerSecond)
+                .requestedByOperator(requestedByOperator)
                 .throttled(throttled ? BooleanType.TRUE : BooleanType.FALSE);
         context.broadcastToCoordinators();
     }

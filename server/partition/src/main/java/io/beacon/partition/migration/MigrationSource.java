@@ -22,6 +22,9 @@ public interface MigrationSource {
     /** Returns the checkpoint sequence from which the target counts its interval. */
     long planFinalCheckpoint();
 
+    /** Returns the replay work after the planned checkpoint, beyond one unit per entry. */
+    long computeInheritedWorkCount();
+
     /** Returns false while a checkpoint still holds a snapshot. The caller then repeats the request. */
     boolean tryRequestSnapshot(Consumer<Snapshot> onFrozen);
 

@@ -25,6 +25,9 @@ public interface MigrationTarget {
 
     void recordCheckpoint(long sequence);
 
+    /** Records the replay work between the checkpoint and the snapshot, beyond one unit per entry. */
+    void recordInheritedWork(long workCount);
+
     /**
      * Becomes the owner with one append and no fence round, which is safe because tail completes the source's log.
      *

@@ -94,7 +94,8 @@ public final class SourceMigration implements ConnectionHandler {
                 .pairId(report.pairId)
                 .epoch(pair.getEpoch())
                 .sizeBytes(pair.getReplica().getSizeBytes())
-                .checkpointSequence(pair.planFinalCheckpoint());
+                .checkpointSequence(pair.planFinalCheckpoint())
+                .extraWorkCount(pair.computeInheritedWorkCount());
         context.sendMessage(opened);
         catchUp = new CatchUp(context, pair, report, opened);
         opened.flush(); // A standby then responds before this round ends.

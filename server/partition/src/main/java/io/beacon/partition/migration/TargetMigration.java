@@ -42,6 +42,7 @@ public final class TargetMigration implements ConnectionHandler {
     private final long sourceEpoch;
     private final long sizeBytes;
     private final long checkpointSequence;
+    private final long extraWorkCount;
     private final Environment.Cancellable timer;
     private final MigrationProbeDecoder probeDecoder = new MigrationProbeDecoder();
     private final MigrationProgressEncoder progressEncoder = new MigrationProgressEncoder();
@@ -67,6 +68,7 @@ public final class TargetMigration implements ConnectionHandler {
         sourceEpoch = offer.epoch();
         sizeBytes = offer.sizeBytes();
         checkpointSequence = offer.checkpointSequence();
+        extraWorkCount = offer.extraWorkCount();
         timer = context.getEnvironment().scheduleRepeating(REPORT_INTERVAL_NANOS, this::onTimer);
     }
 
@@ -187,6 +189,7 @@ public final class TargetMigration implements ConnectionHandler {
                 receiver = null;
                 pair.recordCheckpoint(checkpointSequence);
                 pair.followState(state);
+                pair.recordInheritedWork(extraWorkCount);
                 probeJournal();
                 sendProgress();
             }
