@@ -8,5 +8,5 @@
   also refuses `declare-lost` without `--accept-data-loss`.
 - **Test:** `LostEntriesTest.shouldAppendToNoLogOfGroupUntilNewerDisksReturn`, with `ZOOKEEPER`, and `DiscardedHistoryTest.shouldRequireConsentToDeclareLostOnRestoredDisk`.
 - **Changed tests:** three cases of `LostEntriesTest` and `SimulationTest.shouldReportViolationWhenAllJournalDisksAreLost` need a loss that goes
-  undetected at first. They now also remove this record; their assertions are the same.
+  undetected at first. They now also remove this record, and no other; their assertions are the same.
 - **Limit:** without any newer data, in ZooKeeper, a feed, a checkpoint or a running node, old disks cannot be told from current ones.

@@ -4,11 +4,11 @@
 - **Symptom:** The key was not listed and could not be revoked, but it traded. Its session identifier could go to another account.
 - **Cause:** A signature suffices for a login, and no leader could tell that the key registry had been restored.
 - **Fix:** The leader learns the disk generation of group 0 with its takeover. If that has increased, or a loss was accepted, it revokes
-  every identifier that can have been issued since, and continues above them. That change takes the next catalog version instead of one from the
-  clock, so a node's newer copy is still recovered. Restored replicas share one generation; otherwise the next leader saw a second restore.
+  every identifier that can have been issued since, and continues above them. A node's newer copy is
+  merged. Restored replicas share one generation; otherwise the next leader saw a second restore.
   The keys that such a copy covers stay valid and revocable, with their revocations.
 - **Test:** `LostEntriesTest.shouldRevokeKeysCreatedAfterBackupAndNotReuseTheirSessions` and `shouldRecoverKeysAndRevocationsFromCopyThatReturnsAfterRestore`.
 - **Cost:** each restore uses 1,000,000 of the 500,000,000 identifiers.
-- **Open:** a second restore from a backup that predates the first knows nothing of the first. It covers the keys created in between only
-  up to one per 2 s (`shouldRevokeKeysCreatedBetweenTwoRestoresOfOneBackup`). No range can cover them all; a key's signature would have to include
-  the generation that issued it.
+- **Second restore:** a restore from a backup that predates an earlier restore knows nothing of that, and no range can cover the keys created in between.
+  So a key's signed nonce starts with the time of the last restore, and a key above a lost range must name at least that range's
+  (`shouldRevokeKeysCreatedBetweenTwoRestoresOfOneBackup`). The nonce keeps 96 random bits. The test's `isKeyValid` now also authenticates the key, as a gateway does.

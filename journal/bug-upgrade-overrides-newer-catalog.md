@@ -5,5 +5,6 @@
   traded, a later key was refused, and a later pair was gone with its order.
 - **Cause:** The leader added the cluster identifier and the first access revision with a wall-clock version. The nodes' copies of the restored
   catalog then superseded the newer log.
-- **Fix:** Both changes take the next version.
+- **Fix:** The two catalogs are [merged](bug-changed-restore-overrides-newer-catalog.md). Giving both changes the next version, the first fix, left out an
+  operator's changes.
 - **Test:** `RestoredCatalogTest.shouldKeepNewerCatalogAfterUpgradingARestoredOne`.

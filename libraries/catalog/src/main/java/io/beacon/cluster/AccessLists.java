@@ -33,7 +33,7 @@ public record AccessLists(
                 catalog.keys().accessRevision(),
                 catalog.revokedSessionIds(),
                 catalog.disabledAccountIds(),
-                catalog.keys().revokedRanges());
+                catalog.keys().listDeniedRanges());
     }
 
     public boolean hasSameContent(AccessLists other) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.beacon.runtime.ClusterSecrets;
 import io.beacon.runtime.Hmac;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
@@ -92,10 +93,15 @@ public final class ApiKeys {
         return deriveKey(macs.get(0), identity);
     }
 
-    /** Creates a key with a nonce, for the registry. */
-    public synchronized String issueKey(Identity identity, RandomGenerator nonceSource) {
+    /**
+     * Creates a key with a nonce, for the registry.
+     *
+     * @param keyGeneration from {@link KeyState#getKeyGeneration}; it is the nonce's first 4 bytes
+     */
+    public synchronized String issueKey(Identity identity, long keyGeneration, RandomGenerator nonceSource) {
         byte[] nonce = new byte[NONCE_LENGTH];
         nonceSource.nextBytes(nonce);
+        ByteBuffer.wrap(nonce).putInt((int) keyGeneration);
         loadSecrets();
         return signKey(macs.get(0), identity, nonce);
     }
@@ -117,9 +123,15 @@ public final class ApiKeys {
         boolean valid = macs.stream().anyMatch(mac -> isSignedBy(mac, identity, nonce, key))
                 || state.earlierSecretDigests().containsDigest(KeyDigests.computeDigest(key))
                 || isSignedByRangeSecret(state, identity, nonce, key);
-        return valid && state.revokedRanges().stream().noneMatch(range -> range.containsSession(identity.sessionId()))
-                ? identity
-                : null;
+        boolean denied =
+                state.listDeniedRanges().stream().anyMatch(range -> range.containsSession(identity.sessionId()));
+        return valid && !denied && !hasLostGeneration(state, identity, nonce, key) ? identity : null;
+    }
+
+    /** A derived key has no generation. */
+    private boolean hasLostGeneration(KeyState state, Identity identity, byte[] nonce, String key) {
+        return Integer.toUnsignedLong(ByteBuffer.wrap(nonce).getInt()) < state.getKeyGeneration(identity.sessionId())
+                && macs.stream().noneMatch(mac -> isEqualKey(deriveKey(mac, identity), key));
     }
 
     @SuppressWarnings("ReferenceEquality") // A state is immutable, and equals compares all its digests.
@@ -148,9 +160,11 @@ public final class ApiKeys {
     }
 
     private static boolean isSignedBy(Mac mac, Identity identity, byte[] nonce, String key) {
-        byte[] keyBytes = key.getBytes(UTF_8);
-        return MessageDigest.isEqual(signKey(mac, identity, nonce).getBytes(UTF_8), keyBytes)
-                || MessageDigest.isEqual(deriveKey(mac, identity).getBytes(UTF_8), keyBytes);
+        return isEqualKey(signKey(mac, identity, nonce), key) || isEqualKey(deriveKey(mac, identity), key);
+    }
+
+    private static boolean isEqualKey(String expectedKey, String key) {
+        return MessageDigest.isEqual(expectedKey.getBytes(UTF_8), key.getBytes(UTF_8));
     }
 
     private static String deriveKey(Mac mac, Identity identity) {

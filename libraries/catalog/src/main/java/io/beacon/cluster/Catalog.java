@@ -31,7 +31,8 @@ public record Catalog(
         KeyState keys,
         MemberChanges memberChanges,
         Map<Integer, TradingStatus> tradingStatusesByPairId,
-        String clusterId) {
+        String clusterId,
+        SkippedVersions skippedVersions) {
     public static final int JOURNAL_GROUP_SIZE = 3;
     public static final int MAX_PAIR_COUNT = 10_000;
     public static final int MAX_MEMBER_COUNT = 1_000;
@@ -42,11 +43,12 @@ public record Catalog(
     public static final long MIN_COMMITTED_VERSION = 2;
     public static final Catalog EMPTY = new Catalog(0, List.of(), List.of(), 0, List.of(), List.of());
 
-    /** A stored document may lack the last three components. */
+    /** A stored document may lack the last four components. */
     public Catalog {
         tradingStatusesByPairId = Objects.requireNonNullElse(tradingStatusesByPairId, Map.of());
         memberChanges = Objects.requireNonNullElse(memberChanges, MemberChanges.EMPTY);
         clusterId = Objects.requireNonNullElse(clusterId, ClusterIdentity.NONE);
+        skippedVersions = Objects.requireNonNullElse(skippedVersions, SkippedVersions.EMPTY);
     }
 
     /** Creates the catalog of a cluster that has created no key. */
@@ -68,7 +70,8 @@ public record Catalog(
                 KeyState.EMPTY,
                 MemberChanges.EMPTY,
                 Map.of(),
-                ClusterIdentity.NONE);
+                ClusterIdentity.NONE,
+                SkippedVersions.EMPTY);
     }
 
     public boolean hasClusterId() {
@@ -78,6 +81,32 @@ public record Catalog(
     /** Returns whether this catalog replaces other. The versions of two clusters are not comparable. */
     public boolean supersedes(Catalog other) {
         return clusterId.equals(other.clusterId) ? version > other.version : !other.hasClusterId();
+    }
+
+    /** Returns whether this catalog has every change of other, which is not another cluster's. */
+    public boolean descendsFrom(Catalog other) {
+        return version >= other.version && !skippedVersions.containsVersion(other.version);
+    }
+
+    /** Returns whether other belongs to the same cluster, and replacing it by this catalog would lose a change. */
+    public boolean lacksChangesOf(Catalog other) {
+        return hasClusterId() && clusterId.equals(other.clusterId) && !descendsFrom(other);
+    }
+
+    public Catalog withSkippedVersions(SkippedVersions newSkippedVersions) {
+        return new Catalog(
+                version,
+                members,
+                pairs,
+                feedCopyCount,
+                feedIndexesByPairId,
+                revokedSessionIds,
+                disabledAccountIds,
+                keys,
+                memberChanges,
+                tradingStatusesByPairId,
+                clusterId,
+                newSkippedVersions);
     }
 
     public Catalog withClusterId(String newClusterId) {
@@ -92,7 +121,8 @@ public record Catalog(
                 keys,
                 memberChanges,
                 tradingStatusesByPairId,
-                newClusterId);
+                newClusterId,
+                skippedVersions);
     }
 
     public boolean isCommitted() {
@@ -111,7 +141,8 @@ public record Catalog(
                 keys,
                 memberChanges,
                 tradingStatusesByPairId,
-                clusterId);
+                clusterId,
+                skippedVersions);
     }
 
     /** Sorts newMembers by role and index. */
@@ -130,7 +161,8 @@ public record Catalog(
                 keys,
                 memberChanges,
                 tradingStatusesByPairId,
-                clusterId);
+                clusterId,
+                skippedVersions);
     }
 
     /** Adds the members that file proposes. It cannot undo a command, or move a journal replica that stores a log. */
@@ -157,7 +189,8 @@ public record Catalog(
                 keys,
                 changes,
                 tradingStatusesByPairId,
-                clusterId);
+                clusterId,
+                skippedVersions);
     }
 
     public Catalog withPairs(List<PairDefinition> newPairs) {
@@ -172,7 +205,8 @@ public record Catalog(
                 keys,
                 memberChanges,
                 tradingStatusesByPairId,
-                clusterId);
+                clusterId,
+                skippedVersions);
     }
 
     public Catalog withFeeds(int copyCount, Map<Integer, List<Integer>> assignments) {
@@ -187,7 +221,8 @@ public record Catalog(
                 keys,
                 memberChanges,
                 tradingStatusesByPairId,
-                clusterId);
+                clusterId,
+                skippedVersions);
     }
 
     public Catalog withRevokedSessions(List<Integer> sessionIds) {
@@ -202,7 +237,8 @@ public record Catalog(
                 keys,
                 memberChanges,
                 tradingStatusesByPairId,
-                clusterId);
+                clusterId,
+                skippedVersions);
     }
 
     public Catalog withDisabledAccounts(List<Integer> accountIds) {
@@ -217,7 +253,8 @@ public record Catalog(
                 keys,
                 memberChanges,
                 tradingStatusesByPairId,
-                clusterId);
+                clusterId,
+                skippedVersions);
     }
 
     public Catalog withKeys(KeyState newKeys) {
@@ -232,7 +269,8 @@ public record Catalog(
                 newKeys,
                 memberChanges,
                 tradingStatusesByPairId,
-                clusterId);
+                clusterId,
+                skippedVersions);
     }
 
     public Catalog withTradingStatuses(Map<Integer, TradingStatus> statuses) {
@@ -247,7 +285,8 @@ public record Catalog(
                 keys,
                 memberChanges,
                 statuses,
-                clusterId);
+                clusterId,
+                skippedVersions);
     }
 
     public TradingStatus getTradingStatus(int pairId) {

@@ -35,7 +35,8 @@ public record CatalogChange(
         @Nullable KeyState keys,
         @Nullable MemberChanges memberChanges,
         @Nullable Map<Integer, TradingStatus> tradingStatusesByPairId,
-        @Nullable String clusterId) {
+        @Nullable String clusterId,
+        @Nullable SkippedVersions skippedVersions) {
 
     public static CatalogChange computeChange(Catalog base, Catalog target) {
         Map<Integer, List<Integer>> assignments = new TreeMap<>(target.feedIndexesByPairId());
@@ -64,7 +65,8 @@ public record CatalogChange(
                 base.tradingStatusesByPairId().equals(target.tradingStatusesByPairId())
                         ? null
                         : target.tradingStatusesByPairId(),
-                base.clusterId().equals(target.clusterId()) ? null : target.clusterId());
+                base.clusterId().equals(target.clusterId()) ? null : target.clusterId(),
+                base.skippedVersions().equals(target.skippedVersions()) ? null : target.skippedVersions());
     }
 
     public Catalog applyTo(Catalog base) {
@@ -89,7 +91,8 @@ public record CatalogChange(
                         .withAccessRevision(accessRevision),
                 requireNonNullElse(memberChanges, base.memberChanges()),
                 requireNonNullElse(tradingStatusesByPairId, base.tradingStatusesByPairId()),
-                requireNonNullElse(clusterId, base.clusterId()));
+                requireNonNullElse(clusterId, base.clusterId()),
+                requireNonNullElse(skippedVersions, base.skippedVersions()));
     }
 
     private static <T> List<T> subtractList(List<T> elements, List<T> excluded) {

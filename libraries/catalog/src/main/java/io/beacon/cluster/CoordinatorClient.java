@@ -68,6 +68,7 @@ public final class CoordinatorClient {
     private final NodeHeartbeatEncoder heartbeat = new NodeHeartbeatEncoder();
     private final PingEncoder ping = new PingEncoder();
     private Catalog catalog;
+    private Catalog storedCatalog = Catalog.EMPTY;
 
     public CoordinatorClient(
             Environment environment, Catalog catalog, Member self, long incarnation, Listener listener) {
@@ -89,6 +90,11 @@ public final class CoordinatorClient {
 
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    /** Sets the copy on the disk of a node that does not start from it. A coordinator that lacks its changes receives it. */
+    public void setStoredCatalog(Catalog stored) {
+        storedCatalog = stored;
     }
 
     /** Sends a frame to each connected coordinator. Delivery is not guaranteed. */
@@ -124,7 +130,8 @@ public final class CoordinatorClient {
     }
 
     private void onCatalogUpdate(Connection connection, Catalog received) {
-        if (received.supersedes(catalog)) {
+        if (received.supersedes(catalog) && !received.lacksChangesOf(getOwnCopy())) {
+            storedCatalog = Catalog.EMPTY;
             catalog = received.withMembersOf(fileCatalog);
             listener.onCatalog(catalog);
             sendHeartbeat();
@@ -132,6 +139,10 @@ public final class CoordinatorClient {
             // A coordinator whose catalog is older requests this one.
             new CatalogFrames(catalog).sendTo(connection);
         }
+    }
+
+    private Catalog getOwnCopy() {
+        return storedCatalog.isCommitted() ? storedCatalog : catalog;
     }
 
     private final class Events implements ConnectionHandler {
@@ -147,7 +158,10 @@ public final class CoordinatorClient {
         public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
             if (CatalogFrames.isCatalogFrame(Messages.getTemplateId(buffer, offset))) {
                 Catalog received = catalogReceiver.decodeFrame(connection, catalog, buffer, offset);
-                if (received != null) {
+                if (received != null && received.supersedes(catalog) && received.lacksChangesOf(getOwnCopy())) {
+                    // This may be the only copy of changes that the journal has lost. The leader merges it.
+                    new CatalogFrames(getOwnCopy()).sendTo(connection);
+                } else if (received != null) {
                     onCatalogUpdate(connection, received);
                 }
             } else if (Messages.getTemplateId(buffer, offset) == PingEncoder.TEMPLATE_ID) {

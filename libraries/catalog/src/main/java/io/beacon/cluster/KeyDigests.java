@@ -29,14 +29,17 @@ public final class KeyDigests {
 
     /** Returns the union of this set and digests. */
     public KeyDigests addDigests(Stream<byte[]> digests) {
-        Stream<byte[]> present = IntStream.range(0, bytes.length / DIGEST_LENGTH)
-                .mapToObj(index -> Arrays.copyOfRange(bytes, index * DIGEST_LENGTH, (index + 1) * DIGEST_LENGTH));
-        byte[][] sorted = Stream.concat(present, digests.filter(digest -> !containsDigest(digest)))
+        byte[][] sorted = Stream.concat(streamDigests(), digests.filter(digest -> !containsDigest(digest)))
                 .sorted(Arrays::compare)
                 .toArray(byte[][]::new);
         ByteBuffer union = ByteBuffer.allocate(sorted.length * DIGEST_LENGTH);
         Arrays.stream(sorted).forEach(union::put);
         return new KeyDigests(union.array());
+    }
+
+    public Stream<byte[]> streamDigests() {
+        return IntStream.range(0, bytes.length / DIGEST_LENGTH)
+                .mapToObj(index -> Arrays.copyOfRange(bytes, index * DIGEST_LENGTH, (index + 1) * DIGEST_LENGTH));
     }
 
     boolean containsDigest(byte[] digest) {

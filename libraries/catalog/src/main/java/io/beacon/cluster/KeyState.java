@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param earlierSecretDigests the registered keys that an earlier secret has signed
  * @param wrappedSecrets the secrets that signed the first unregistered ranges; see {@link SecretRotation}
  * @param accessRevision increases with each change of the catalog's {@link AccessLists}; each pair journals it
+ * @param lostRanges were skipped after a restore, because lost entries may have issued them
  */
 public record KeyState(
         int sessionIdLimit,
@@ -24,12 +25,15 @@ public record KeyState(
         String secretFingerprint,
         KeyDigests earlierSecretDigests,
         Map<String, String> wrappedSecrets,
-        long accessRevision) {
-    public static final KeyState EMPTY = new KeyState(0, List.of(), List.of(), "", KeyDigests.EMPTY, Map.of(), 0);
+        long accessRevision,
+        List<LostRange> lostRanges) {
+    public static final KeyState EMPTY =
+            new KeyState(0, List.of(), List.of(), "", KeyDigests.EMPTY, Map.of(), 0, List.of());
 
-    /** A stored document may lack wrappedSecrets. */
+    /** A stored document may lack wrappedSecrets and lostRanges. */
     public KeyState {
         wrappedSecrets = Objects.requireNonNullElse(wrappedSecrets, Map.of());
+        lostRanges = Objects.requireNonNullElse(lostRanges, List.of());
     }
 
     /** The session identifiers from first to limit - 1. */
@@ -37,6 +41,27 @@ public record KeyState(
         public boolean containsSession(int sessionId) {
             return sessionId >= first && sessionId < limit;
         }
+    }
+
+    /**
+     * No key in sessionIds is valid. An issued key above them is valid only if it names at least keyGeneration, because
+     * an earlier restore of the same backup continued above them too.
+     */
+    public record LostRange(SessionIdRange sessionIds, long keyGeneration) {}
+
+    /** Returns the revoked and the lost ranges. */
+    public List<SessionIdRange> listDeniedRanges() {
+        return Stream.concat(revokedRanges.stream(), lostRanges.stream().map(LostRange::sessionIds))
+                .toList();
+    }
+
+    /** Returns the generation that an issued key of sessionId must name, or 0 if no restore precedes it. */
+    public long getKeyGeneration(int sessionId) {
+        return lostRanges.stream()
+                .filter(range -> range.sessionIds().limit() <= sessionId)
+                .mapToLong(LostRange::keyGeneration)
+                .max()
+                .orElse(0);
     }
 
     public KeyState withSessionIdLimit(int limit) {
@@ -47,7 +72,8 @@ public record KeyState(
                 secretFingerprint,
                 earlierSecretDigests,
                 wrappedSecrets,
-                accessRevision);
+                accessRevision,
+                lostRanges);
     }
 
     public KeyState withAccessRevision(long revision) {
@@ -58,7 +84,8 @@ public record KeyState(
                 secretFingerprint,
                 earlierSecretDigests,
                 wrappedSecrets,
-                revision);
+                revision,
+                lostRanges);
     }
 
     /** Adds the range from firstSessionId to sessionIdLimit, unless it is empty. */
@@ -76,14 +103,21 @@ public record KeyState(
                 secretFingerprint,
                 earlierSecretDigests,
                 wrappedSecrets,
-                accessRevision);
+                accessRevision,
+                lostRanges);
     }
 
-    /** Revokes a range that starts at or above sessionIdLimit, and continues after it. */
-    public KeyState withRevokedRange(SessionIdRange range) {
-        return withSessionIdLimit(range.limit())
-                .withUnregisteredRange(range.first())
-                .revokeUnregisteredRanges(unregisteredRanges.size());
+    /** Adds a range that starts at or above sessionIdLimit, and continues after it. */
+    public KeyState withLostRange(LostRange range) {
+        return new KeyState(
+                range.sessionIds().limit(),
+                unregisteredRanges,
+                revokedRanges,
+                secretFingerprint,
+                earlierSecretDigests,
+                wrappedSecrets,
+                accessRevision,
+                Stream.concat(lostRanges.stream(), Stream.of(range)).toList());
     }
 
     /** Revokes each unregistered key whose session identifier is above sessionId. */
@@ -104,7 +138,8 @@ public record KeyState(
                 secretFingerprint,
                 earlierSecretDigests,
                 wrappedSecrets,
-                accessRevision);
+                accessRevision,
+                lostRanges);
     }
 
     /** Revokes the unregistered ranges from firstIndex on. */
@@ -119,6 +154,7 @@ public record KeyState(
                 secretFingerprint,
                 earlierSecretDigests,
                 firstIndex == 0 ? Map.of() : wrappedSecrets,
-                accessRevision);
+                accessRevision,
+                lostRanges);
     }
 }

@@ -53,7 +53,8 @@ public final class SecretRotation {
                         computeFingerprint(secrets.get(0)),
                         state.earlierSecretDigests().addDigests(registeredDigests),
                         wrappedSecrets,
-                        state.accessRevision())
+                        state.accessRevision(),
+                        state.lostRanges())
                 .revokeUnregisteredRanges(rangeSecrets.size());
     }
 

@@ -93,11 +93,9 @@ final class AccessChanges {
         if (context.view.getCatalog().version() != catalog.version() || context.view.isCatalogBehind()) {
             return;
         }
-        if (streamPairRevisions().anyMatch(pairRevision -> pairRevision > revision)) {
+        if (streamPairRevisions().anyMatch(pairRevision -> pairRevision > revision)
+                || (revision == 0 && !hasSameLists(catalog, Catalog.EMPTY))) {
             storeRevision(catalog, () -> {});
-        } else if (revision == 0 && !hasSameLists(catalog, Catalog.EMPTY)) {
-            catalogs.storeWithNextVersion(
-                    catalog.withKeys(catalog.keys().withAccessRevision(catalog.version() + 1)), () -> {});
         }
     }
 
@@ -118,8 +116,7 @@ final class AccessChanges {
     /** Unchanged lists get a new revision too, so that no earlier report confirms a repeated request. */
     private void storeRevision(Catalog changed, Runnable onCommitted) {
         long version = Math.max(changed.version(), streamPairRevisions().max().orElse(0));
-        catalogs.storeCatalog(
-                changed.withVersion(version).withKeys(changed.keys().withAccessRevision(version + 1)), onCommitted);
+        catalogs.storeCatalog(changed.withKeys(changed.keys().withAccessRevision(version + 1)), version, onCommitted);
     }
 
     /** Returns the highest revision that is in effect on every trading pair and running gateway. */

@@ -22,6 +22,7 @@ import io.beacon.coordinator.admin.AdminMessages.SecretStatus;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.Overview;
+import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.catalog.KeyRegistry;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
@@ -222,6 +223,9 @@ public final class AdminService {
 
     public CompletableFuture<PairDefinition> addPair(AddPairRequest request) {
         Leader leader = requireLeader();
+        if (context.losses.hasEvidence(CatalogLog.JOURNAL_GROUP)) {
+            throw createConflict("journal group 0, which numbers the pairs, has lost committed entries");
+        }
         PairDefinition pair = CatalogAdditions.createPair(
                 leader.catalogs.getLatest(),
                 leader.control.drainingPartitionIds,

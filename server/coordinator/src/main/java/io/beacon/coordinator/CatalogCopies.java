@@ -2,10 +2,14 @@ package io.beacon.coordinator;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which of the nodes' copies of the catalog are this cluster's. A leftover directory may hold a newer one of another. */
 final class CatalogCopies {
@@ -14,6 +18,9 @@ final class CatalogCopies {
 
     /** The refused copies that the log may still show to be this cluster's, as after a change of the secret. */
     private final Map<String, Catalog> undecidedCopiesByOrigin = new TreeMap<>();
+
+    /** The copies with changes that the view's catalog lacks. None descends from another. */
+    private final List<Catalog> divergedCopies = new ArrayList<>();
 
     CatalogCopies(ClusterView view, ApiKeys apiKeys) {
         this.view = view;
@@ -33,13 +40,13 @@ final class CatalogCopies {
     }
 
     /** Throws IllegalStateException if the view and the log belong to two clusters. */
-    void adoptLogCatalog(Catalog logCatalog) {
+    void adoptLogCatalog(Catalog logCatalog, String logClusterId) {
         adoptCatalog(logCatalog);
-        if (logCatalog.hasClusterId()
-                && !logCatalog.clusterId().equals(view.getCatalog().clusterId())) {
+        if (view.getCatalog().hasClusterId()
+                && !logClusterId.equals(view.getCatalog().clusterId())) {
             throw new IllegalStateException(
                     "this coordinator has the catalog of another cluster than the journal's: clusterId="
-                            + view.getCatalog().clusterId() + ", journalClusterId=" + logCatalog.clusterId());
+                            + view.getCatalog().clusterId() + ", journalClusterId=" + logClusterId);
         }
         adoptCatalog(undecidedCopiesByOrigin.getOrDefault(getOrigin(logCatalog), logCatalog));
         undecidedCopiesByOrigin.clear();
@@ -47,8 +54,30 @@ final class CatalogCopies {
 
     /** catalog comes from this coordinator's disk, from the log or from another coordinator. */
     void adoptCatalog(Catalog catalog) {
-        if (catalog.supersedes(view.getCatalog())) {
+        Catalog previous = view.getCatalog();
+        if (catalog.supersedes(previous)) {
             view.setCatalog(catalog);
+            divergedCopies.removeIf(catalog::descendsFrom);
+            retainIfDiverged(previous);
+        } else {
+            retainIfDiverged(catalog);
+        }
+    }
+
+    /** Returns a copy with changes that logCatalog lacks, or null. */
+    @Nullable
+    Catalog findUnmergedCopy(Catalog logCatalog) {
+        return Stream.concat(Stream.of(view.getCatalog()), divergedCopies.stream())
+                .filter(copy -> !logCatalog.descendsFrom(copy))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void retainIfDiverged(Catalog copy) {
+        if (view.getCatalog().lacksChangesOf(copy)
+                && divergedCopies.stream().noneMatch(other -> other.descendsFrom(copy))) {
+            divergedCopies.removeIf(copy::descendsFrom);
+            divergedCopies.add(copy);
         }
     }
 

@@ -7,8 +7,10 @@ import io.beacon.cluster.LegacyCatalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.catalog.AncestorSearch;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.catalog.CatalogMerge;
+import io.beacon.coordinator.catalog.DivergedCatalogs;
 import io.beacon.coordinator.catalog.KeyRegistry;
 import io.beacon.coordinator.catalog.UnlistedPairScan;
 import java.util.List;
@@ -20,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The leader's changes to the catalog. Each version is committed in the journal before it is distributed. A copy that is
- * newer than the log comes from release 0.1.0, or shows that the journal was restored; either way it is appended.
+ * newer than the log comes from release 0.1.0, or shows that the journal was restored; either way it is appended. If the log has
+ * changes that the copy lacks, the two are merged.
  */
 final class CatalogKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogKeeper.class);
@@ -35,6 +38,8 @@ final class CatalogKeeper {
 
     private List<String> problems = List.of();
     private @Nullable UnlistedPairScan scan;
+    private @Nullable AncestorSearch ancestorSearch;
+    private boolean appended;
     private boolean merged;
     private boolean synchronizedOnce;
 
@@ -53,7 +58,7 @@ final class CatalogKeeper {
         LegacyCatalog legacy = StoredRecord.parseRecord(storeRecords, LEGACY_RECORD_KEY, LegacyCatalog.class);
         hasLegacyRecord = legacy != null;
         if (log.getCatalog().isCommitted()) {
-            context.copies.adoptLogCatalog(log.getCatalog());
+            context.copies.adoptLogCatalog(log.getCatalog(), log.getClusterId());
         } else if (legacy != null) {
             context.adoptCatalog(legacy.convertToCatalog());
         }
@@ -75,7 +80,8 @@ final class CatalogKeeper {
     }
 
     void synchronizeCatalog() {
-        boolean recovering = context.view.getCatalog().version() > getLatest().version();
+        Catalog copy = context.copies.findUnmergedCopy(getLatest());
+        boolean recovering = copy != null;
         if (merged && !recovering) {
             TradingStatusPublisher.publishStatuses(context, this);
         }
@@ -91,11 +97,16 @@ final class CatalogKeeper {
                     "importing the catalog of an earlier release, which needs 2 replicas of every journal group");
             return;
         }
+        Catalog stored = getLatest().isCommitted() ? getLatest() : context.fileCatalog;
+        if (copy != null) {
+            stored = copy.descendsFrom(getLatest()) ? recoverCatalog(copy, unlistedPairs) : pollMergedCatalog(copy);
+        }
+        if (stored == null) {
+            return;
+        }
         closeScan();
         merged = true;
-        Catalog stored = getLatest().isCommitted() ? getLatest() : context.fileCatalog;
-        CatalogMerge merge = CatalogMerge.mergeCatalogs(
-                recovering ? recoverCatalog(unlistedPairs) : stored, context.fileCatalog, this::isMemberInUse);
+        CatalogMerge merge = CatalogMerge.mergeCatalogs(stored, context.fileCatalog, this::isMemberInUse);
         problems = merge.conflicts();
         problems.forEach(LOG::error);
         Catalog next = applySecret(merge.catalog());
@@ -103,9 +114,6 @@ final class CatalogKeeper {
             context.view.setCatalog(next);
             distributeCatalog.run();
             synchronizedOnce = true;
-        } else if (next.equals(getLatest())) {
-            // Only the clusterId is added. The log may come from a backup of release 0.2.0.
-            storeWithNextVersion(next, () -> synchronizedOnce = true);
         } else {
             storeCatalog(next, () -> synchronizedOnce = true);
         }
@@ -113,17 +121,18 @@ final class CatalogKeeper {
 
     /** Appends changed as the next version. onStored runs once that is committed and has been sent to the nodes. */
     void storeCatalog(Catalog changed, Runnable onStored) {
+        storeCatalog(changed, 0, onStored);
+    }
+
+    /** The next version also exceeds usedVersion. */
+    void storeCatalog(Catalog changed, long usedVersion, Runnable onStored) {
         // Versions follow the wall clock, so that a restored journal cannot give two catalogs the same version.
-        long minVersion = Math.max(changed.version() + 1, Catalog.MIN_COMMITTED_VERSION);
-        appendCatalog(changed.withVersion(Math.max(minVersion, context.clock.getEpochNanos() / 1_000_000)), onStored);
-    }
-
-    /** As {@link #storeCatalog}, but a copy from entries that the journal has lost remains newer, and is still recovered. */
-    void storeWithNextVersion(Catalog changed, Runnable onStored) {
-        appendCatalog(changed.withVersion(changed.version() + 1), onStored);
-    }
-
-    private void appendCatalog(Catalog next, Runnable onStored) {
+        long minVersion = Math.max(Math.max(changed.version(), usedVersion) + 1, Catalog.MIN_COMMITTED_VERSION);
+        Catalog next = changed.withVersion(Math.max(minVersion, context.clock.getEpochNanos() / 1_000_000));
+        if (!appended && changed.isCommitted()) {
+            next = next.withSkippedVersions(next.skippedVersions().withGap(changed.version(), next.version()));
+        }
+        appended = true;
         log.appendCatalog(AccessChanges.assignRevision(getLatest(), next), catalog -> {
             context.adoptCatalog(catalog);
             distributeCatalog.run();
@@ -136,6 +145,31 @@ final class CatalogKeeper {
             scan.close();
             scan = null;
         }
+        if (ancestorSearch != null) {
+            ancestorSearch.close();
+            ancestorSearch = null;
+        }
+    }
+
+    /** Returns null until the common ancestor of the log's catalog and copy has been read. */
+    private @Nullable Catalog pollMergedCatalog(Catalog copy) {
+        if (ancestorSearch == null || ancestorSearch.getCopyVersion() != copy.version()) {
+            closeScan();
+            ancestorSearch = new AncestorSearch(
+                    context.journalSource.apply(CatalogLog.JOURNAL_GROUP),
+                    getLatest().version(),
+                    copy);
+        }
+        Catalog ancestor = ancestorSearch.pollAncestor();
+        if (ancestor == null) {
+            return null;
+        }
+        LOG.warn(
+                "merging a copy of the catalog that has diverged from the journal's: copyVersion={}, journalVersion={}, ancestorVersion={}",
+                copy.version(),
+                getLatest().version(),
+                ancestor.version());
+        return new DivergedCatalogs(ancestor, getLatest(), copy).mergeChanges(log.getKeys());
     }
 
     private @Nullable List<PairDefinition> pollUnlistedPairs() {
@@ -146,9 +180,8 @@ final class CatalogKeeper {
         return scan.pollPairs();
     }
 
-    /** Returns the view's catalog, in which the keys that the log lacks are an unregistered range. */
-    private Catalog recoverCatalog(List<PairDefinition> unlistedPairs) {
-        Catalog copy = context.view.getCatalog();
+    /** Returns copy, in which the keys that the log lacks are an unregistered range. */
+    private Catalog recoverCatalog(Catalog copy, List<PairDefinition> unlistedPairs) {
         LOG.warn(
                 "a copy of the catalog is newer than the journal's: copyVersion={}, journalVersion={}",
                 copy.version(),

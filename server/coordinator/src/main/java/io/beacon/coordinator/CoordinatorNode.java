@@ -107,6 +107,7 @@ public final class CoordinatorNode {
                         }
                     }
                 });
+        coordinators.setStoredCatalog(context.view.getCatalog());
         store.start(election);
     }
 

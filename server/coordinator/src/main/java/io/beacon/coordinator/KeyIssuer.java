@@ -64,7 +64,7 @@ final class KeyIssuer {
         ApiKeys.Identity identity =
                 new ApiKeys.Identity(sessionId, request.accountId(), request.privileged(), request.readOnly());
         return new CreatedKey(
-                apiKeys.issueKey(identity, nonceSource),
+                apiKeys.issueKey(identity, log.getCatalog().keys().getKeyGeneration(sessionId), nonceSource),
                 sessionId,
                 request.accountId(),
                 request.privileged(),

@@ -2,10 +2,12 @@ package io.beacon.coordinator;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.KeyState;
+import io.beacon.cluster.KeyState.LostRange;
 import io.beacon.cluster.KeyState.SessionIdRange;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.catalog.KeyRegistry;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A key stays valid without its registry entry. So after a restore or an accepted loss in the catalog's journal group, the leader
@@ -14,8 +16,8 @@ import java.util.Objects;
 final class LostKeys {
     private static final String KEY = "lost-keys";
 
-    /** sessionIds were revoked when the group's disks had this generation. */
-    private record Document(long generation, SessionIdRange sessionIds) {}
+    /** The lost keys were last revoked when the group's disks had this generation. */
+    private record Document(long generation) {}
 
     private final CoordinatorContext context;
     private final CatalogLog log;
@@ -29,14 +31,13 @@ final class LostKeys {
         this.log = log;
         this.catalogs = catalogs;
         document = Objects.requireNonNullElse(
-                StoredRecord.parseRecord(log.getRecords(), KEY, Document.class),
-                new Document(0, new SessionIdRange(0, 0)));
+                StoredRecord.parseRecord(log.getRecords(), KEY, Document.class), new Document(0));
         record = new StoredRecord(log, KEY, () -> document);
     }
 
     /** Returns whether a revocation is due or not committed yet. */
     boolean isRevocationPending() {
-        return storing || getGeneration() > document.generation() || isReplacedByCopy();
+        return storing || getGeneration() > document.generation();
     }
 
     void revokeLostKeys() {
@@ -44,23 +45,17 @@ final class LostKeys {
             return;
         }
         Catalog catalog = catalogs.getLatest();
-        KeyState keys = isReplacedByCopy()
-                ? catalog.keys().withUnregisteredRange(document.sessionIds().first())
-                : catalog.keys();
+        KeyState keys = catalog.keys();
         int first = Math.max(log.getKeys().getSessionIdLimit(), keys.sessionIdLimit());
         int base = Math.max(first, KeyRegistry.computeClockSessionId(context.clock.getEpochNanos()));
         int limit = Math.min(base + KeyRegistry.MAX_KEY_COUNT, KeyRegistry.MAX_ID + 1);
-        document = new Document(getGeneration(), new SessionIdRange(first, limit));
+        long keyGeneration = Math.max(
+                keys.getKeyGeneration(first) + 1, TimeUnit.NANOSECONDS.toSeconds(context.clock.getEpochNanos()));
+        LostRange range = new LostRange(new SessionIdRange(first, limit), keyGeneration);
+        document = new Document(getGeneration());
         storing = true;
-        catalogs.storeWithNextVersion(
-                catalog.withKeys(keys.withRevokedRange(document.sessionIds())), () -> storing = false);
+        catalogs.storeCatalog(catalog.withKeys(keys.withLostRange(range)), () -> storing = false);
         record.writeDocument();
-    }
-
-    /** Returns whether a node's copy from the lost entries has been appended since. Its keys and revocations apply. */
-    private boolean isReplacedByCopy() {
-        return catalogs.getLatest().keys().sessionIdLimit()
-                < document.sessionIds().limit();
     }
 
     private long getGeneration() {

@@ -55,7 +55,7 @@ final class TradingStatusChanges {
         // The pair is ahead of a catalog whose log has lost entries.
         long version =
                 pair.copies.stream().mapToLong(copy -> copy.statusRevision).reduce(catalog.version(), Math::max);
-        catalogs.storeCatalog(catalog.withVersion(version), () -> change.revisionCommitted = true);
+        catalogs.storeCatalog(catalog, version, () -> change.revisionCommitted = true);
         change.revision = catalogs.getLatest().version();
         return change.result;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
@@ -18,8 +19,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A cluster runs on a backup without any newer copy of the catalog. Then its newer journal disks are put back. */
 class RestoredCatalogTest {
@@ -39,15 +38,40 @@ class RestoredCatalogTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the change gives the restored catalog the higher version",
-            withExceptions = AssertionFailedError.class)
     void shouldKeepNewerCatalogAfterChangingARestoredOne() {
         writeReleasedCatalog(createCatalog());
 
         assertThat(isDisabledAfterUndoingRestore(
                         () -> cluster.completeRequest(admin -> admin.setAccountDisabled(OTHER_ACCOUNT_ID, true))))
                 .isTrue();
+        assertThat(cluster.gatewayShards.get(0).getCatalog().disabledAccountIds())
+                .contains(OTHER_ACCOUNT_ID);
+    }
+
+    /** A partition starts from the cluster file, and only offers its stored copy. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldRecoverCopyThatANodeDoesNotStartFrom(boolean changesRestoredCatalog) {
+        Catalog backup = createCatalog();
+        writeReleasedCatalog(backup);
+        cluster.fileCatalog.members().stream()
+                .filter(member -> member.role() != Role.JOURNAL)
+                .forEach(cluster::startMember);
+        cluster.waitUntilReady();
+        if (changesRestoredCatalog) {
+            cluster.completeRequest(admin -> admin.setAccountDisabled(OTHER_ACCOUNT_ID, true));
+        }
+        Member holder = new Member(Role.PARTITION, 99, "holder", 1, false);
+
+        cluster.world.startProcess("holder", environment -> new CoordinatorClient(
+                        environment, cluster.fileCatalog, holder, 0, new CoordinatorClient.Listener() {})
+                .setStoredCatalog(
+                        backup.withDisabledAccounts(List.of(ACCOUNT_ID)).withVersion(backup.version() + 1)));
+        cluster.runMillis(2_000);
+
+        assertThat(cluster.gatewayShards.get(0).getCatalog().disabledAccountIds())
+                .contains(ACCOUNT_ID)
+                .hasSize(changesRestoredCatalog ? 2 : 1);
     }
 
     /** Returns a catalog that agrees with the cluster file and the secret. */

@@ -27,7 +27,7 @@ final class PartitionRole implements NodeRole {
                     context.getMember(),
                     settings,
                     context.getMigrationObserver());
-            node.setCatalogListener(context.getLiveCatalog().createWriter(environment));
+            node.setStoredCatalog(context.getCatalog(), context.getLiveCatalog().createWriter(environment));
             node.start();
         });
     }

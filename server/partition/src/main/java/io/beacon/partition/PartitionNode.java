@@ -71,8 +71,9 @@ public final class PartitionNode {
         loadReporter = new LoadReporter(context, pairs, pages, matcher);
     }
 
-    /** Sets the receiver of each catalog that a coordinator sends. */
-    public void setCatalogListener(Consumer<Catalog> listener) {
+    /** Sets the catalog from this node's disk, which it only offers to the coordinators, and the receiver of each later one. */
+    public void setStoredCatalog(Catalog stored, Consumer<Catalog> listener) {
+        context.setStoredCatalog(stored);
         catalogListener = listener;
     }
 

@@ -8,6 +8,7 @@ import io.beacon.client.ClientContext;
 import io.beacon.client.ClientSettings;
 import io.beacon.client.OutcomeSubscriber;
 import io.beacon.cluster.AccessLists;
+import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.AdminService;
@@ -41,7 +42,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** All three journal disks are restored from old copies, while some node holds data derived from the lost entries. */
 class LostEntriesTest {
@@ -94,7 +94,7 @@ class LostEntriesTest {
         placeOrders(LOST_ORDER_ID, 4);
         run.injectFault(absent, fault, ABSENCE_NANOS);
         restoreJournal(absent::equals);
-        emptyStore();
+        removeNewestEntries();
         if (role != Role.FEED) {
             run.cluster.getDisk(feed).wipe();
         }
@@ -158,7 +158,7 @@ class LostEntriesTest {
         Map<String, ByteBuffer> lostCheckpoints = removeCheckpoints();
         assertThat(lostCheckpoints).isNotEmpty();
         restoreJournal(member -> false);
-        emptyStore();
+        removeNewestEntries();
         run.cluster.getDisk(feed).wipe();
         placeOrders(NEW_ORDER_ID, 4);
         cancelUnknownOrders(1100);
@@ -183,7 +183,7 @@ class LostEntriesTest {
     void shouldDiscardForeignFeedDiskWithoutStoppingPair() throws IOException {
         placeOrders(LOST_ORDER_ID, 4);
         restoreJournal(member -> false);
-        emptyStore();
+        removeNewestEntries();
         run.cluster
                 .getDisk(feed)
                 .openDisk()
@@ -206,7 +206,7 @@ class LostEntriesTest {
         List<SimulatedDisk.Image> newerImages = copyJournals();
         restoreJournal(member -> false);
         if (evidenceHolder == Role.FEED) {
-            emptyStore();
+            removeNewestEntries();
         } else {
             run.cluster.getDisk(feed).wipe();
         }
@@ -257,7 +257,7 @@ class LostEntriesTest {
         placeOrders(LOST_ORDER_ID, 4);
         run.injectFault(feed, NodeFault.PAUSE, 20 * SECOND);
         restoreJournal(feed::equals);
-        emptyStore();
+        removeNewestEntries();
         run.journals.forEach(journal -> run.world.getNetwork().cut(feed.host(), journal.host()));
         run.world.runFor(20 * SECOND - SECOND / 10);
 
@@ -313,16 +313,14 @@ class LostEntriesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the second restore has no record of the first",
-            withExceptions = AssertionFailedError.class)
     void shouldRevokeKeysCreatedBetweenTwoRestoresOfOneBackup() throws IOException {
         restoreBackup(member -> false);
         List<CreatedKey> lostKeys = Stream.generate(this::createKey).limit(100).toList();
 
         restoreBackup(member -> false);
 
-        assertThat(isKeyValid(lostKeys.get(99))).isFalse();
+        assertThat(lostKeys).noneMatch(this::isKeyValid);
+        assertThat(isKeyValid(createKey())).isTrue();
     }
 
     @Test
@@ -349,7 +347,7 @@ class LostEntriesTest {
     /** Empties every other member's disk, and marks the journals as `journal restore` does. */
     private void restoreBackup(Predicate<Member> keepsDisk) throws IOException {
         restoreJournal(keepsDisk);
-        emptyStore();
+        run.cluster.ensemble.restoreRecords(Map.of());
         for (Member member : run.cluster.catalog.members()) {
             if (member.role() == Role.JOURNAL) {
                 run.cluster
@@ -376,7 +374,8 @@ class LostEntriesTest {
 
     private boolean isKeyValid(CreatedKey key) {
         return run.cluster.listGatewayCatalogs().stream()
-                .anyMatch(catalog -> !AccessLists.copyFromCatalog(catalog).isRevoked(key.sessionId()));
+                .anyMatch(catalog -> !AccessLists.copyFromCatalog(catalog).isRevoked(key.sessionId())
+                        && new ApiKeys(run.cluster.secrets, catalog::keys).authenticateKey(key.key()) != null);
     }
 
     private void setClockSkew(Role role, long skewNanos) {
@@ -386,8 +385,10 @@ class LostEntriesTest {
     }
 
     /** Removes the coordinators' own evidence. */
-    private void emptyStore() {
-        run.cluster.ensemble.restoreRecords(Map.of());
+    private void removeNewestEntries() {
+        Map<String, String> records = new TreeMap<>(run.cluster.ensemble.copyRecords());
+        assertThat(records.remove("newest-entries")).isNotNull();
+        run.cluster.ensemble.restoreRecords(records);
     }
 
     private List<SimulatedDisk.Image> copyJournals() {

@@ -76,6 +76,11 @@ public final class CatalogLog implements RecordStore {
         return catalog;
     }
 
+    /** Returns the clusterId of a log that has a catalog. For one of release 0.2.0, that is the one it will get. */
+    public String getClusterId() {
+        return catalog.hasClusterId() ? catalog.clusterId() : deriveClusterId(firstCatalog);
+    }
+
     public KeyRegistry getKeys() {
         return keys;
     }

@@ -113,6 +113,10 @@ public final class PartitionContext {
         return coordinators.getCatalog();
     }
 
+    public void setStoredCatalog(Catalog stored) {
+        coordinators.setStoredCatalog(stored);
+    }
+
     /** Returns the clock of the timeouts on other nodes. */
     public RunClock getRunClock() {
         return peers.getClock();

@@ -1,0 +1,47 @@
+package io.beacon.coordinator.catalog;
+
+import static io.beacon.protocol.Records.ENTRY_LENGTH;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.journal.JournalClient;
+import io.beacon.replay.LogReader;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the catalog's log for its newest version from which a copy descends. */
+public final class AncestorSearch {
+    private final CatalogDecoder decoder = new CatalogDecoder();
+    private final long logVersion;
+    private final Catalog copy;
+    private final LogReader reader;
+    private Catalog ancestor = Catalog.EMPTY;
+
+    /** The search ends at logVersion. */
+    public AncestorSearch(JournalClient journal, long logVersion, Catalog copy) {
+        this.logVersion = logVersion;
+        this.copy = copy;
+        reader = journal.read(CatalogLog.LOG_ID, 1, this::onEntries);
+    }
+
+    public long getCopyVersion() {
+        return copy.version();
+    }
+
+    /** Returns null until the search has ended. */
+    public @Nullable Catalog pollAncestor() {
+        return decoder.getCatalog().version() >= logVersion ? ancestor : null;
+    }
+
+    public void close() {
+        reader.close();
+    }
+
+    private void onEntries(long firstSequence, DirectBuffer entries, int offset, int entryCount) {
+        for (int index = 0; index < entryCount; index++) {
+            decoder.onEntries(firstSequence + index, entries, offset + index * ENTRY_LENGTH, 1);
+            if (copy.descendsFrom(decoder.getCatalog())) {
+                ancestor = decoder.getCatalog();
+            }
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package io.beacon.coordinator.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.AccessLists;
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.KeyState;
+import io.beacon.cluster.KeyState.LostRange;
+import io.beacon.cluster.KeyState.SessionIdRange;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.SkippedVersions;
+import io.beacon.coordinator.catalog.KeyRegistry.IssuedKey;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DivergedCatalogsTest {
+    private static final int FIRST_ID = KeyRegistry.FIRST_SESSION_ID;
+    private static final Catalog ANCESTOR =
+            new Catalog(10, List.of(), createPairs("A"), 1, List.of(1), List.of(1, 2, 3));
+    private static final Catalog ORIGINAL = ANCESTOR.withVersion(20);
+    private static final Catalog RESTORED =
+            ANCESTOR.withVersion(40).withSkippedVersions(SkippedVersions.EMPTY.withGap(10, 40));
+
+    private final KeyRegistry registry = new KeyRegistry();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldKeepAccessChangesOfBothSides(boolean originalIsStored) {
+        Catalog merged = mergeCatalogs(
+                ORIGINAL.withRevokedSessions(List.of(1, 2)).withDisabledAccounts(List.of(1, 2, 4)),
+                RESTORED.withRevokedSessions(List.of(1, 3)).withDisabledAccounts(List.of(1, 3, 5)),
+                originalIsStored);
+
+        assertThat(merged.revokedSessionIds()).containsExactly(1, 2, 3);
+        assertThat(merged.disabledAccountIds()).containsExactly(1, 4, 5);
+    }
+
+    @Test
+    void shouldDescendFromBothSidesButNotFromALaterLostVersion() {
+        Catalog merged = mergeCatalogs(ORIGINAL, RESTORED, false);
+
+        assertThat(RESTORED.descendsFrom(ORIGINAL)).isFalse();
+        assertThat(List.of(ANCESTOR, ORIGINAL, RESTORED)).allMatch(merged::descendsFrom);
+        assertThat(merged.descendsFrom(ORIGINAL.withVersion(21))).isFalse();
+    }
+
+    @Test
+    void shouldKeepPairIdsOfTheJournalInUse() {
+        Catalog original = ORIGINAL.withPairs(createPairs("A", "B", "C"));
+        Catalog restored = RESTORED.withPairs(createPairs("A", "D"));
+
+        assertThat(mergeCatalogs(original, restored, true).pairs()).isEqualTo(createPairs("A", "B", "C", "D"));
+        assertThat(mergeCatalogs(original, restored, false).pairs()).isEqualTo(createPairs("A", "D", "C", "B"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldValidateOnlyTheLostKeysThatTheOtherSideHasIssued(boolean originalIsStored) {
+        if (originalIsStored) {
+            for (int sessionId = FIRST_ID; sessionId < FIRST_ID + 3; sessionId++) {
+                registry.addKey(IssuedKey.describeKey(new ApiKeys.Identity(sessionId, 1, false), "key"));
+            }
+        }
+        Catalog merged = mergeCatalogs(
+                ORIGINAL.withKeys(KeyState.EMPTY.withSessionIdLimit(FIRST_ID + 3))
+                        .withRevokedSessions(List.of(1, FIRST_ID + 1)),
+                RESTORED.withKeys(
+                        KeyState.EMPTY.withLostRange(new LostRange(new SessionIdRange(FIRST_ID, FIRST_ID + 10), 7))),
+                originalIsStored);
+
+        assertThat(IntStream.range(FIRST_ID, FIRST_ID + 10)
+                        .filter(AccessLists.copyFromCatalog(merged)
+                                .createRevocationPredicate()
+                                .negate()))
+                .containsExactly(FIRST_ID, FIRST_ID + 2);
+        assertThat(merged.keys().unregisteredRanges())
+                .isEqualTo(originalIsStored ? List.of() : List.of(new SessionIdRange(FIRST_ID, FIRST_ID + 3)));
+        assertThat(merged.keys().sessionIdLimit()).isEqualTo(FIRST_ID + 10);
+        assertThat(merged.keys().getKeyGeneration(FIRST_ID + 2)).isZero();
+        assertThat(merged.keys().getKeyGeneration(FIRST_ID + 10)).isEqualTo(7);
+    }
+
+    private Catalog mergeCatalogs(Catalog original, Catalog restored, boolean originalIsStored) {
+        return new DivergedCatalogs(
+                        ANCESTOR, originalIsStored ? original : restored, originalIsStored ? restored : original)
+                .mergeChanges(registry);
+    }
+
+    private static List<PairDefinition> createPairs(String... symbols) {
+        return IntStream.range(0, symbols.length)
+                .mapToObj(index -> PairDefinition.createDefault(index + 1, symbols[index], 0, 0))
+                .toList();
+    }
+}
