@@ -10,5 +10,5 @@
   everywhere, the resume would wait for it and lock the session out of its other pairs. The Java client still counts reports as
   progress, because its result can be behind a backlog of them.
 - **Test:** `CutOffGatewayTest`.
-- **Cost:** Two messages between nodes, and gateways listen at port offset 0. If half of the gateways are down and an owner stays
-  dead for 3 s, the sessions that need it are disconnected without benefit.
+- **Cost:** Two messages between nodes, and gateways listen at port offset 0.
+  The majority rule was [refined later](bug-last-gateway-disconnects-sessions.md).

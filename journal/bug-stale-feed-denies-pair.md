@@ -13,5 +13,5 @@ subscriptions end with `unavailable`.
 **Tests:** `MissedPairTest.shouldNotDenyTheAddedPairOnAFeed` and
 `TraderFeaturesTest.shouldGiveNoFinalAnswerFromACatalogThatTheFeedCannotConfirm`.
 
-**Cost and limits:** A former owner of the registry that is cut off together with the feed still confirms its old catalog.
-That case is open: `MissedPairTest.shouldNotDenyTheAddedPairOnAFeedThatReachesOnlyAFormerRegistryOwner` is expected to fail.
+A former owner of the registry that was cut off together with the feed still confirmed its old catalog. A confirmation now
+[needs a journal quorum](bug-delayed-gateway-omits-added-pair.md): `MissedPairTest.shouldNotDenyTheAddedPairOnAFeedThatReachesOnlyAFormerRegistryOwner`.

@@ -223,6 +223,7 @@
   <sbe:message name="ActivePairs" id="114">
     <group name="pairs" id="1">
       <field name="pairId" id="2" type="int32"/>
+      <field name="epoch" id="3" type="int64"/>
     </group>
   </sbe:message>
 
@@ -278,8 +279,26 @@
   <!-- Coordinator or gateway to a partition, which returns it at once. At most one is outstanding per connection. -->
   <sbe:message name="Ping" id="124"/>
 
-  <!-- Partition to consumer, before the first Route and for each new catalog: the partition's newest one. A consumer sends
-       it to request a repetition. A partition responds to a CatalogUpdate with that catalog. -->
+  <!-- Consumer to a pair's owner, which responds once a journal quorum has shown, after the request, that no later epoch has
+       started. Any other partition ignores it, so the consumer repeats it after each Route. -->
+  <sbe:message name="ConfirmOwner" id="115">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="requestId" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- The owner's last outcome, its clock and its catalog, at the time of the response. -->
+  <sbe:message name="OwnerConfirmed" id="116">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="requestId" id="2" type="int64"/>
+    <field name="lastSequence" id="3" type="int64"/>
+    <field name="timestampNanos" id="4" type="int64"/>
+    <field name="catalogVersion" id="5" type="int64"/>
+    <field name="pairCount" id="6" type="int32"/>
+    <field name="maxPairId" id="7" type="int32"/>
+  </sbe:message>
+
+  <!-- Partition to consumer, before the first Route and for each new catalog: the partition's newest one. A partition
+       responds to a CatalogUpdate with that catalog. -->
   <sbe:message name="CatalogVersion" id="198">
     <field name="version" id="1" type="int64"/>
     <field name="pairCount" id="2" type="int32"/>

@@ -292,8 +292,7 @@ public final class PairSubscription {
     }
 
     private @Nullable Connection findOwnerConnection() {
-        PartitionLinks.Route route = links.findRoute(pairId);
-        return route == null ? null : links.findConnection(route.partitionId());
+        return links.findOwnerConnection(pairId);
     }
 
     private boolean isCurrentAttempt(int frameSubscriptionId) {

@@ -8,10 +8,11 @@ import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.AccessUpdateDecoder;
 import io.beacon.protocol.codec.CatalogVersionDecoder;
-import io.beacon.protocol.codec.CatalogVersionEncoder;
 import io.beacon.protocol.codec.CommandBatchEncoder;
+import io.beacon.protocol.codec.ConfirmOwnerEncoder;
 import io.beacon.protocol.codec.ConsumerHelloEncoder;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
+import io.beacon.protocol.codec.OwnerConfirmedDecoder;
 import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesEncoder;
 import io.beacon.protocol.codec.RouteDecoder;
@@ -26,6 +27,7 @@ import io.beacon.runtime.Environment;
 import io.beacon.runtime.Link;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +66,7 @@ public final class PartitionLinks {
     private int gatewayLossMillis = Integer.MAX_VALUE;
     private final List<FrameListener> frameListeners = new ArrayList<>();
     private final CatalogAnnouncements announcements = new CatalogAnnouncements();
-    private Runnable registryAnnouncementListener = () -> {};
+    private final Int2ObjectHashMap<OwnerConfirmations> confirmationsByPairId = new Int2ObjectHashMap<>();
     private volatile AccessLists accessLists;
     private volatile boolean accessListsConfirmed;
     private Runnable accessListener = () -> {};
@@ -101,15 +103,18 @@ public final class PartitionLinks {
         return announcements;
     }
 
-    /** Asks the owner of the session registry for its catalog's version. listener runs after each announcement of that owner. */
-    public void requestAnnouncement(Runnable listener) {
-        registryAnnouncementListener = listener;
-        Route route = findRoute(Records.SESSION_REGISTRY_PAIR_ID);
-        Connection connection = route == null ? null : findConnection(route.partitionId());
-        if (connection != null && connection.getQueuedBytes() == 0) {
-            message.beginMessage(new CatalogVersionEncoder()).version(0).pairCount(0);
-            connection.send(message.getBuffer(), message.getLength());
-        }
+    /** A confirmation by the session registry's owner announces every pair that had an owner at the time of the request. */
+    public OwnerConfirmations getConfirmations(int pairId) {
+        return confirmationsByPairId.computeIfAbsent(
+                pairId, unused -> new OwnerConfirmations(this, environment, pairId));
+    }
+
+    /** Tells listener, within a bounded time and possibly during this call, whether catalog is known to have every open pair. */
+    public void confirmPairs(Catalog catalog, Consumer<Boolean> listener) {
+        OwnerConfirmations registry = getConfirmations(Records.SESSION_REGISTRY_PAIR_ID);
+        long requestId = registry.requestConfirmation();
+        registry.awaitResponse(
+                () -> listener.accept(registry.isConfirmed(requestId) && announcements.hasEveryPair(catalog)));
     }
 
     /** Connects to each partition that is new or has a new address, and disconnects from the removed ones. */
@@ -186,6 +191,20 @@ public final class PartitionLinks {
     Connection findConnection(int partitionId) {
         PartitionLink link = linksByPartitionId.get(partitionId);
         return link == null ? null : link.link.getConnection();
+    }
+
+    @Nullable
+    Connection findOwnerConnection(int pairId) {
+        Route route = findRoute(pairId);
+        return route == null ? null : findConnection(route.partitionId());
+    }
+
+    void sendConfirmOwner(int pairId, long requestId) {
+        Connection connection = findOwnerConnection(pairId);
+        if (connection != null) {
+            message.beginMessage(new ConfirmOwnerEncoder()).pairId(pairId).requestId(requestId);
+            connection.send(message.getBuffer(), message.getLength());
+        }
     }
 
     /** Returns the new subscriptionId, which is never 0. */
@@ -279,6 +298,8 @@ public final class PartitionLinks {
                 case AccessUpdateDecoder.TEMPLATE_ID -> onAccessUpdate(buffer, offset, length);
                 case CatalogVersionDecoder.TEMPLATE_ID ->
                     onCatalogVersion(Messages.wrapMessage(new CatalogVersionDecoder(), buffer, offset));
+                case OwnerConfirmedDecoder.TEMPLATE_ID ->
+                    onOwnerConfirmed(Messages.wrapMessage(new OwnerConfirmedDecoder(), buffer, offset));
                 case PingEncoder.TEMPLATE_ID -> pingOutstanding = false;
                 case RouteDecoder.TEMPLATE_ID -> onRoute(Messages.wrapMessage(routeDecoder, buffer, offset));
                 case SubscriptionRejectedDecoder.TEMPLATE_ID ->
@@ -314,16 +335,27 @@ public final class PartitionLinks {
 
         private void onCatalogVersion(CatalogVersionDecoder announcement) {
             announcements.recordAnnouncement(partitionId, address, announcement.version(), announcement.pairCount());
-            Route route = findRoute(Records.SESSION_REGISTRY_PAIR_ID);
-            if (route != null && route.partitionId() == partitionId) {
-                registryAnnouncementListener.run();
-            }
+        }
+
+        private void onOwnerConfirmed(OwnerConfirmedDecoder response) {
+            announcements.recordAnnouncement(partitionId, address, response.catalogVersion(), response.pairCount());
+            getConfirmations(response.pairId())
+                    .onResponse(new OwnerConfirmations.Response(
+                            response.requestId(),
+                            response.lastSequence(),
+                            response.timestampNanos(),
+                            response.maxPairId(),
+                            environment.getMonotonicNanos()));
         }
 
         private void onRoute(RouteDecoder route) {
             gatewayLossMillis = route.gatewayLossMillis();
             accessListsConfirmed = true;
             boolean newer = storeRoute(route.pairId(), route.partitionId(), route.epoch());
+            OwnerConfirmations confirmations = confirmationsByPairId.get(route.pairId());
+            if (confirmations != null && route.partitionId() == partitionId) {
+                confirmations.repeatRequest();
+            }
             PairSubscription subscription = subscriptionsByPairId.get(route.pairId());
             if (subscription == null) {
                 return;

@@ -26,6 +26,9 @@ final class FailoverLink {
         /** Receives every frame except Heartbeat and Disconnect. */
         void onFrame(int templateId, DirectBuffer buffer, int offset, int length);
 
+        /** The server has responded to a heartbeat. */
+        default void onHeartbeat() {}
+
         /** The server sent Disconnect. Unless the owner closes the link, it then fails over. */
         void onDisconnectMessage(DisconnectReason reason, boolean retryable, String text);
 
@@ -56,7 +59,7 @@ final class FailoverLink {
     private @Nullable Attempt attempt;
     private @Nullable Connection connection;
     private int addressIndex;
-    private boolean failedOver;
+
     private long reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
 
     /** Times the attempt, and then its heartbeats. */
@@ -130,10 +133,6 @@ final class FailoverLink {
         owner.onConnectionLost(cause);
     }
 
-    boolean hasFailedOver() {
-        return failedOver;
-    }
-
     boolean isClosed() {
         return closed;
     }
@@ -157,7 +156,6 @@ final class FailoverLink {
         if (attempt == null) {
             return;
         }
-        failedOver = true;
         boolean wasConnected = connection != null;
         abandonAttempt();
         addressIndex = (addressIndex + 1) % addresses.size();
@@ -296,6 +294,7 @@ final class FailoverLink {
                 failOver(getAddress() + " sent Disconnect: reason=" + reason + ", text=" + text);
             } else if (templateId == HeartbeatDecoder.TEMPLATE_ID) {
                 recordRoundTrip();
+                owner.onHeartbeat();
             } else {
                 owner.onFrame(templateId, buffer, offset, length);
             }

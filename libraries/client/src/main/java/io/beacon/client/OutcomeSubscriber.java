@@ -46,6 +46,9 @@ public final class OutcomeSubscriber {
     private long requiredSequence;
     private long startNanos;
 
+    /** A paused feed cannot tell how long a request has waited in its socket, so a request for "now" follows a heartbeat. */
+    private boolean awaitingHeartbeat;
+
     /**
      * @param feeds client addresses of the feeds that store the pair, tried in order and cyclically
      * @param apiKey a privileged key
@@ -114,6 +117,16 @@ public final class OutcomeSubscriber {
         link.close();
     }
 
+    private void sendDropCopyRequest() {
+        long ageMillis = TimeUnit.NANOSECONDS.toMillis(context.environment.getMonotonicNanos() - startNanos);
+        context.message
+                .beginMessage(new SubscribeDropCopyEncoder())
+                .pairId(pairId)
+                .firstSequence(nextSequence)
+                .ageMillis((int) Math.min(ageMillis, Integer.MAX_VALUE));
+        link.sendMessage();
+    }
+
     private void deliverBatch() {
         int partitionId = batch.partitionId();
         long epoch = batch.epoch();
@@ -139,13 +152,11 @@ public final class OutcomeSubscriber {
         public void onConnected() {
             context.message.beginMessage(new FeedLoginEncoder()).apiKey(apiKey);
             link.sendMessage();
-            if (dropCopy) {
-                long ageMillis = TimeUnit.NANOSECONDS.toMillis(context.environment.getMonotonicNanos() - startNanos);
-                context.message
-                        .beginMessage(new SubscribeDropCopyEncoder())
-                        .pairId(pairId)
-                        .firstSequence(nextSequence)
-                        .ageMillis(link.hasFailedOver() ? (int) Math.min(ageMillis, Integer.MAX_VALUE) : 0);
+            awaitingHeartbeat = nextSequence == 0;
+            if (awaitingHeartbeat) {
+                link.measureRoundTrip();
+            } else if (dropCopy) {
+                sendDropCopyRequest();
             } else {
                 context.message
                         .beginMessage(new SubscribeOutcomesEncoder())
@@ -153,6 +164,14 @@ public final class OutcomeSubscriber {
                         .firstSequence(nextSequence);
             }
             link.sendMessage();
+        }
+
+        @Override
+        public void onHeartbeat() {
+            if (awaitingHeartbeat) {
+                awaitingHeartbeat = false;
+                sendDropCopyRequest();
+            }
         }
 
         @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.protocol.codec.FeedLoginDecoder;
 import io.beacon.protocol.codec.StreamOutcomesEncoder;
+import io.beacon.protocol.codec.SubscribeDropCopyDecoder;
 import io.beacon.protocol.codec.SubscribeOutcomesDecoder;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.ArrayList;
@@ -59,6 +60,26 @@ class OutcomeSubscriberTest {
         assertThat(second.frames).isEmpty();
         subscriber.requireSequence(5);
         assertThat(awaitSubscription(second)).isEqualTo(5);
+    }
+
+    @Test
+    void shouldIncludeAFeedsPauseInTheAgeOfADropCopyRequest() {
+        second.process.pause();
+        world.startProcess("drop-copy", environment -> new OutcomeSubscriber(
+                        new ClientContext(environment, ClientSettings.createDefault()),
+                        List.of(second.address),
+                        "key",
+                        PAIR_ID,
+                        0,
+                        true,
+                        (pairId, partitionId, epoch, outcome) -> {})
+                .start());
+        world.runFor(TimeUnit.MILLISECONDS.toNanos(800));
+        second.process.resume();
+
+        second.awaitMessage(new FeedLoginDecoder(), 100);
+        assertThat(second.awaitMessage(new SubscribeDropCopyDecoder(), 100).ageMillis())
+                .isBetween(800, 810);
     }
 
     private static long awaitSubscription(ScriptedServer feed) {

@@ -1,7 +1,9 @@
 package io.beacon.feed;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.cluster.PartitionLinks;
+import io.beacon.protocol.Records;
 
 /** Decides whether a feed's catalog is current: the leader or the owner of the session registry has lately confirmed it. */
 final class CatalogFreshness {
@@ -10,27 +12,29 @@ final class CatalogFreshness {
 
     private static final int TIMEOUT_HEARTBEAT_COUNT = 10;
 
+    private static final long NO_REQUEST_ID = Long.MAX_VALUE;
+
     private boolean announced;
-    private long announcementCount;
+    private long requestId = NO_REQUEST_ID;
     private long unconfirmedHeartbeatCount = TIMEOUT_HEARTBEAT_COUNT;
     private volatile boolean current;
 
     void recordAnnouncement() {
         announced = true;
-        announcementCount++;
-    }
-
-    long getAnnouncementCount() {
-        return announcementCount;
     }
 
     void onHeartbeat(PartitionLinks links, Catalog catalog) {
+        OwnerConfirmations registry = links.getConfirmations(Records.SESSION_REGISTRY_PAIR_ID);
+        if (registry.isConfirmed(requestId)) {
+            requestId = NO_REQUEST_ID;
+            announced = true;
+        }
         boolean confirmed = announced
                 && links.getAnnouncements().listNewerHolders(catalog.version()).isEmpty();
         announced &= !confirmed;
         unconfirmedHeartbeatCount = confirmed ? 0 : unconfirmedHeartbeatCount + 1;
-        if (unconfirmedHeartbeatCount >= REQUEST_HEARTBEAT_COUNT) {
-            links.requestAnnouncement(this::recordAnnouncement);
+        if (unconfirmedHeartbeatCount >= REQUEST_HEARTBEAT_COUNT && requestId == NO_REQUEST_ID) {
+            requestId = registry.requestConfirmation();
         }
         current = unconfirmedHeartbeatCount < TIMEOUT_HEARTBEAT_COUNT;
     }

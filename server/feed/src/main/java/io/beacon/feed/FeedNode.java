@@ -111,8 +111,7 @@ public final class FeedNode {
                     this::disconnectReaders);
             streams = new PairStreams(environment, catalogSource.get(), member, shared);
             gateways = new RecoveryServer(environment, streams);
-            subscribers = new SubscriberServer(
-                    environment, streams, catalogFreshness, apiKeys, settings.maxSubscriberCount());
+            subscribers = new SubscriberServer(environment, streams, apiKeys, settings.maxSubscriberCount());
             environment.addPoller(this::poll);
             environment.scheduleRepeating(
                     TimeUnit.MILLISECONDS.toNanos(settings.flushIntervalMillis()), streams::flushBlocks);

@@ -22,6 +22,9 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
     /** The replicas may restart during a longer pause of this thread, which has not seen its links close yet. */
     private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** The stream had reached sequence at this time of the monotonic clock. */
+    private record Arrival(long sequence, long nanos) {}
+
     private final PairDefinition pair;
     private final StreamServices services;
     private final OutcomeStore store;
@@ -31,6 +34,9 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
     private final StreamVerifier verifier;
     private long currentTickCount;
     private long lastTickNanos;
+    private long lastArrivalNanos;
+    private long lastEpoch;
+    private Arrival previousEpochEnd = new Arrival(0, 0);
     private List<Member> relayedFeeds = List.of();
 
     /** null while the stored outcomes are not known to agree with the journal. */
@@ -41,6 +47,7 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
         this.services = services;
         this.links = links;
         lastTickNanos = services.environment().getMonotonicNanos();
+        lastArrivalNanos = lastTickNanos;
         store = services.store();
         index = store.getIndex(pair.pairId());
         appender = new BlockAppender(store, pair.pairId());
@@ -67,6 +74,14 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
     /** Returns the last outcome that may be served, or 0. */
     long getLastSequence() {
         return isVerified() ? index.getLastSequence() : 0;
+    }
+
+    /** Returns an outcome that had arrived by monotonicNanos: the last one, the last of the previous epoch, or 0. */
+    long findSequenceReceivedBy(long monotonicNanos) {
+        if (lastArrivalNanos <= monotonicNanos) {
+            return getLastSequence();
+        }
+        return isVerified() && previousEpochEnd.nanos() <= monotonicNanos ? previousEpochEnd.sequence() : 0;
     }
 
     /** Returns whether the outcomes are known to agree with the journal. */
@@ -183,6 +198,7 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
 
     @Override
     public void onContradicted() {
+        previousEpochEnd = new Arrival(0, 0);
         appender.flushBlock();
         services.regenerator().cancelRegenerations(pair.pairId());
         services.chainRegenerator().discardOutcomes(pair.pairId());
@@ -200,6 +216,13 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
 
     @Override
     public void onBatch(StreamBatch batch) {
+        if (batch.cursor() > index.getLastSequence()) {
+            if (batch.epoch() != lastEpoch) {
+                lastEpoch = batch.epoch();
+                previousEpochEnd = new Arrival(index.getLastSequence(), lastArrivalNanos);
+            }
+            lastArrivalNanos = services.environment().getMonotonicNanos();
+        }
         if (batch.previousCursor() > index.getLastSequence()) {
             LOG.info(
                     "continuing after a gap: pairId={}, firstSequence={}, lastSequence={}",

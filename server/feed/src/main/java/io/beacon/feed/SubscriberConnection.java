@@ -4,7 +4,6 @@ import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.beacon.cluster.ApiKeys;
-import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
@@ -42,7 +41,7 @@ final class SubscriberConnection implements ConnectionHandler {
     private static final long OUTPUT_BUDGET_BYTES = 512 << 20;
 
     private static final int MAX_SUBSCRIPTION_COUNT = 4096;
-    private static final int MAX_SEARCH_COUNT = 2048;
+    private static final int MAX_PENDING_LIST_COUNT = 100;
     private static final int MAX_API_KEY_LENGTH = 256;
     private static final int LOGIN_TIMEOUT_SECONDS = 5;
     private static final int SILENCE_TIMEOUT_SECONDS = 30;
@@ -55,7 +54,7 @@ final class SubscriberConnection implements ConnectionHandler {
         private long nextSequence;
         private @Nullable PairStream stream;
         private int unknownSeconds;
-        private long announcementCount;
+        private boolean absenceConfirmed;
 
         /** The last position that a drop copy was sent. */
         private long reportedSequence;
@@ -63,10 +62,8 @@ final class SubscriberConnection implements ConnectionHandler {
         /** For how long the subscriber may have lacked an outcome through no fault of its own. */
         private long waitNanos;
 
-        /** Until a drop copy from sequence 0 has its start: the time of the request, and the next outcome to compare with it or -1. */
-        private long startEpochNanos;
-
-        private long searchSequence = -1;
+        /** Set until a drop copy from sequence 0 has its start. */
+        private @Nullable DropCopyStart start;
 
         /** Whether the last attempt to send found the next outcome missing from memory. */
         private boolean awaitingBlock;
@@ -84,6 +81,7 @@ final class SubscriberConnection implements ConnectionHandler {
     private @Nullable Connection openConnection;
     private ApiKeys.@Nullable Identity identity;
     private int nextSubscriptionIndex;
+    private int pendingListCount;
     private int ageSeconds;
     private int silentSeconds;
     private boolean hasMoreOutcomes;
@@ -115,7 +113,7 @@ final class SubscriberConnection implements ConnectionHandler {
                 || header.blockLength() > length - Messages.HEADER_LENGTH) {
             disconnect(DisconnectReason.PROTOCOL_ERROR, false, "invalid message header: frameLength=" + length);
         } else if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
-            disconnect(DisconnectReason.SLOW_CONSUMER, true, "unread output exceeds maxBytes=" + MAX_QUEUED_BYTES);
+            disconnectSlowConsumer();
         } else if (header.templateId() == HeartbeatDecoder.TEMPLATE_ID) {
             message.beginMessage(new HeartbeatEncoder());
             connection.send(message.getBuffer(), message.getLength());
@@ -134,11 +132,7 @@ final class SubscriberConnection implements ConnectionHandler {
             int ageMillis = header.blockLength() < SubscribeDropCopyDecoder.BLOCK_LENGTH ? 0 : request.ageMillis();
             addSubscription(request.pairId(), request.firstSequence(), ageMillis);
         } else if (header.templateId() == ListPairsDecoder.TEMPLATE_ID && identity != null) {
-            if (server.catalogFreshness.isCurrent()) {
-                server.pairList.sendPairList(connection, server.streams.getCatalog());
-            } else {
-                disconnect(DisconnectReason.UNAVAILABLE, true, "the feed's list of pairs may be old");
-            }
+            requestPairList();
         } else {
             disconnect(
                     DisconnectReason.PROTOCOL_ERROR,
@@ -268,6 +262,26 @@ final class SubscriberConnection implements ConnectionHandler {
         }
     }
 
+    private void requestPairList() {
+        if (++pendingListCount > MAX_PENDING_LIST_COUNT) {
+            disconnect(
+                    DisconnectReason.SLOW_CONSUMER,
+                    true,
+                    "unanswered ListPairs exceed maxCount=" + MAX_PENDING_LIST_COUNT);
+            return;
+        }
+        server.streams.getLinks().confirmPairs(server.streams.getCatalog(), confirmed -> {
+            pendingListCount--;
+            if (!confirmed) {
+                disconnect(DisconnectReason.UNAVAILABLE, true, "the feed's list of pairs may be old");
+            } else if (getConnection().getQueuedBytes() > MAX_QUEUED_BYTES) {
+                disconnectSlowConsumer();
+            } else {
+                server.pairList.sendPairList(getConnection(), server.streams.getCatalog());
+            }
+        });
+    }
+
     private void authenticateKey(DirectBuffer buffer, int fieldOffset, int endOffset) {
         int keyOffset = fieldOffset + Integer.BYTES;
         int keyLength = keyOffset <= endOffset ? buffer.getInt(fieldOffset, LITTLE_ENDIAN) : -1;
@@ -306,8 +320,10 @@ final class SubscriberConnection implements ConnectionHandler {
         }
         Subscription subscription = new Subscription(pairId);
         subscription.nextSequence = firstSequence;
-        subscription.startEpochNanos =
-                server.environment.getEpochNanos() - TimeUnit.MILLISECONDS.toNanos(Math.max(0, ageMillis));
+        if (firstSequence == 0) {
+            subscription.start =
+                    new DropCopyStart(server.environment, server.streams.getLinks(), Math.max(0, ageMillis));
+        }
         if (!subscriptions.removeIf(previous -> previous.pairId == subscription.pairId)) {
             if (server.subscriptionCount == SubscriberServer.MAX_TOTAL_SUBSCRIPTION_COUNT) {
                 disconnect(
@@ -320,67 +336,40 @@ final class SubscriberConnection implements ConnectionHandler {
         }
         subscriptions.add(subscription);
         resolveStream(subscription);
-        PairStream stream = subscription.stream;
-        if (firstSequence == 0
-                && ageMillis <= 0
-                && stream != null
-                && stream.isCurrent()
-                && canReadOutcome(subscription, stream)) {
-            subscription.nextSequence = stream.getLastSequence() + 1;
-            reportPosition(subscription);
-        }
     }
 
     private void resolveStream(Subscription subscription) {
         int pairId = subscription.pairId;
         subscription.stream = server.streams.findStream(pairId);
         if (subscription.stream != null) {
+            if (subscription.start != null) {
+                subscription.start.beginSearch(subscription.stream);
+            }
             return;
-        }
-        if (subscription.unknownSeconds == 0) {
-            subscription.announcementCount = server.catalogFreshness.getAnnouncementCount();
         }
         if (server.streams.getCatalog().findPair(pairId) != null) {
             disconnect(DisconnectReason.UNKNOWN_PAIR, true, "another feed stores pairId=" + pairId);
         } else if (++subscription.unknownSeconds > UNKNOWN_PAIR_TIMEOUT_SECONDS) {
-            // Only a confirmation that follows the subscription shows that the pair was not added just before it.
-            boolean confirmed = server.catalogFreshness.getAnnouncementCount() > subscription.announcementCount
-                    && server.streams.getLinks().getAnnouncements().hasEveryPair(server.streams.getCatalog());
-            boolean mayExist = pairId > 0 && !confirmed;
+            boolean mayExist = pairId > 0 && !subscription.absenceConfirmed;
             disconnect(
                     DisconnectReason.UNKNOWN_PAIR,
                     mayExist,
                     (mayExist ? "the feed's catalog may be old, and" : "the cluster") + " has no pairId=" + pairId);
+        } else {
+            server.streams
+                    .getLinks()
+                    .confirmPairs(server.streams.getCatalog(), confirmed -> subscription.absenceConfirmed = confirmed);
         }
-    }
-
-    /** Searches the stream backward for the last outcome before a request that could not be served at once. */
-    private void findDropCopyStart(Subscription subscription, PairStream stream) {
-        if (subscription.searchSequence < 0) {
-            if (!stream.isCurrent()) {
-                return;
-            }
-            subscription.searchSequence = stream.getLastSequence();
-        }
-        for (int count = 0; subscription.searchSequence > 0; subscription.searchSequence--) {
-            Block block = stream.requestBlock(subscription.searchSequence, ReadPattern.SUBSCRIPTION);
-            if (block == null || ++count > MAX_SEARCH_COUNT) {
-                hasMoreOutcomes |= block != null;
-                return;
-            }
-            if (EntryMark.readOutcomeMark(block.outcomes, block.getOffset(subscription.searchSequence))
-                            .timestampNanos()
-                    < subscription.startEpochNanos) {
-                break;
-            }
-        }
-        subscription.nextSequence = subscription.searchSequence + 1;
-        reportPosition(subscription);
     }
 
     private int sendBlock(Subscription subscription, PairStream stream) {
-        if (subscription.nextSequence == 0) {
-            findDropCopyStart(subscription, stream);
+        if (subscription.start != null) {
+            subscription.nextSequence = subscription.start.continueSearch(stream);
+            hasMoreOutcomes |= subscription.start.hasWork() || subscription.nextSequence > 0;
+            if (subscription.nextSequence > 0) {
+                subscription.start = null;
+                reportPosition(subscription);
+            }
             return 0;
         }
         Block block = stream.requestBlock(subscription.nextSequence, ReadPattern.SUBSCRIPTION);
@@ -417,6 +406,10 @@ final class SubscriberConnection implements ConnectionHandler {
                 .text(text);
         getConnection().send(message.getBuffer(), message.getLength());
         getConnection().close();
+    }
+
+    private void disconnectSlowConsumer() {
+        disconnect(DisconnectReason.SLOW_CONSUMER, true, "unread output exceeds maxBytes=" + MAX_QUEUED_BYTES);
     }
 
     private void removeSubscriptions() {

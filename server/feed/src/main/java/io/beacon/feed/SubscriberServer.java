@@ -16,7 +16,6 @@ final class SubscriberServer {
 
     final Environment environment;
     final PairStreams streams;
-    final CatalogFreshness catalogFreshness;
     final ApiKeys apiKeys;
     final MessageBuffer message = new MessageBuffer();
     final PairListMessage pairList = new PairListMessage();
@@ -29,15 +28,10 @@ final class SubscriberServer {
     /** The subscriptions of all connections. */
     int subscriptionCount;
 
-    SubscriberServer(
-            Environment environment,
-            PairStreams streams,
-            CatalogFreshness catalogFreshness,
-            ApiKeys apiKeys,
-            int maxConnectionCount) {
+    SubscriberServer(Environment environment, PairStreams streams, ApiKeys apiKeys, int maxConnectionCount) {
+
         this.environment = environment;
         this.streams = streams;
-        this.catalogFreshness = catalogFreshness;
         this.apiKeys = apiKeys;
         this.maxConnectionCount = maxConnectionCount;
         streams.getLinks().setAccessListener(this::disconnectRevokedKeys);

@@ -12,7 +12,6 @@ import io.beacon.protocol.codec.SubscribeDropCopyEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +19,6 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DropCopyStartTest {
     private final FeedFixture fixture = new FeedFixture(1);
@@ -86,11 +84,62 @@ class DropCopyStartTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a delayed start compares two clocks", withExceptions = BrokenPromiseException.class)
     void shouldNotSkipOutcomesIfTheFeedsClockIsAhead() {
         fixture.world.getHost(FeedFixture.FEED.host()).setClockSkewNanos(TimeUnit.SECONDS.toNanos(20));
         long skippedCount = countSkippedOutcomes();
         checkPromise(skippedCount == 0, "skippedCount=" + skippedCount);
+    }
+
+    @Test
+    void shouldNotReplayOutcomesIfTheFeedsClockIsBehind() {
+        fixture.world.getHost(FeedFixture.FEED.host()).setClockSkewNanos(TimeUnit.SECONDS.toNanos(-20));
+
+        assertThat(countSkippedOutcomes()).isZero();
+    }
+
+    @Test
+    void shouldNotReplayTheOutcomesThatALaggingFeedLacks() {
+        fixture.startFeed();
+        fixture.runMillis(500);
+        fixture.world.getNetwork().cut("partition", FeedFixture.FEED.host());
+        fixture.addEntries(100);
+        fixture.runMillis(300);
+
+        TestConnection subscriber = subscribeFromNow(0);
+        fixture.runMillis(100);
+        fixture.world.getNetwork().healAll();
+        fixture.runMillis(1000);
+
+        assertThat(readPositions(subscriber)).containsExactly(fixture.partition.outcomes.size() + 1L);
+    }
+
+    @Test
+    void shouldNotSkipTheOutcomesOfAnEarlierOwnerWithASlowerClock() {
+        fixture.startFeed();
+        fixture.addEntries(100);
+        fixture.runMillis(1000);
+        long expectedSequence = fixture.partition.outcomes.size() + 1L;
+        fixture.addEntries(100);
+        fixture.world.getHost("partition").setClockSkewNanos(TimeUnit.SECONDS.toNanos(20));
+        fixture.startEpoch();
+
+        TestConnection subscriber = subscribeFromNow(500);
+        fixture.runMillis(50);
+
+        assertThat(readPositions(subscriber)).startsWith(expectedSequence);
+    }
+
+    @Test
+    void shouldStartAtTheJournalsEndWithoutAnOwner() {
+        fixture.startFeed();
+        fixture.addEntries(100);
+        fixture.world.getNetwork().cut("partition", FeedFixture.FEED.host());
+        fixture.runMillis(3000);
+
+        TestConnection subscriber = subscribeFromNow(0);
+        fixture.runMillis(2400);
+
+        assertThat(readPositions(subscriber)).containsExactly(fixture.partition.outcomes.size() + 1L);
     }
 
     @Test

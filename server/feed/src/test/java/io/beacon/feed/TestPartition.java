@@ -13,8 +13,10 @@ import io.beacon.matching.Snapshot;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.ConfirmOwnerDecoder;
 import io.beacon.protocol.codec.ConsumerHelloDecoder;
 import io.beacon.protocol.codec.OutcomeEncoder;
+import io.beacon.protocol.codec.OwnerConfirmedEncoder;
 import io.beacon.protocol.codec.RouteEncoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejectedEncoder;
@@ -43,6 +45,7 @@ final class TestPartition implements LogWriter.Listener {
     /** The outcome that is published with a wrong quantity, or 0. */
     long corruptedSequence;
 
+    private final Environment environment;
     private final PairDefinition pair;
     private final Member member;
     private final JournalClient journal;
@@ -58,6 +61,7 @@ final class TestPartition implements LogWriter.Listener {
     private long cursor;
 
     TestPartition(Environment environment, Catalog catalog, Member member, PairDefinition pair) {
+        this.environment = environment;
         this.pair = pair;
         this.member = member;
         journal = new JournalClient(environment, catalog, 0);
@@ -130,6 +134,20 @@ final class TestPartition implements LogWriter.Listener {
     }
 
     private void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+        if (Messages.getTemplateId(buffer, offset) == ConfirmOwnerDecoder.TEMPLATE_ID) {
+            long requestId = Messages.wrapMessage(new ConfirmOwnerDecoder(), buffer, offset)
+                    .requestId();
+            message.beginMessage(new OwnerConfirmedEncoder())
+                    .pairId(pair.pairId())
+                    .requestId(requestId)
+                    .lastSequence(outcomes.size())
+                    .timestampNanos(environment.getEpochNanos())
+                    .catalogVersion(0)
+                    .pairCount(0)
+                    .maxPairId(pair.pairId());
+            connection.send(message.getBuffer(), message.getLength());
+            return;
+        }
         feed = connection;
         subscriptionId = 0;
         if (Messages.getTemplateId(buffer, offset) == ConsumerHelloDecoder.TEMPLATE_ID) {

@@ -23,7 +23,7 @@ interface FixApplication {
     void start();
 
     /** While this is false, the next application message and all input after it wait. */
-    boolean canAcceptMessage();
+    boolean canAcceptMessage(InboundMessage message);
 
     /** Receives each application message once, in sequence. Its records commit together with its sequence number. */
     void onMessage(InboundMessage message) throws FieldNotFound, UnsupportedMessageType;

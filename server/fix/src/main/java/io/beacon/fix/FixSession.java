@@ -176,7 +176,7 @@ final class FixSession {
                 && log.getUncommittedBytes() < MAX_BACKLOG_BYTES
                 && output.getQueuedBytes() + output.getHeldBytes() < MAX_BACKLOG_BYTES
                 && !(message.getType().equals(MsgType.LOGON) && output.isResendActive())
-                && (MessageUtils.isAdminMessage(message.getType()) || application.canAcceptMessage())
+                && (MessageUtils.isAdminMessage(message.getType()) || application.canAcceptMessage(message))
                 && (!isMassCancelOfAllPairs(message) || stored.tryAdmitLargeRequest());
     }
 

@@ -49,6 +49,7 @@ final class TradingSession implements FixApplication, SessionTransport {
     private final boolean cancelOnDisconnect;
     private final TradingState state;
     private final RequestParser parser;
+    private final PairListCheck pairListCheck;
     private final ReportEncoder reports;
     private final ListResponses lists;
     private final CommandFields fields = new CommandFields();
@@ -84,8 +85,14 @@ final class TradingSession implements FixApplication, SessionTransport {
         cancelOnDisconnect = logon.getValue(CustomTags.CANCEL_ON_DISCONNECT).equals("Y");
         state = session.getTradingState();
         cursorCheck = new CursorCheck(session.getSessionId(), state, this::applyRebuild);
+        pairListCheck = new PairListCheck(pairs, () -> session.getConnection().schedulePoll());
         parser = new RequestParser(
-                session, accountId, pairs, settings, state, () -> core == null || core.hasEveryPair());
+                session,
+                accountId,
+                pairs,
+                settings,
+                state,
+                () -> core == null || (core.hasEveryPair() && !pairListCheck.isUnconfirmed()));
         lists = new ListResponses(session, pairs, state);
         reports = new ReportEncoder(
                 session,
@@ -103,6 +110,7 @@ final class TradingSession implements FixApplication, SessionTransport {
     @Override
     public void start() {
         cursorCheck.startLogin();
+        pairListCheck.cancelCheck();
         waitingEvents.clear();
         resuming = false;
         core = node.openSession(this);
@@ -110,8 +118,11 @@ final class TradingSession implements FixApplication, SessionTransport {
     }
 
     @Override
-    public boolean canAcceptMessage() {
-        return state.getUnansweredCount() < maxUnresolvedCount && !state.isLastRequestAList() && !lists.isSending();
+    public boolean canAcceptMessage(InboundMessage message) {
+        return state.getUnansweredCount() < maxUnresolvedCount
+                && !state.isLastRequestAList()
+                && !lists.isSending()
+                && pairListCheck.checkMessage(message, requireNonNull(core));
     }
 
     @Override

@@ -5,9 +5,7 @@ import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pair is added while the gateway reaches no coordinator. */
 class MissedPairTest extends VenueTest {
@@ -35,7 +33,6 @@ class MissedPairTest extends VenueTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
     void shouldNotOmitAnAddedPairWhoseAnnouncementIsDelayed() {
         RawClient client = logOn(1);
         venue.world.getNetwork().cut("gateway-0", "coordinator-0");

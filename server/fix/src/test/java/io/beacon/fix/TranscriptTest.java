@@ -159,7 +159,7 @@ class TranscriptTest {
         }
 
         @Override
-        public boolean canAcceptMessage() {
+        public boolean canAcceptMessage(InboundMessage message) {
             return true;
         }
 

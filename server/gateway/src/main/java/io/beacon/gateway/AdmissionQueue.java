@@ -47,6 +47,9 @@ final class AdmissionQueue {
     /** Whether a result has arrived since the last call of {@link #expireOrders}. */
     private boolean creditReturned;
 
+    /** See {@link AddedPairGate}. */
+    boolean blocked;
+
     private long overloadStartNanos;
     private long lastRefusalNanos;
 
@@ -94,6 +97,7 @@ final class AdmissionQueue {
         if (!hasWaitingSessions()
                 || !isOverloaded()
                 || !subscription.isActive()
+                || blocked
                 || 2 * predictWaitNanos(sessionPair) <= computeMaxWaitNanos()) {
             return true;
         }
@@ -158,7 +162,8 @@ final class AdmissionQueue {
     }
 
     private void expireOrders(Lane lane, long latestArrivalNanos) {
-        RefusalReason reason = subscription.isActive() ? RefusalReason.OVERLOADED : RefusalReason.PAIR_UNAVAILABLE;
+        RefusalReason reason =
+                subscription.isActive() && !blocked ? RefusalReason.OVERLOADED : RefusalReason.PAIR_UNAVAILABLE;
         for (int remainingCount = lane.sessions.size(); remainingCount > 0; remainingCount--) {
             SessionPair sessionPair = removeFirstSession(lane);
             SlotQueue queue = sessionPair.refusableCommands;
@@ -253,6 +258,6 @@ final class AdmissionQueue {
 
     private boolean hasCredit(Lane lane) {
         int creditLimit = lane.refusable ? subscription.getOrderCreditLimit() : subscription.getCancelCreditLimit();
-        return lane.forwardedCount < creditLimit && subscription.canSendCommands();
+        return lane.forwardedCount < creditLimit && subscription.canSendCommands() && !blocked;
     }
 }

@@ -41,6 +41,10 @@ final class OwnerContact {
         return subscription.isActive();
     }
 
+    long getEpoch() {
+        return subscription.getEpoch();
+    }
+
     boolean isConnected() {
         return subscription.isOwnerConnected();
     }

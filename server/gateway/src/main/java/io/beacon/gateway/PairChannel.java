@@ -85,20 +85,47 @@ final class PairChannel implements PairSubscription.Listener {
         return subscription.canSendCommands();
     }
 
+    long getCursor() {
+        return subscription.getCursor();
+    }
+
+    boolean isBlocked() {
+        return queue.blocked;
+    }
+
+    void setBlocked(boolean blocked) {
+        queue.blocked = blocked;
+        router.scheduleFlush(this);
+    }
+
     /** Records whether this gateway, unlike others, does not reach the owner. If so, it ends the sessions that wait. */
     void setCutOff(boolean newCutOff) {
         cutOff = newCutOff;
         if (cutOff) {
-            List<Session> sessions = new ArrayList<>(queue.listWaitingSessions());
-            for (Slot slot = window.peekFirst(); slot != null; slot = slot.next) {
-                sessions.add(slot.getSessionPair().session);
-            }
-            sessions.forEach(this::disconnectIfCutOff);
+            disconnectWaitingSessions();
         }
     }
 
+    boolean isCutOff() {
+        return cutOff;
+    }
+
+    void disconnectWaitingSessions() {
+        List<Session> sessions = new ArrayList<>(queue.listWaitingSessions());
+        for (Slot slot = window.peekFirst(); slot != null; slot = slot.next) {
+            sessions.add(slot.getSessionPair().session);
+        }
+        sessions.forEach(this::disconnectSession);
+    }
+
     void disconnectIfCutOff(Session session) {
-        if (cutOff && !session.isClosed()) {
+        if (cutOff) {
+            disconnectSession(session);
+        }
+    }
+
+    private void disconnectSession(Session session) {
+        if (!session.isClosed()) {
             session.disconnect(
                     DisconnectReason.UNAVAILABLE,
                     "the gateway does not reach the owner of pairId=" + pairId + "; use another gateway");
@@ -165,6 +192,7 @@ final class PairChannel implements PairSubscription.Listener {
 
     @Override
     public void onCommandStreamStart() {
+        router.getAddedPairGate().requestConfirmation();
         dropEntries(Slot::isAbandoned);
         queue.endOverload();
         firstUnsent = window.peekFirst();
@@ -174,6 +202,7 @@ final class PairChannel implements PairSubscription.Listener {
     /** The sessions' fences and acknowledged commands may be lost, so they log in again, and nothing is resent. */
     @Override
     public void onCursorLost() {
+        router.getAddedPairGate().discardResponse(); // Its lastSequence may be lost too.
         for (Session session : resources.sessionTable().copySessions()) {
             if (session.usesPair(pairId)) {
                 session.disconnect(DisconnectReason.UNAVAILABLE, "the journal has lost entries: pairId=" + pairId);

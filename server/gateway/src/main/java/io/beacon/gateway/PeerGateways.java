@@ -2,7 +2,9 @@ package io.beacon.gateway;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.cluster.Role;
+import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.ActivePairsDecoder;
@@ -21,7 +23,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.IntHashSet;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Ends the sessions that need a pair which only another gateway can serve. A shard cannot tell a failed link from a pair
@@ -31,6 +33,9 @@ import org.agrona.collections.IntHashSet;
 final class PeerGateways {
     /** A shard asks after this long without a subscription, and an answer is valid for as long. */
     private static final int TIMEOUT_TICK_COUNT = 1000 / SessionManager.TICK_MILLIS;
+
+    private static final long TIMEOUT_NANOS =
+            TIMEOUT_TICK_COUNT * TimeUnit.MILLISECONDS.toNanos(SessionManager.TICK_MILLIS);
 
     /** How long the answers must agree. The time contains one whole connection attempt, whenever the last one began. */
     private static final long CONFIRMATION_TICK_COUNT =
@@ -42,11 +47,12 @@ final class PeerGateways {
     private final Router router;
     private final Member self;
     private final MessageBuffer message = new MessageBuffer();
-    /** Empty while every pair has a subscription. */
+    /** Empty while no channel is overdue. */
     private final List<Peer> peers = new ArrayList<>();
 
     private List<Address> peerAddresses = List.of();
     private long tickCount;
+    private long quorumExpiryTickCount;
 
     PeerGateways(Environment environment, Router router, Member self, Catalog catalog) {
         this.environment = environment;
@@ -83,29 +89,67 @@ final class PeerGateways {
         for (PairChannel channel : router.getTradingChannels()) {
             needsAnswers |= checkChannel(channel);
         }
+        checkLogins();
         if (!needsAnswers) {
             closeLinks();
         } else if (peers.isEmpty()) {
             peerAddresses.forEach(address -> peers.add(new Peer(address)));
         } else if (tickCount % REQUEST_INTERVAL_TICK_COUNT == 0) {
             peers.forEach(Peer::sendRequest);
+            if (!reachesMajority()) {
+                probeOwners();
+            }
         }
     }
 
-    /** Returns whether the channel has been without a subscription for the timeout. */
+    /** Returns whether the channel has been without a subscription, or an entry without an outcome, for the timeout. */
     private boolean checkChannel(PairChannel channel) {
         OwnerContact contact = channel.ownerContact;
         contact.detachedTickCount = contact.isDetached() ? contact.detachedTickCount + 1 : 0;
-        boolean overdue = contact.detachedTickCount >= TIMEOUT_TICK_COUNT;
-        boolean localFault =
-                overdue && (isActiveOnPeer(channel.getPairId()) || (!contact.isConnected() && !reachesMajority()));
+        boolean detached = contact.detachedTickCount >= TIMEOUT_TICK_COUNT;
+        boolean overdue = detached || (contact.isActive() && channel.getWaitingNanos() >= TIMEOUT_NANOS);
+        boolean localFault = overdue
+                && (isActiveOnPeer(channel.getPairId(), detached ? Epochs.NONE : contact.getEpoch())
+                        || (!reachesMajority() && tickCount >= quorumExpiryTickCount));
         contact.localFaultTickCount = localFault ? contact.localFaultTickCount + 1 : 0;
-        channel.setCutOff(contact.localFaultTickCount >= CONFIRMATION_TICK_COUNT);
+        boolean cutOff = contact.localFaultTickCount >= CONFIRMATION_TICK_COUNT;
+        channel.setCutOff(
+                cutOff || (channel.isBlocked() && router.getRegistryChannel().isCutOff()));
         return overdue;
     }
 
-    private boolean isActiveOnPeer(int pairId) {
-        return peers.stream().anyMatch(peer -> peer.isResponding() && peer.activePairIds.contains(pairId));
+    /** A pending login loses nothing by trying another gateway, so it does not need evidence of a split. */
+    private void checkLogins() {
+        PairChannel registry = router.getRegistryChannel();
+        OwnerContact contact = registry.ownerContact;
+        if (contact.detachedTickCount >= TIMEOUT_TICK_COUNT + CONFIRMATION_TICK_COUNT
+                && !contact.isConnected()
+                && !reachesMajority()) {
+            registry.disconnectWaitingSessions();
+        }
+    }
+
+    /** An owner with a journal quorum shows that this side of a possible split can trade, whether or not the peers run. */
+    private void probeOwners() {
+        for (PairChannel channel : listActiveChannels()) {
+            OwnerConfirmations owner = router.getPartitionLinks().getConfirmations(channel.getPairId());
+            long requestId = owner.requestConfirmation();
+            owner.awaitResponse(() -> {
+                if (owner.isConfirmed(requestId)) {
+                    quorumExpiryTickCount = tickCount + TIMEOUT_TICK_COUNT;
+                }
+            });
+        }
+    }
+
+    private boolean isActiveOnPeer(int pairId, long excludedEpoch) {
+        return peers.stream().anyMatch(peer -> peer.isResponding() && peer.epochsByPairId.get(pairId) > excludedEpoch);
+    }
+
+    private List<PairChannel> listActiveChannels() {
+        return Stream.concat(Stream.of(router.getRegistryChannel()), router.getTradingChannels().stream())
+                .filter(channel -> channel.ownerContact.isActive())
+                .toList();
     }
 
     private boolean reachesMajority() {
@@ -118,18 +162,15 @@ final class PeerGateways {
     }
 
     private void sendActivePairs(Connection connection) {
-        List<PairChannel> channels = Stream.concat(
-                        Stream.of(router.getRegistryChannel()), router.getTradingChannels().stream())
-                .filter(channel -> channel.ownerContact.isActive())
-                .toList();
+        List<PairChannel> channels = listActiveChannels();
         ActivePairsEncoder.PairsEncoder pairs =
                 message.beginMessage(new ActivePairsEncoder()).pairsCount(channels.size());
-        channels.forEach(channel -> pairs.next().pairId(channel.getPairId()));
+        channels.forEach(channel -> pairs.next().pairId(channel.getPairId()).epoch(channel.ownerContact.getEpoch()));
         connection.send(message.getBuffer(), message.getLength());
     }
 
     private final class Peer implements ConnectionHandler {
-        final IntHashSet activePairIds = new IntHashSet();
+        final Long2LongHashMap epochsByPairId = new Long2LongHashMap(Epochs.NONE);
         final Link link;
         private long expiryTickCount;
 
@@ -158,10 +199,10 @@ final class PeerGateways {
         public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
             if (Messages.getTemplateId(buffer, offset) == ActivePairsDecoder.TEMPLATE_ID) {
                 expiryTickCount = tickCount + TIMEOUT_TICK_COUNT;
-                activePairIds.clear();
+                epochsByPairId.clear();
                 Messages.wrapMessage(new ActivePairsDecoder(), buffer, offset)
                         .pairs()
-                        .forEach(pair -> activePairIds.add(pair.pairId()));
+                        .forEach(pair -> epochsByPairId.put(pair.pairId(), pair.epoch()));
             }
         }
     }

@@ -43,7 +43,7 @@ final class ReorderBuffer {
     }
 
     void acknowledgeCommand(Slot command, int partitionId, long epoch, DirectBuffer buffer, int offset) {
-        if (command == oldestCommand) {
+        if (command == oldestCommand && !command.resultHeld) {
             transport.sendReport(command.pairId, partitionId, epoch, buffer, offset);
             removeOldestCommand(command);
             sendResults();
@@ -57,6 +57,11 @@ final class ReorderBuffer {
     void refuseCommand(Slot command, RefusalReason reason) {
         command.state = Slot.State.REFUSED;
         command.refusalReason = reason;
+        sendResults();
+    }
+
+    void releaseResult(Slot command) {
+        command.resultHeld = false;
         sendResults();
     }
 
@@ -94,7 +99,7 @@ final class ReorderBuffer {
     }
 
     private void sendResults() {
-        for (Slot command = oldestCommand; command != null; command = oldestCommand) {
+        for (Slot command = oldestCommand; command != null && !command.resultHeld; command = oldestCommand) {
             if (command.state == Slot.State.REPORTED) {
                 sendHeldOutcomes(command);
             } else if (command.state == Slot.State.REFUSED) {

@@ -1,6 +1,7 @@
 package io.beacon.gateway;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.protocol.Records;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ final class Router {
     private final PartitionLinks partitionLinks;
     private final RunClock tickClock;
     private final PairChannel registryChannel;
+    private final AddedPairGate addedPairGate;
     private final List<PairChannel> tradingChannels = new ArrayList<>();
     private final Int2ObjectHashMap<PairChannel> tradingChannelsByPairId = new Int2ObjectHashMap<>();
     private final ArrayDeque<PairChannel> channelsToFlush = new ArrayDeque<>();
@@ -38,6 +41,7 @@ final class Router {
                 new RunClock(resources.environment(), TimeUnit.MILLISECONDS.toNanos(2L * SessionManager.TICK_MILLIS));
         partitionLinks = new PartitionLinks(resources.environment(), connector, catalog, resources.gatewayId());
         registryChannel = new PairChannel(this, resources, partitionLinks, Records.SESSION_REGISTRY_PAIR_ID);
+        addedPairGate = new AddedPairGate(getRegistryConfirmations(), registryChannel);
         updateCatalog(catalog);
     }
 
@@ -48,6 +52,7 @@ final class Router {
             if (!tradingChannelsByPairId.containsKey(pair.pairId())) {
                 PairChannel channel = new PairChannel(this, resources, partitionLinks, pair.pairId());
                 tradingChannels.add(channel);
+                addedPairGate.addChannel(channel);
                 tradingChannelsByPairId.put(pair.pairId(), channel);
             }
         }
@@ -56,6 +61,18 @@ final class Router {
     /** Returns false while a partition has announced a pair that has no channel yet. */
     boolean hasEveryPair() {
         return partitionLinks.getAnnouncements().hasEveryPair(appliedCatalog);
+    }
+
+    void confirmPairs(Consumer<Boolean> listener) {
+        partitionLinks.confirmPairs(appliedCatalog, listener);
+    }
+
+    OwnerConfirmations getRegistryConfirmations() {
+        return partitionLinks.getConfirmations(Records.SESSION_REGISTRY_PAIR_ID);
+    }
+
+    AddedPairGate getAddedPairGate() {
+        return addedPairGate;
     }
 
     PartitionLinks getPartitionLinks() {
@@ -93,6 +110,9 @@ final class Router {
             if (!channel.hasOwner()) {
                 return "no route to pairId=" + channel.getPairId();
             }
+            if (channel.isBlocked()) {
+                return "the session registry has not confirmed pairId=" + channel.getPairId();
+            }
         }
         return null;
     }
@@ -127,6 +147,7 @@ final class Router {
 
     /** Ends a round. Credits are used before orders expire, so a pause of this thread alone refuses little. */
     void pollChannels() {
+        addedPairGate.unblockChannels();
         flushChannels();
         if (expiryDue) {
             expiryDue = false;

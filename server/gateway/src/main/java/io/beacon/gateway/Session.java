@@ -1,14 +1,15 @@
 package io.beacon.gateway;
 
 import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.RefusalReason;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,10 @@ public final class Session {
         LOGGING_IN,
         ACTIVE,
         CLOSED
+    }
+
+    private record DeferredTask(long requestId, Runnable task) {
+        static final int SIZE_BYTES = 128;
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(Session.class);
@@ -50,7 +55,7 @@ public final class Session {
     private long nextRequestSequence;
     private int idleTickCount;
     private int uncheckedMessageCount;
-    private final List<Runnable> deferredTasks = new ArrayList<>();
+    private final ArrayDeque<DeferredTask> deferredTasks = new ArrayDeque<>(0);
     private int deferredTickCount;
 
     Session(SessionManager manager, SessionTransport transport) {
@@ -108,7 +113,10 @@ public final class Session {
         }
         long slotCount = (long) reorderBuffer.getSlotCount() + (login == null ? 0 : login.getSlotCount());
         long pairCount = (long) pairsById.size() + (login == null ? 0 : login.getCursorCount());
-        return slotCount * Slot.SIZE_BYTES + pairCount * SessionPair.SIZE_BYTES + transport.getQueuedBytes();
+        return slotCount * Slot.SIZE_BYTES
+                + pairCount * SessionPair.SIZE_BYTES
+                + (long) deferredTasks.size() * DeferredTask.SIZE_BYTES
+                + transport.getQueuedBytes();
     }
 
     /** Records one message from the client, of any type. */
@@ -156,6 +164,11 @@ public final class Session {
     }
 
     public void submitCommand(CommandFields fields) {
+        submitCommand(fields, null);
+    }
+
+    /** The command runs at once, but its result follows everyPairTask, which runs as in {@link #runWithEveryPair}. */
+    public void submitCommand(CommandFields fields, @Nullable Runnable everyPairTask) {
         if (!checkCommand(fields.requestSequence)) {
             return;
         }
@@ -164,8 +177,9 @@ public final class Session {
         Slot command = createSlot(sessionPair, fields);
         reorderBuffer.addCommand(command);
         boolean refusable = fields.isRefusable();
+        command.resultHeld = everyPairTask != null && sessionPair != null;
         if (sessionPair == null) {
-            refuseCommand(command, hasEveryPair() ? RefusalReason.UNKNOWN_PAIR : RefusalReason.PAIR_UNAVAILABLE);
+            refuseUnknownPair(command);
         } else if (accountDisabled && fields.isOrder()) {
             refuseCommand(command, RefusalReason.ACCOUNT_DISABLED);
         } else if (refusable && !rateLimiter.tryAcquirePermit(resources.clock().getNanos())) {
@@ -175,24 +189,51 @@ public final class Session {
         } else {
             sessionPair.channel.submitEntry(sessionPair, command, refusable);
         }
+        if (everyPairTask != null) {
+            runWithEveryPair(() -> {
+                everyPairTask.run();
+                if (sessionPair != null && !isClosed()) {
+                    reorderBuffer.releaseResult(command);
+                }
+            });
+        }
         manager.getBudget().checkHeapUsage();
     }
 
-    /** Returns false while the gateway's catalog lacks a pair that a partition knows, so that no pair's absence is final. */
+    /** Returns false while the gateway's catalog lacks a pair that a partition has announced. An announcement may be in flight. */
     public boolean hasEveryPair() {
         return manager.getRouter().hasEveryPair();
     }
 
-    /** Runs task once {@link #hasEveryPair} is true. If that takes as long as the login timeout, the session ends instead. */
+    /** See {@link io.beacon.cluster.PartitionLinks#confirmPairs}, for the current catalog. A closed session does not call listener. */
+    public void confirmPairs(Consumer<Boolean> listener) {
+        manager.getRouter().confirmPairs(confirmed -> {
+            if (!isClosed()) {
+                listener.accept(confirmed);
+            }
+        });
+    }
+
+    /**
+     * Runs task once the gateway's catalog has every pair that was open at this call. Like a cancel, it waits while the registry has
+     * no owner. If an announced catalog does not arrive within the login timeout, the session ends instead.
+     */
     public void runWithEveryPair(Runnable task) {
-        deferredTasks.add(task);
-        runDeferredTasks();
+        OwnerConfirmations registry = manager.getRouter().getRegistryConfirmations();
+        deferredTasks.addLast(new DeferredTask(registry.requestConfirmation(), task));
+        manager.getBudget().recordGrowth(DeferredTask.SIZE_BYTES);
+        registry.awaitResponse(this::runDeferredTasks);
+        recordOutput();
     }
 
     void runDeferredTasks() {
-        while (!deferredTasks.isEmpty() && !isClosed() && hasEveryPair()) {
-            deferredTickCount = 0;
-            deferredTasks.remove(0).run();
+        while (!deferredTasks.isEmpty()
+                && !isClosed()
+                && hasEveryPair()
+                && manager.getRouter()
+                        .getRegistryConfirmations()
+                        .isConfirmed(deferredTasks.getFirst().requestId())) {
+            deferredTasks.removeFirst().task().run();
         }
     }
 
@@ -291,8 +332,12 @@ public final class Session {
     void onTick() {
         boolean active = state == State.ACTIVE;
         GatewaySettings settings = resources.settings();
-        if (!deferredTasks.isEmpty()
-                && (long) deferredTickCount++ * SessionManager.TICK_MILLIS >= settings.loginTimeoutMillis()) {
+        runDeferredTasks();
+        if (!deferredTasks.isEmpty()) {
+            manager.getRouter().getRegistryChannel().disconnectIfCutOff(this);
+        }
+        deferredTickCount = deferredTasks.isEmpty() || hasEveryPair() ? 0 : deferredTickCount + 1;
+        if ((long) deferredTickCount * SessionManager.TICK_MILLIS > settings.loginTimeoutMillis()) {
             disconnect(DisconnectReason.UNAVAILABLE, "the gateway has not received the newest list of pairs");
             return;
         }
@@ -380,6 +425,21 @@ public final class Session {
         recordOutput();
         if (sessionPair != null && (reason == RefusalReason.PAIR_UNAVAILABLE || reason == RefusalReason.OVERLOADED)) {
             sessionPair.channel.disconnectIfCutOff(this);
+        }
+    }
+
+    /** The refusal is final only if no pair was missing when the command arrived. No pair is ever added with a pairId below 1. */
+    private void refuseUnknownPair(Slot command) {
+        boolean mayExist = command.pairId > 0;
+        command.resultHeld = mayExist;
+        refuseCommand(command, RefusalReason.UNKNOWN_PAIR);
+        if (mayExist) {
+            confirmPairs(confirmed -> {
+                if (!confirmed) {
+                    command.refusalReason = RefusalReason.PAIR_UNAVAILABLE;
+                }
+                reorderBuffer.releaseResult(command);
+            });
         }
     }
 

@@ -88,6 +88,7 @@ final class SessionManager {
             resources.sessionTable().copySessions().forEach(Session::checkOwnerContact);
         }
         router.reportOfferedCommands();
+        router.getAddedPairGate().requestConfirmation();
         sweep.startSweep();
         loginScheduler.removeAbandonedLogins();
     }

@@ -35,6 +35,9 @@ final class Slot {
     /** Whether the entry uses the credits for orders, and not those for cancels and session entries. */
     boolean refusable;
 
+    /** Whether the command's result waits for a confirmation of the list of pairs. */
+    boolean resultHeld;
+
     long requestSequence;
     long arrivalNanos;
     long forwardNanos;

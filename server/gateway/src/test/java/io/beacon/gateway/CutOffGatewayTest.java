@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Times are simulated. A link that is cut closes after 3 s. */
 class CutOffGatewayTest {
@@ -71,7 +70,6 @@ class CutOffGatewayTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a stopped peer counts as a network split", withExceptions = BrokenPromiseException.class)
     void shouldKeepSessionsWhileTheOtherGatewayAndAnOwnerAreDown() {
         cluster.gatewayProcesses[1].kill();
         cluster.partitions.get(1).process.kill();
@@ -83,6 +81,41 @@ class CutOffGatewayTest {
         List<String> events = client.takeEvents();
         assertThat(events).isNotEmpty();
         BrokenPromiseException.checkPromise(!events.contains(DISCONNECT), "events=" + events);
+    }
+
+    @Test
+    void shouldDisconnectASessionThatWaitsForAReplacedOwner() {
+        cluster.world.getNetwork().cut("gateway-0", "partition-" + ScriptedCluster.SPARE_PARTITION_ID);
+        cluster.takeOverPair(1, ScriptedCluster.SPARE_PARTITION_ID);
+        client.sendCancel(1, 1);
+        cluster.runForMillis(4000);
+
+        assertThat(client.takeEvents()).containsExactly(DISCONNECT);
+    }
+
+    @Test
+    void shouldDisconnectInAMinorityWhoseOwnersHaveNoQuorum() {
+        cluster.world.getNetwork().cut("gateway-0", "gateway-1");
+        stopAllCommits();
+        client.sendCancel(1, 1);
+        cluster.runForMillis(4000);
+
+        assertThat(client.takeEvents()).containsExactly(DISCONNECT);
+    }
+
+    @Test
+    void shouldKeepTheSessionIfNoGatewayHasAnOwnerWithAQuorum() {
+        stopAllCommits();
+        client.sendCancel(1, 1);
+        cluster.runForMillis(7000);
+
+        assertThat(client.takeEvents()).isEmpty();
+    }
+
+    private void stopAllCommits() {
+        for (int pairId = 0; pairId <= 2; pairId++) {
+            cluster.getPair(pairId).committing = false;
+        }
     }
 
     @Test

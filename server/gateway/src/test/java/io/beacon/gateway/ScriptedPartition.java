@@ -9,7 +9,9 @@ import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.CommandBatchDecoder;
+import io.beacon.protocol.codec.ConfirmOwnerDecoder;
 import io.beacon.protocol.codec.ConsumerHelloDecoder;
+import io.beacon.protocol.codec.OwnerConfirmedEncoder;
 import io.beacon.protocol.codec.PingDecoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
 import io.beacon.protocol.codec.RouteEncoder;
@@ -22,6 +24,7 @@ import io.beacon.runtime.ConnectionKind;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.agrona.DirectBuffer;
@@ -138,6 +141,8 @@ final class ScriptedPartition {
                 case ConsumerHelloDecoder.TEMPLATE_ID -> onHello(connection);
                 case SubscribeDecoder.TEMPLATE_ID ->
                     onSubscribe(connection, Messages.wrapMessage(new SubscribeDecoder(), buffer, offset));
+                case ConfirmOwnerDecoder.TEMPLATE_ID ->
+                    onConfirmOwner(connection, Messages.wrapMessage(new ConfirmOwnerDecoder(), buffer, offset));
                 case CommandBatchDecoder.TEMPLATE_ID -> onCommands(connection, buffer, offset, length);
                 case PingDecoder.TEMPLATE_ID,
                         ReadGatewayOutcomesDecoder.TEMPLATE_ID -> {} // Tested in beacon-simulation.
@@ -149,6 +154,21 @@ final class ScriptedPartition {
         public void onClose(Connection connection) {
             connections.remove(connection);
             subscriptions.removeIf(subscription -> subscription.connection == connection);
+        }
+
+        private void onConfirmOwner(Connection connection, ConfirmOwnerDecoder request) {
+            ScriptedPair pair = pairs.get(request.pairId());
+            if (isOwner(pair) && pair.committing) {
+                message.beginMessage(new OwnerConfirmedEncoder())
+                        .pairId(pair.pairId)
+                        .requestId(request.requestId())
+                        .lastSequence(pair.outcomes.size())
+                        .timestampNanos(0)
+                        .catalogVersion(0)
+                        .pairCount(pairs.size())
+                        .maxPairId(Collections.max(pairs.keySet()));
+                connection.send(message.getBuffer(), message.getLength());
+            }
         }
 
         private void onHello(Connection connection) {

@@ -12,6 +12,7 @@ import io.beacon.protocol.codec.JournalCommitNoticeEncoder;
 import io.beacon.runtime.Connection;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replicates a pair's log in one epoch. To each replica it either streams entries without waiting, or, after a refusal,
@@ -46,6 +47,9 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
     private final JournalCommitNoticeEncoder noticeEncoder = new JournalCommitNoticeEncoder();
     /** The last entry that this writer never held. */
     private final long baseSequence;
+
+    /** Null until the first use, because most writers are those of FIX sessions. */
+    private @Nullable EpochConfirmation confirmation;
 
     private long epochStartSequence;
     private long committedSequence;
@@ -160,6 +164,17 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
     }
 
     @Override
+    public void confirmEpoch(Runnable task) {
+        if (closed) {
+            return;
+        }
+        if (confirmation == null) {
+            confirmation = new EpochConfirmation(this::sendProbe);
+        }
+        confirmation.addTask(task);
+    }
+
+    @Override
     public void close() {
         if (!closed) {
             sendCommitNotices();
@@ -190,6 +205,9 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         // An entry of an earlier epoch can be replaced even on a quorum, until an entry of this epoch follows it.
         if (sequence > committedSequence && sequence >= epochStartSequence) {
             commitEntries(sequence);
+        }
+        if (confirmation != null && !closed) {
+            confirmation.onAck(replicaIndex, streamId, incarnationVector);
         }
     }
 
@@ -230,9 +248,12 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         committedSequenceAtTimer = committedSequence;
         for (int index = 0; index < followers.length; index++) {
             Follower follower = followers[index];
-            if (canSend(index) && (stalled || !follower.streaming)) {
-                sendAppend(index, follower.streaming ? follower.sentSequence : getQuorumSequence(), 0);
+            if (stalled || !follower.streaming) {
+                sendProbe(index, follower.streamId);
             }
+        }
+        if (confirmation != null) {
+            confirmation.sendProbes();
         }
         sendCommitNotices();
         releaseEntries();
@@ -349,7 +370,18 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
                 && connection.getQueuedBytes() < channel.getSettings().maxQueuedBytes();
     }
 
+    private void sendProbe(int replicaIndex, int streamId) {
+        Follower follower = followers[replicaIndex];
+        if (canSend(replicaIndex)) {
+            sendAppend(replicaIndex, follower.streaming ? follower.sentSequence : getQuorumSequence(), 0, streamId);
+        }
+    }
+
     private void sendAppend(int replicaIndex, long previousSequence, int entryCount) {
+        sendAppend(replicaIndex, previousSequence, entryCount, followers[replicaIndex].streamId);
+    }
+
+    private void sendAppend(int replicaIndex, long previousSequence, int entryCount, int streamId) {
         Connection connection = links.getConnection(replicaIndex);
         if (connection == null) {
             return;
@@ -362,7 +394,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
                 .previousSequence(previousSequence)
                 .previousEpoch(epochHistory.getEpoch(previousSequence))
                 .committedSequence(committedSequence)
-                .streamId(followers[replicaIndex].streamId);
+                .streamId(streamId);
         followers[replicaIndex].notifiedSequence = committedSequence;
         if (entryCount == 0) {
             connection.send(message.getBuffer(), message.getLength());

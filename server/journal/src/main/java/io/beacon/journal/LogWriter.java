@@ -54,6 +54,12 @@ public interface LogWriter {
      */
     void setFollowedClosely(boolean followedClosely);
 
+    /**
+     * Runs task once a quorum has accepted this epoch after the call, so that no later epoch had committed an entry at the call.
+     * It appends nothing. A writer that stops drops its tasks, and the caller bounds their number. Valid after onStart.
+     */
+    void confirmEpoch(Runnable task);
+
     /** Stops the writer. Entries that were already appended may still commit. */
     void close();
 }

@@ -101,6 +101,14 @@ final class Takeover implements LogWriter, WriterChannel.Endpoint {
     }
 
     @Override
+    public void confirmEpoch(Runnable task) {
+        if (!started || writer == null) {
+            throw new IllegalStateException("confirmEpoch before onStart: pairId=" + pairId);
+        }
+        writer.confirmEpoch(task);
+    }
+
+    @Override
     public void close() {
         closed = true;
         stopTerm();

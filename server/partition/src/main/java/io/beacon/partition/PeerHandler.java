@@ -11,8 +11,8 @@ import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.CatalogUpdateDecoder;
-import io.beacon.protocol.codec.CatalogVersionDecoder;
 import io.beacon.protocol.codec.CommandBatchDecoder;
+import io.beacon.protocol.codec.ConfirmOwnerDecoder;
 import io.beacon.protocol.codec.ConsumerHelloDecoder;
 import io.beacon.protocol.codec.MigrationOfferDecoder;
 import io.beacon.protocol.codec.PairRole;
@@ -75,7 +75,8 @@ final class PeerHandler implements ConnectionHandler {
                 context.beginMessage(ping);
                 context.sendMessage(connection);
             }
-            case CatalogVersionDecoder.TEMPLATE_ID -> routes.sendCatalogVersion(connection);
+            case ConfirmOwnerDecoder.TEMPLATE_ID ->
+                onConfirmOwner(connection, Messages.wrapMessage(new ConfirmOwnerDecoder(), buffer, offset));
             case CatalogUpdateDecoder.TEMPLATE_ID -> routes.sendCatalog(connection);
             case MigrationOfferDecoder.TEMPLATE_ID ->
                 onMigrationOffer(connection, Messages.wrapMessage(new MigrationOfferDecoder(), buffer, offset));
@@ -122,6 +123,13 @@ final class PeerHandler implements ConnectionHandler {
         OwnedPair owned = pairs.findOwnedPair(request.pairId());
         if (owned != null && owned.getRole() == PairRole.OWNER) {
             owned.getRegeneration().addRequest(connection, request);
+        }
+    }
+
+    private void onConfirmOwner(Connection connection, ConfirmOwnerDecoder request) {
+        OwnedPair owner = pairs.findOwnedPair(request.pairId());
+        if (owner != null) {
+            owner.confirmOwner(connection, request.requestId());
         }
     }
 

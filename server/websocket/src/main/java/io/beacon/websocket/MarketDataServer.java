@@ -5,7 +5,9 @@ import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairIndex;
+import io.beacon.cluster.PartitionLinks;
 import io.beacon.feed.FeedResources;
+import io.beacon.protocol.Records;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.websocketprotocol.ErrorCode;
@@ -19,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +46,7 @@ public final class MarketDataServer {
 
     private final Supplier<Catalog> catalogSource;
     private final Member member;
+    private final PartitionLinks partitions;
     private final List<PublishedBook> books = new ArrayList<>();
     private final List<SubscriberConnection> connections = new ArrayList<>();
     private int nextConnectionIndex;
@@ -61,6 +65,7 @@ public final class MarketDataServer {
         pairs = new PairIndex(catalogSource);
         retention = new MessageLog.Retention(settings.retainedBytes());
         followerResources = new FeedResources(environment, catalogSource, member);
+        partitions = new PartitionLinks(environment, catalogSource.get(), Records.NO_GATEWAY_ID);
     }
 
     /** Sets the source of {@link io.beacon.feed.FeedNode#isCatalogCurrent}. */
@@ -70,6 +75,11 @@ public final class MarketDataServer {
 
     boolean isCatalogCurrent() {
         return catalogCheck.getAsBoolean();
+    }
+
+    /** See {@link PartitionLinks#confirmPairs}. */
+    void confirmPairs(Consumer<Boolean> listener) {
+        partitions.confirmPairs(catalogSource.get(), confirmed -> listener.accept(confirmed && isCatalogCurrent()));
     }
 
     public void start() {
@@ -182,6 +192,7 @@ public final class MarketDataServer {
         long version = catalogSource.get().version();
         if (version != publishedCatalogVersion || !isCatalogCurrent()) {
             publishedCatalogVersion = version;
+            partitions.updateCatalog(catalogSource.get());
             connections.forEach(SubscriberConnection::sendStatusChanges);
         }
     }

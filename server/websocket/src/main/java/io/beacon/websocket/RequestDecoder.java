@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts a parsed message to a login or a command. It checks representation; the matcher checks ranges. */
 final class RequestDecoder {
     private static final int NO_PAIR_ID = -1;
+    private static final int UNKNOWN_PAIR_ID = Integer.MAX_VALUE;
     private static final long COMMAND_FIELDS = Field.createSet(TYPE, REQUEST_ID, SYMBOL);
     private static final long NEW_ORDER_FIELDS =
             Field.createSet(SIDE, ORDER_TYPE, SELF_TRADE_PREVENTION, CLIENT_ORDER_ID, PRICE, QUANTITY);
@@ -131,9 +132,10 @@ final class RequestDecoder {
         return fields;
     }
 
-    /** Returns a command without a pair. The session refuses it as UNKNOWN_PAIR, in its turn among the results. */
-    CommandFields createPlaceholder(long requestSequence) {
-        return fields.reset(EntryType.CANCEL, requestSequence, NO_PAIR_ID);
+    /** Returns a command without a pair. The session refuses it in its turn, after confirming its pairs if error depends on them. */
+    CommandFields createPlaceholder(long requestSequence, MessageException error) {
+        return fields.reset(
+                EntryType.CANCEL, requestSequence, error.code == ErrorCode.UNKNOWN_PAIR ? UNKNOWN_PAIR_ID : NO_PAIR_ID);
     }
 
     private DecimalPair beginCommand(EntryType type, long requestSequence, long typeFields) throws MessageException {

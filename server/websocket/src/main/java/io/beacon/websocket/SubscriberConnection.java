@@ -12,12 +12,15 @@ import io.beacon.websocketprotocol.PairMessages;
 import io.beacon.websocketprotocol.WebSocketStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One anonymous market data client, whose input is untrusted. It is sent only what its socket accepts. */
 final class SubscriberConnection implements WebSocketStream.Listener {
     private static final int MAX_MESSAGE_BYTES = 1024;
     private static final int MAX_MESSAGES_PER_SECOND = 5000;
     private static final int MAX_PAIR_LISTS_PER_SECOND = 10;
+    private static final int MAX_PENDING_RESPONSE_COUNT = 16;
     private static final int SEND_LIMIT_BYTES = 64 << 10;
     /** Only answers to requests can take the queue this far past SEND_LIMIT_BYTES. */
     private static final int MAX_QUEUED_BYTES = 512 << 10;
@@ -37,6 +40,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
     private final List<Subscription> subscriptions = new ArrayList<>();
     private final StatusSubscriptions statuses;
     private int nextIndex;
+    private int pendingResponseCount;
     private int unsubscribedSeconds;
     private int blockedSeconds;
     private boolean sentInSecond;
@@ -87,7 +91,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
                     input.requireOnlyFields(Field.TYPE.bit);
                     checkLimits(pairListLimiter, MAX_PAIR_LISTS_PER_SECOND);
                     statuses.requireCurrentCatalog();
-                    PairMessages.sendPairList(output, stream, server.pairs, server::isPairServed);
+                    confirmPairs(this::sendPairList);
                 }
                 default ->
                     throw MessageException.createForField(
@@ -116,6 +120,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
 
     @Override
     public void onClosed() {
+        closed = true;
         removeSubscriptions();
         server.removeConnection(this);
     }
@@ -221,11 +226,45 @@ final class SubscriberConnection implements WebSocketStream.Listener {
                 beginAnswer("unsubscribed", pair, channel).sendMessage(stream);
             }
         } catch (MessageException e) {
+            refuseRequest(e);
+        }
+    }
+
+    private void refuseRequest(MessageException error) {
+        String symbol = input.findString(Field.SYMBOL);
+        String channel = input.findString(Field.CHANNEL);
+        Consumer<Boolean> sendRefusal = confirmed -> {
             output.beginMessage("refused");
-            echoField(Field.SYMBOL);
-            echoField(Field.CHANNEL);
-            output.writeError(PairMessages.qualifyError(e, server.isCatalogCurrent()))
-                    .sendMessage(stream);
+            echoField(Field.SYMBOL, symbol);
+            echoField(Field.CHANNEL, channel);
+            output.writeError(PairMessages.qualifyError(error, confirmed)).sendMessage(stream);
+        };
+        if (error.code == ErrorCode.UNKNOWN_PAIR) {
+            confirmPairs(sendRefusal);
+        } else {
+            sendRefusal.accept(true);
+        }
+    }
+
+    private void confirmPairs(Consumer<Boolean> listener) {
+        if (pendingResponseCount == MAX_PENDING_RESPONSE_COUNT) {
+            listener.accept(false);
+            return;
+        }
+        pendingResponseCount++;
+        server.confirmPairs(confirmed -> {
+            pendingResponseCount--;
+            if (!closed) {
+                listener.accept(confirmed);
+            }
+        });
+    }
+
+    private void sendPairList(boolean confirmed) {
+        if (confirmed) {
+            PairMessages.sendPairList(output, stream, server.pairs, server::isPairServed);
+        } else {
+            onInvalidInput(ErrorCode.UNAVAILABLE, "the feed cannot confirm that its list of pairs is current");
         }
     }
 
@@ -243,8 +282,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
         server.subscriptionCount--;
     }
 
-    private void echoField(Field field) {
-        String value = input.findString(field);
+    private void echoField(Field field, @Nullable String value) {
         if (value != null) {
             output.writeString(field, value);
         }

@@ -56,8 +56,6 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
 
     private boolean loggedIn;
     private int listedPairCount;
-    /** The pair lists that wait for the newest catalog. */
-    private int pendingListCount;
 
     TraderConnection(WebSocketAdapter adapter) {
         this.adapter = adapter;
@@ -158,7 +156,9 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
         InvalidCommand invalid = invalidCommands.peekFirst();
         if (invalid != null && invalid.requestSequence == requestSequence) {
             invalidCommands.removeFirst();
-            adapter.encoder.beginRefusal(requestSequence).writeError(invalid.error);
+            adapter.encoder
+                    .beginRefusal(requestSequence)
+                    .writeError(PairMessages.qualifyError(invalid.error, !retryable));
         } else {
             adapter.encoder.writeRefusal(requestSequence, reason, retryable);
         }
@@ -215,27 +215,21 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
             throw new MessageException(
                     ErrorCode.RATE_LIMIT, null, "more than " + MAX_PAIR_LISTS_PER_SECOND + " list_pairs per second");
         }
-        sendPairList();
+        session.runWithEveryPair(this::sendPairList);
     }
 
-    /** Beyond the rate limit, a list is omitted if the client has an equally new one or will get it. */
+    /** Beyond the rate limit, a list is omitted if the client has an equally new one. */
     private void sendUnsolicitedPairList() {
-        boolean clientIsCurrent = pendingListCount > 0
-                || (session.hasEveryPair()
-                        && listedPairCount == adapter.pairs.listPairs().size());
-        if (!clientIsCurrent || unsolicitedListLimiter.tryAcquirePermit(adapter.environment.getMonotonicNanos())) {
+        if (listedPairCount != adapter.pairs.listPairs().size()
+                || unsolicitedListLimiter.tryAcquirePermit(adapter.environment.getMonotonicNanos())) {
             sendPairList();
         }
     }
 
     private void sendPairList() {
-        pendingListCount++;
-        session.runWithEveryPair(() -> {
-            pendingListCount--;
-            listedPairCount = adapter.pairs.listPairs().size();
-            PairMessages.sendPairList(output, stream, adapter.pairs, pair -> true);
-            session.recordOutput();
-        });
+        listedPairCount = adapter.pairs.listPairs().size();
+        PairMessages.sendPairList(output, stream, adapter.pairs, pair -> true);
+        session.recordOutput();
     }
 
     /** Throws only if the command has no position in the result order. Any other error becomes its result. */
@@ -256,7 +250,7 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
         if (input.hasField(Field.PAIR_COUNT)) {
             submitCommandPerPair(type);
         } else {
-            decodeAndSubmit(() -> adapter.decoder.decodeCommand(type, requestSequence));
+            decodeAndSubmit(() -> adapter.decoder.decodeCommand(type, requestSequence), null);
         }
     }
 
@@ -264,26 +258,33 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
     private void submitCommandPerPair(String type) throws MessageException {
         int pairCount = (int) input.getInteger(Field.PAIR_COUNT, Catalog.MAX_PAIR_COUNT);
         List<DecimalPair> pairs = List.copyOf(adapter.pairs.listPairs());
-        if (pairCount != pairs.size() || !session.hasEveryPair()) {
+        if (pairCount != pairs.size() && session.hasEveryPair()) {
             sendUnsolicitedPairList();
         }
+        int knownPairCount = pairs.size();
+        Runnable addedPairCheck = () -> {
+            if (adapter.pairs.listPairs().size() != knownPairCount) {
+                sendUnsolicitedPairList();
+            }
+        };
         for (int index = 0; index < pairCount && !session.isClosed(); index++) {
             recordMessage();
             DecimalPair pair = index < pairs.size() ? pairs.get(index) : null;
-            decodeAndSubmit(() -> adapter.decoder.decodeCommandForPair(type, session.getNextRequestSequence(), pair));
+            decodeAndSubmit(
+                    () -> adapter.decoder.decodeCommandForPair(type, session.getNextRequestSequence(), pair),
+                    index == pairCount - 1 ? addedPairCheck : null);
         }
     }
 
-    private void decodeAndSubmit(CommandSource source) {
+    private void decodeAndSubmit(CommandSource source, @Nullable Runnable everyPairTask) {
         CommandFields fields;
         try {
             fields = source.decodeCommand();
         } catch (MessageException e) {
-            invalidCommands.addLast(new InvalidCommand(
-                    session.getNextRequestSequence(), PairMessages.qualifyError(e, session.hasEveryPair())));
-            fields = adapter.decoder.createPlaceholder(session.getNextRequestSequence());
+            invalidCommands.addLast(new InvalidCommand(session.getNextRequestSequence(), e));
+            fields = adapter.decoder.createPlaceholder(session.getNextRequestSequence(), e);
         }
-        session.submitCommand(fields);
+        session.submitCommand(fields, everyPairTask);
     }
 
     private void disconnectForError(MessageException error) {

@@ -17,13 +17,11 @@ import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.Side;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pair is added while a gateway or feed is cut off from a coordinator or a partition. */
 class MissedPairTest {
@@ -73,9 +71,6 @@ class MissedPairTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a replaced owner of the session registry confirms its old catalog",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotDenyTheAddedPairOnAFeedThatReachesOnlyAFormerRegistryOwner() {
         Member feed = run.cluster.getMember(Role.FEED, 0);
         List<Member> isolatedMembers = List.of(feed, run.cluster.findOwner(0));
@@ -111,7 +106,6 @@ class MissedPairTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
     void shouldNotSequenceASupersededLoginsCommandOnAnAddedPair() {
         Trader earlier = startTrader(0);
         earlier.markKeyShared();

@@ -20,11 +20,11 @@ import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway or feed that has missed something does not act as if it had not. All times are simulated. */
 class StaleNodeTest {
@@ -97,17 +97,23 @@ class StaleNodeTest {
 
     @Test
     void shouldCancelOnDisconnectWhenRestartedShardRepeatsItsIdentifier() {
-        assertCancellationAfterShardRestart(Records.NEWEST_CURSOR);
+        assertCancellationAfterShardRestart();
     }
 
-    /** The cursor is what a replaced owner without the predecessor's login would have given the shard. */
+    /** The replaced owner lacks the predecessor's login, and its route reaches the restarted shard first. */
     @Test
-    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
     void shouldCancelOnDisconnectWhenShardWithRepeatedIdentifierFirstReachesReplacedOwner() {
-        assertCancellationAfterShardRestart(run.simulation.monitor.getLastOutcomeSequence(PAIR_ID));
+        List<Member> others = new ArrayList<>(run.cluster.catalog.members());
+        others.remove(run.source);
+        run.injectFault(run.source, NodeFault.CUT, PERMANENT_NANOS, others);
+        run.world.runFor(3 * SECOND);
+        run.world.startProcess("restarted-shard", environment -> {}).kill();
+        others.forEach(
+                member -> run.world.getNetwork().setLinkDelayNanos("restarted-shard", member.host(), 20 * MILLISECOND));
+        assertCancellationAfterShardRestart();
     }
 
-    private void assertCancellationAfterShardRestart(long cursor) {
+    private void assertCancellationAfterShardRestart() {
         Member gateway = run.cluster.getMember(Role.GATEWAY, 0);
         Trader trader = new Trader(
                 run.cluster,
@@ -125,17 +131,22 @@ class StaleNodeTest {
         run.injectFault(gateway, NodeFault.POWER_LOSS, PERMANENT_NANOS);
         AtomicInteger batchCount = new AtomicInteger();
 
-        run.world.startProcess("restarted-shard", environment -> new PartitionLinks(
-                        environment, run.cluster.catalog, gatewayId)
-                .subscribe(PAIR_ID, cursor, new PairSubscription.Listener() {
-                    @Override
-                    public void onOutcomes(int partitionId, long epoch, DirectBuffer buffer, int offset, int count) {
-                        batchCount.incrementAndGet();
-                    }
+        AtomicReference<PairSubscription> subscription = new AtomicReference<>();
+        run.world.startProcess(
+                "restarted-shard",
+                environment -> subscription.set(new PartitionLinks(environment, run.cluster.catalog, gatewayId)
+                        .subscribe(PAIR_ID, Records.NEWEST_CURSOR, new PairSubscription.Listener() {
+                            @Override
+                            public void onOutcomes(
+                                    int partitionId, long epoch, DirectBuffer buffer, int offset, int count) {
+                                batchCount.incrementAndGet();
+                            }
 
-                    @Override
-                    public void onCursorNotRetained(long firstRetainedSequence) {}
-                }));
+                            @Override
+                            public void onCursorNotRetained(long firstRetainedSequence) {
+                                subscription.get().advanceCursor(firstRetainedSequence - 1);
+                            }
+                        })));
         run.world.runFor(2 * SECOND);
 
         assertThat(batchCount).hasPositiveValue();

@@ -54,6 +54,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     private final PairAdmission admission;
     private final OutcomeRegeneration regeneration;
     private final LogWriter writer;
+    private final OwnerConfirmer confirmer;
     private final ScanContinuation scanContinuation;
     private final SettingsReconciler settingsReconciler;
     private final CreditUpdater credits;
@@ -84,6 +85,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         WriterEvents events = start.events();
         epoch = events.getEpoch();
         epochStartSequence = events.getEpochStartSequence();
+        confirmer = new OwnerConfirmer(context, replica, writer, epochStartSequence);
         credits = new CreditUpdater(admission, replica);
         sequencer = new Sequencer(context, replica, writer, admission);
         scanContinuation = new ScanContinuation(replica, sequencer);
@@ -134,9 +136,10 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
 
     /** Returns null if the subscription was added. */
     public @Nullable SubscriptionRejection addSubscription(Connection connection, SubscribeDecoder request) {
-        SubscriptionRejection rejection = request.epoch() == epoch && ingress.isOpen()
-                ? ingress.addSubscription(connection, request)
-                : SubscriptionRejection.WRONG_EPOCH;
+        SubscriptionRejection rejection =
+                request.epoch() == epoch && ingress.isOpen() && canCheckPredecessor(connection, request)
+                        ? ingress.addSubscription(connection, request)
+                        : SubscriptionRejection.WRONG_EPOCH;
         if (rejection == null) {
             regeneration.removeRequest(connection);
         }
@@ -146,7 +149,12 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         return rejection;
     }
 
+    public void confirmOwner(Connection connection, long requestId) {
+        confirmer.addRequest(connection, requestId);
+    }
+
     public void removeConsumer(Connection connection) {
+        confirmer.removeConsumer(connection);
         publisher.removeSubscription(connection);
         regeneration.removeRequest(connection);
     }
@@ -197,6 +205,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         }
         migration.advanceMigration();
         ingress.finishRound();
+        confirmer.startRoundIfDue();
         if (active && !sealed) {
             scanContinuation.enqueueIfDue();
         }
@@ -317,6 +326,13 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     /** Returns the longest time from a commit to its outcomes since the last call. */
     public long takeQueueDelayNanos() {
         return latencies.takeLongestMatchingNanos();
+    }
+
+    /** A replaced owner may lack the logins of a restarted shard's predecessor, so it must not give the shard its first cursor. */
+    private boolean canCheckPredecessor(Connection connection, SubscribeDecoder request) {
+        return request.gatewayId() == Records.NO_GATEWAY_ID
+                || request.cursor() != Records.NEWEST_CURSOR
+                || confirmer.confirmConnection(connection);
     }
 
     private void activate() {

@@ -61,7 +61,7 @@ public final class RouteAnnouncer {
         consumers.forEach(consumer -> sendCatalogVersion(consumer.connection()));
     }
 
-    public void sendCatalogVersion(Connection connection) {
+    private void sendCatalogVersion(Connection connection) {
         if (catalog.isCommitted()) {
             message.beginMessage(new CatalogVersionEncoder())
                     .version(catalog.version())

@@ -1,0 +1,98 @@
+package io.beacon.feed;
+
+import io.beacon.cluster.OwnerConfirmations;
+import io.beacon.cluster.PartitionLinks;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.runtime.Environment;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Finds the first outcome of a drop copy from "now". The pair's owner names its last outcome and its clock, and the search goes back
+ * from there by the age of the request. It subtracts only readings of one clock. Time that no clock measures, that is the owner's
+ * response and the interval between two epochs, makes the start earlier and never later.
+ */
+final class DropCopyStart {
+    private static final int MAX_STEP_OUTCOME_COUNT = 2048;
+
+    private final Environment environment;
+    private final PartitionLinks links;
+    private final long requestNanos;
+    private long requestId;
+
+    /** An outcome that the feed already had at requestNanos, or 0. */
+    private long minSequence;
+
+    /** The next outcome to examine, or -1 before the owner's response. */
+    private long sequence = -1;
+
+    /** The timestamp that follows outcome sequence, and how long after the request that was. */
+    private long laterTimestampNanos;
+
+    private long remainingNanos;
+    private boolean laterStartsEpoch;
+    private boolean hasWork;
+
+    DropCopyStart(Environment environment, PartitionLinks links, int ageMillis) {
+        this.environment = environment;
+        this.links = links;
+        requestNanos = environment.getMonotonicNanos() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+    }
+
+    void beginSearch(PairStream stream) {
+        minSequence = stream.findSequenceReceivedBy(requestNanos);
+        requestId = links.getConfirmations(stream.getPair().pairId()).requestConfirmation();
+    }
+
+    /** Returns whether the last step ended at its limit. */
+    boolean hasWork() {
+        return hasWork;
+    }
+
+    /** Returns the first sequence of the drop copy, or 0 if it is not known yet. */
+    long continueSearch(PairStream stream) {
+        hasWork = false;
+        if (sequence < 0 && !applyResponse(stream)) {
+            return isIdleWithoutOwner(stream) ? minSequence + 1 : 0;
+        }
+        if (sequence > stream.getLastSequence()) {
+            return 0;
+        }
+        OutcomeDecoder outcome = new OutcomeDecoder();
+        for (int count = 0; sequence > minSequence; sequence--) {
+            Block block = stream.requestBlock(sequence, ReadPattern.SUBSCRIPTION);
+            if (block == null || ++count > MAX_STEP_OUTCOME_COUNT) {
+                hasWork = block != null;
+                return 0;
+            }
+            outcome.wrap(block.outcomes, block.getOffset(sequence));
+            remainingNanos -= laterStartsEpoch ? 0 : Math.max(0, laterTimestampNanos - outcome.timestampNanos());
+            if (remainingNanos < 0) {
+                break;
+            }
+            laterTimestampNanos = outcome.timestampNanos();
+            laterStartsEpoch = outcome.entryType() == EntryType.EPOCH_START;
+        }
+        return sequence + 1;
+    }
+
+    private boolean applyResponse(PairStream stream) {
+        OwnerConfirmations.Response response =
+                links.getConfirmations(stream.getPair().pairId()).findResponse(requestId);
+        if (response != null) {
+            sequence = response.lastSequence();
+            laterTimestampNanos = response.timestampNanos();
+            remainingNanos = response.arrivalNanos() - requestNanos;
+        }
+        return response != null;
+    }
+
+    /** Returns whether the journal has shown, after the request, that no outcome follows minSequence. */
+    private boolean isIdleWithoutOwner(PairStream stream) {
+        long lagNanos = stream.getLagNanos();
+        return stream.isCurrent()
+                && stream.getLastSequence() == minSequence
+                && lagNanos >= 0
+                && lagNanos + LiveSource.TICK_NANOS < environment.getMonotonicNanos() - requestNanos;
+    }
+}

@@ -1,0 +1,100 @@
+package io.beacon.partition.lifecycle;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.journal.LogWriter;
+import io.beacon.partition.context.PartitionContext;
+import io.beacon.partition.matcher.PairReplica;
+import io.beacon.protocol.codec.OwnerConfirmedEncoder;
+import io.beacon.runtime.Connection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Proves to consumers that an owner has not been replaced, which an owner that appends nothing would not notice. */
+final class OwnerConfirmer {
+    private static final long NO_REQUEST_ID = 0;
+
+    private static final class ConsumerState {
+        /** The first round that started after the consumer had connected. */
+        final long firstRound;
+
+        long requestId = NO_REQUEST_ID;
+        long requestRound;
+
+        ConsumerState(long firstRound) {
+            this.firstRound = firstRound;
+        }
+    }
+
+    private final PartitionContext context;
+    private final PairReplica replica;
+    private final LogWriter writer;
+    private final long epochStartSequence;
+    private final Map<Connection, ConsumerState> consumers = new LinkedHashMap<>();
+    private long requiredRound;
+    private long startedRound;
+    private long completedRound;
+
+    OwnerConfirmer(PartitionContext context, PairReplica replica, LogWriter writer, long epochStartSequence) {
+        this.context = context;
+        this.replica = replica;
+        this.writer = writer;
+        this.epochStartSequence = epochStartSequence;
+    }
+
+    /** Replaces the connection's unanswered request. */
+    void addRequest(Connection connection, long requestId) {
+        ConsumerState consumer = findOrAddConsumer(connection);
+        consumer.requestId = requestId;
+        consumer.requestRound = requireRound();
+    }
+
+    /** Returns whether the epoch was the newest at some time after connection opened. The first call starts that check. */
+    boolean confirmConnection(Connection connection) {
+        return findOrAddConsumer(connection).firstRound <= completedRound;
+    }
+
+    void removeConsumer(Connection connection) {
+        consumers.remove(connection);
+    }
+
+    /** A response must cover the outcomes of all earlier epochs, so no round starts before they are applied. */
+    void startRoundIfDue() {
+        if (requiredRound > startedRound
+                && startedRound == completedRound
+                && replica.getAppliedSequence() >= epochStartSequence) {
+            startedRound++;
+            writer.confirmEpoch(this::completeRound);
+        }
+    }
+
+    private ConsumerState findOrAddConsumer(Connection connection) {
+        return consumers.computeIfAbsent(connection, unused -> new ConsumerState(requireRound()));
+    }
+
+    private long requireRound() {
+        requiredRound = startedRound + 1;
+        return requiredRound;
+    }
+
+    private void completeRound() {
+        completedRound++;
+        Catalog catalog = context.getCatalog();
+        int maxPairId =
+                catalog.pairs().stream().mapToInt(PairDefinition::pairId).max().orElse(0);
+        consumers.forEach((connection, consumer) -> {
+            if (consumer.requestId != NO_REQUEST_ID && consumer.requestRound <= completedRound) {
+                context.beginMessage(new OwnerConfirmedEncoder())
+                        .pairId(replica.getDefinition().pairId())
+                        .requestId(consumer.requestId)
+                        .lastSequence(replica.getOutcomes().getNextSequence() - 1)
+                        .timestampNanos(context.getEnvironment().getEpochNanos())
+                        .catalogVersion(catalog.version())
+                        .pairCount(catalog.pairs().size())
+                        .maxPairId(maxPairId);
+                context.sendMessage(connection);
+                consumer.requestId = NO_REQUEST_ID;
+            }
+        });
+    }
+}

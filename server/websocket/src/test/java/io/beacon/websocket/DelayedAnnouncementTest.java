@@ -1,0 +1,67 @@
+package io.beacon.websocket;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import org.junit.jupiter.api.Test;
+
+/** A request reaches a node after a pair has opened, and before any announcement of that pair. */
+class DelayedAnnouncementTest {
+    private final SimulatedVenue venue = new SimulatedVenue(1);
+
+    @Test
+    void shouldListTheAddedPair() {
+        JsonClient client = venue.logIn(1);
+        addPairWithDelayTo("gateway-0");
+
+        client.sendText("{'type':'list_pairs'}");
+
+        assertThat(client.expectMessage("{'type':'pairs'}").get("pairs")).hasSize(3);
+    }
+
+    @Test
+    void shouldListTheAddedPairBeforeTheLastResultOfAMassCancel() {
+        JsonClient client = venue.logIn(1);
+        addPairWithDelayTo("gateway-0");
+
+        client.sendText("{'type':'mass_cancel','request_id':1,'pair_count':2}");
+
+        client.expectMessage("{'type':'accepted','request_id':1}");
+        assertThat(client.expectMessage("{'type':'pairs'}").get("pairs")).hasSize(3);
+        client.expectMessage("{'type':'accepted','request_id':2}");
+    }
+
+    @Test
+    void shouldRefuseAnOrderOnTheAddedPairAsRetryable() {
+        JsonClient client = venue.logIn(1);
+        addPairWithDelayTo("gateway-0");
+
+        client.sendOrder("SOL-USD", "buy", 1, "1", "1");
+
+        client.expectMessage("{'type':'refused','retryable':true}");
+    }
+
+    @Test
+    void shouldNeitherDenyNorOmitTheAddedPairInMarketData() {
+        JsonClient subscriber = venue.connectClient(Role.FEED, 1);
+        addPairWithDelayTo("feed-1");
+
+        subscriber.sendText("{'type':'subscribe','symbol':'SOL-USD','channel':'trades'}");
+        subscriber.sendText("{'type':'list_pairs'}");
+
+        subscriber.expectMessage("{'type':'refused','retryable':true}");
+        subscriber.expectMessage("{'type':'disconnect','retryable':true}");
+    }
+
+    private void addPairWithDelayTo(String host) {
+        venue.world.getNetwork().cut(host, "coordinator-0");
+        for (Member partition : venue.catalog.getMembers(Role.PARTITION)) {
+            venue.world.getNetwork().setLinkDelayNanos(host, partition.host(), 100_000_000);
+        }
+        venue.waitUntil(
+                venue.callAdmin(admin -> admin.addPair(new AddPairRequest("SOL-USD", null, null, null, null)))::isDone);
+        venue.runForMillis(10);
+    }
+}
