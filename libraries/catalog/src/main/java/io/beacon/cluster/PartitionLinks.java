@@ -70,6 +70,7 @@ public final class PartitionLinks {
     private volatile AccessLists accessLists;
     private volatile boolean accessListsConfirmed;
     private Runnable accessListener = () -> {};
+    private ConnectionHandler readHandler = (connection, buffer, offset, length) -> {};
 
     /** Subscriptions select the outcomes that name gatewayId, or all outcomes if it is 0. */
     public PartitionLinks(Environment environment, Catalog catalog, int gatewayId) {
@@ -97,6 +98,11 @@ public final class PartitionLinks {
     /** The listener runs when a partition has sent newer lists. */
     public void setAccessListener(Runnable listener) {
         accessListener = listener;
+    }
+
+    /** Sets the receiver of each OutcomeBatch with a negative subscriptionId, which responds to a read on {@link #findOwnerConnection}. */
+    public void setReadHandler(ConnectionHandler handler) {
+        readHandler = handler;
     }
 
     public CatalogAnnouncements getAnnouncements() {
@@ -193,8 +199,7 @@ public final class PartitionLinks {
         return link == null ? null : link.link.getConnection();
     }
 
-    @Nullable
-    Connection findOwnerConnection(int pairId) {
+    public @Nullable Connection findOwnerConnection(int pairId) {
         Route route = findRoute(pairId);
         return route == null ? null : findConnection(route.partitionId());
     }
@@ -294,7 +299,7 @@ public final class PartitionLinks {
                 frameListeners.get(index).onFrame(partitionId, templateId == PingEncoder.TEMPLATE_ID);
             }
             switch (templateId) {
-                case OutcomeBatchDecoder.TEMPLATE_ID -> onOutcomeBatch(buffer, offset, length);
+                case OutcomeBatchDecoder.TEMPLATE_ID -> onOutcomeBatch(connection, buffer, offset, length);
                 case AccessUpdateDecoder.TEMPLATE_ID -> onAccessUpdate(buffer, offset, length);
                 case CatalogVersionDecoder.TEMPLATE_ID ->
                     onCatalogVersion(Messages.wrapMessage(new CatalogVersionDecoder(), buffer, offset));
@@ -308,10 +313,12 @@ public final class PartitionLinks {
             }
         }
 
-        private void onOutcomeBatch(DirectBuffer buffer, int offset, int length) {
+        private void onOutcomeBatch(Connection connection, DirectBuffer buffer, int offset, int length) {
             OutcomeBatchDecoder batch = Messages.wrapMessage(outcomeBatchDecoder, buffer, offset);
             PairSubscription subscription = subscriptionsByPairId.get(batch.pairId());
-            if (subscription != null) {
+            if (batch.subscriptionId() < 0) {
+                readHandler.onFrame(connection, buffer, offset, length);
+            } else if (subscription != null) {
                 subscription.onOutcomeBatch(batch, buffer, offset, length);
             }
         }

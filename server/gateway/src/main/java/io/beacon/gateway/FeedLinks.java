@@ -2,6 +2,7 @@ package io.beacon.gateway;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.PartitionLinks;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
@@ -50,6 +52,7 @@ final class FeedLinks {
     private final MessageBuffer message = new MessageBuffer();
     private final OutcomeBatchDecoder batchDecoder = new OutcomeBatchDecoder();
     private Catalog catalog;
+    private @Nullable PartitionLinks partitionLinks;
     private int lastRequestId;
 
     FeedLinks(Environment environment, Catalog catalog, GatewaySettings settings) {
@@ -69,6 +72,12 @@ final class FeedLinks {
             linksByAddress.computeIfAbsent(
                     feed.getInternalAddress(), address -> new Link(environment, address, new Events()));
         }
+    }
+
+    /** Must precede {@link Read#sendRequestToOwner}. */
+    void attachPartitionLinks(PartitionLinks links) {
+        partitionLinks = links;
+        links.setReadHandler(new Events());
     }
 
     /** The read is idle until {@link Read#sendRequest}. */
@@ -122,6 +131,15 @@ final class FeedLinks {
             }
         }
 
+        /** The negated requestId cannot equal that of a subscription on the owner's connection. */
+        void sendRequestToOwner() {
+            Connection owner = Objects.requireNonNull(partitionLinks).findOwnerConnection(pairId);
+            if (owner != null) {
+                reader.encodeRequest(message, -requestId);
+                owner.send(message.getBuffer(), message.getLength());
+            }
+        }
+
         void recordProgress() {
             timeoutCount = 0;
             restartTimer();
@@ -172,7 +190,7 @@ final class FeedLinks {
         public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
             if (Messages.getTemplateId(buffer, offset) == OutcomeBatchDecoder.TEMPLATE_ID) {
                 OutcomeBatchDecoder batch = Messages.wrapMessage(batchDecoder, buffer, offset);
-                Read read = readsByRequestId.get(batch.subscriptionId());
+                Read read = readsByRequestId.get(Math.abs(batch.subscriptionId()));
                 if (read != null && read.pairId == batch.pairId()) {
                     read.reader.onBatch(batch, buffer, offset, length);
                 }

@@ -69,6 +69,7 @@ public final class GatewayShard {
                 new FeedLinks(environment, catalog, settings),
                 new TrafficReporter(clock));
         router = new Router(resources, gateway.createPartitionConnector(environment), catalog);
+        resources.feedLinks().attachPartitionLinks(router.getPartitionLinks());
         sessionManager = new SessionManager(resources, router, apiKeys);
         binaryAdapter = new BinaryAdapter(sessionManager);
         peerGateways = new PeerGateways(environment, router, self, catalog);

@@ -98,6 +98,11 @@ final class MissedOutcomes implements FeedLinks.Reader {
     }
 
     @Override
+    public void onFeedsUnavailable() {
+        read.sendRequestToOwner();
+    }
+
+    @Override
     public void onBatch(OutcomeBatchDecoder batch, DirectBuffer buffer, int offset, int length) {
         long previousCursor = cursor;
         int endOffset = payload.decodeFrame(buffer, offset, length) * OUTCOME_LENGTH;

@@ -18,6 +18,7 @@ import io.beacon.protocol.codec.MigrationOfferDecoder;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
+import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
 import io.beacon.protocol.codec.UnsubscribeDecoder;
@@ -63,6 +64,9 @@ final class PeerHandler implements ConnectionHandler {
                 onConsumerHello(connection, Messages.wrapMessage(new ConsumerHelloDecoder(), buffer, offset));
             case ReadGatewayOutcomesDecoder.TEMPLATE_ID ->
                 onOutcomeRead(connection, Messages.wrapMessage(new ReadGatewayOutcomesDecoder(), buffer, offset));
+            case ReadSessionOutcomesDecoder.TEMPLATE_ID ->
+                pairs.getSessionRegeneration()
+                        .addRequest(connection, Messages.wrapMessage(new ReadSessionOutcomesDecoder(), buffer, offset));
             case UnsubscribeDecoder.TEMPLATE_ID -> {
                 OwnedPair owner = pairs.findOwnedPair(Messages.wrapMessage(new UnsubscribeDecoder(), buffer, offset)
                         .pairId());

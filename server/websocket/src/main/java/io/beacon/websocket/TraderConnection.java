@@ -65,8 +65,8 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
         messageLimiter = new RateLimiter(adapter.settings.maxMessagesPerSecond(), nowNanos);
         pairListLimiter = new RateLimiter(MAX_PAIR_LISTS_PER_SECOND, nowNanos);
         unsolicitedListLimiter = new RateLimiter(MAX_PAIR_LISTS_PER_SECOND, nowNanos);
-        stream = new WebSocketStream(
-                adapter.environment, Handshake.createForServer(adapter.settings.maxMessageBytes()), this);
+        stream =
+                new WebSocketStream(adapter.environment, Handshake.createForServer(adapter.getMaxMessageBytes()), this);
         stream.setPingIntervalBytes(PING_INTERVAL_BYTES);
         // The login timeout starts now, so it also bounds the handshake.
         session = adapter.shard.openSession(this);

@@ -13,6 +13,12 @@ import io.beacon.websocketprotocol.JsonOutput;
  * no poller or timer, so it costs nothing without clients.
  */
 public final class WebSocketAdapter {
+    /** A login's other fields, with a key of the maximum length. */
+    private static final int LOGIN_BYTES = 640;
+
+    /** A symbol of 32 characters, a sequence of 16 digits, and their punctuation. */
+    private static final int CURSOR_BYTES = 56;
+
     final Environment environment;
     final GatewayShard shard;
     final WebSocketSettings settings;
@@ -29,6 +35,13 @@ public final class WebSocketAdapter {
         pairs = new PairIndex(shard::getCatalog);
         decoder = new RequestDecoder(input, pairs);
         encoder = new ReportEncoder(output);
+    }
+
+    /** A resume needs a cursor for each pair that the session has used, so the limit always admits such a login. */
+    int getMaxMessageBytes() {
+        return Math.max(
+                settings.maxMessageBytes(),
+                LOGIN_BYTES + CURSOR_BYTES * pairs.listPairs().size());
     }
 
     /** The shards of a gateway share the address. */

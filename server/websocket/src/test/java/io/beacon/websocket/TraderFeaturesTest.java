@@ -25,6 +25,17 @@ class TraderFeaturesTest {
     }
 
     @Test
+    void shouldAcceptALoginWhoseCursorsExceedTheMessageLimit() {
+        String fields = "'type':'login','api_key':'" + venue.createKey(1) + "'";
+        SimulatedVenue limitedVenue = new SimulatedVenue(1, "{max_message_bytes: " + (fields.length() + 2) + "}", "{}");
+        JsonClient client = limitedVenue.connectClient(Role.GATEWAY, 0);
+
+        client.sendText("{" + fields + ",'cursors':{'BTC-USD':0,'WIDE-USD':0}}");
+
+        client.expectMessage("{'type':'login_accepted'}");
+    }
+
+    @Test
     void shouldListAndCancelOnAllPairs() {
         JsonClient client = venue.logIn(1);
         placeOrder(client, "WIDE-USD", "buy", 1);

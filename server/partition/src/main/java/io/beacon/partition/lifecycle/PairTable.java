@@ -7,17 +7,22 @@ import io.beacon.partition.checkpoint.FinalCheckpoints;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.MatcherStage;
 import io.beacon.partition.matcher.PairReplica;
+import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.partition.memory.MemoryReserve;
 import io.beacon.partition.publisher.PublisherResources;
 import io.beacon.partition.publisher.RouteAnnouncer;
+import io.beacon.partition.publisher.SessionRegeneration;
+import io.beacon.protocol.codec.PairRole;
 import java.util.Arrays;
+import java.util.Objects;
 import org.agrona.collections.ArrayUtil;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The pairs of a partition, and the round that takes them through the stages. */
-public final class PairTable implements PairLifecycle.Listener, MemoryReserve.Demand {
+public final class PairTable implements PairLifecycle.Listener, MemoryReserve.Demand, SessionRegeneration.OwnedPairs {
     private final PairServices services;
+    private final SessionRegeneration sessionRegeneration;
     private final Int2ObjectHashMap<PairLifecycle> pairsById = new Int2ObjectHashMap<>();
 
     /** Replaced, never modified, so that a pair may be released during an iteration. */
@@ -45,6 +50,7 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
                 memory,
                 context.getEnvironment().createWorker("migration-snapshot"),
                 pairsById::size);
+        sessionRegeneration = new SessionRegeneration(context, services.publishing(), this);
     }
 
     public PairLifecycle[] getPairs() {
@@ -114,6 +120,7 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
         for (PairLifecycle pair : pairs) {
             hasWork |= pair.finishRound();
         }
+        hasWork |= sessionRegeneration.advanceReplay();
         return hasWork || services.matcher().needsRound();
     }
 
@@ -122,7 +129,27 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
         for (PairLifecycle pair : pairs) {
             pair.getState().onTick();
         }
+        sessionRegeneration.onTick();
         services.memory().refill();
+    }
+
+    public SessionRegeneration getSessionRegeneration() {
+        return sessionRegeneration;
+    }
+
+    @Override
+    public long findActiveEpoch(int pairId) {
+        OwnedPair owner = findOwnedPair(pairId);
+        return owner != null && owner.getRole() == PairRole.OWNER ? owner.getEpoch() : 0;
+    }
+
+    @Override
+    public boolean hasMemoryForCopy(int pairId) {
+        PartitionContext context = services.context();
+        return context.getAllocator().getUsedBytes()
+                        + MemoryBudget.computeRequiredBytes(
+                                Objects.requireNonNull(findPair(pairId)).getChargedBytes())
+                <= context.getBudget().pageBytes();
     }
 
     public MemoryReserve getMemoryReserve() {
@@ -148,6 +175,7 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
     }
 
     void releaseTransientMemory() {
+        sessionRegeneration.closeReplay();
         services.finalCheckpoints().cancelAllStores();
         for (PairLifecycle pair : pairs) {
             pair.releaseTransientMemory();
