@@ -2,6 +2,7 @@ package io.beacon.coordinator;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.coordinator.catalog.CatalogLog;
+import io.beacon.coordinator.catalog.DocumentLog;
 import io.beacon.journal.JournalClient;
 import io.beacon.runtime.CoordinatorStore;
 import io.beacon.runtime.Environment;
@@ -14,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * Starts and ends this coordinator's terms as the {@link Leader}. A term starts once the store has elected the coordinator
  * and it has fenced and replayed the catalog's log. Until then the {@link ActingLeader} may order takeovers.
  */
-final class LeaderElection implements CoordinatorStore.Listener {
+final class LeaderElection implements CoordinatorStore.Listener, DocumentLog.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderElection.class);
 
     /** After this long without progress of the log, the elected coordinator resigns, because another may reach it. */
@@ -27,7 +28,10 @@ final class LeaderElection implements CoordinatorStore.Listener {
     private final Runnable distributeCatalog;
     private final Runnable onTermStart;
     private final JournalClient journal;
-    private @Nullable CatalogLog log;
+    private CatalogLog log;
+    /** The store's records at the last election. */
+    private Map<String, String> storedRecords = Map.of();
+
     private @Nullable Leader leader;
     private long lastJournalContactNanos;
     private long lastReadSequence;
@@ -47,6 +51,7 @@ final class LeaderElection implements CoordinatorStore.Listener {
         this.distributeCatalog = distributeCatalog;
         this.onTermStart = onTermStart;
         journal = context.journalSource.apply(CatalogLog.JOURNAL_GROUP);
+        log = new CatalogLog(environment, journal, this);
     }
 
     @Nullable
@@ -60,8 +65,8 @@ final class LeaderElection implements CoordinatorStore.Listener {
 
     /** Call in each round. */
     void checkJournalContact() {
-        long sequence = log == null ? 0 : log.getLastReadSequence();
-        if (!elected || (log != null && !log.isWaitingForJournal()) || sequence != lastReadSequence) {
+        long sequence = log.getLastReadSequence();
+        if (!elected || !log.isWaitingForJournal() || sequence != lastReadSequence) {
             lastReadSequence = sequence;
             lastJournalContactNanos = context.clock.getNanos();
         } else if (context.clock.hasElapsed(lastJournalContactNanos, JOURNAL_TIMEOUT_MILLIS)) {
@@ -75,12 +80,8 @@ final class LeaderElection implements CoordinatorStore.Listener {
     public void onLeadershipAcquired(Map<String, String> records) {
         elected = true;
         context.openingCatalogLog = true;
-        log = new CatalogLog(
-                environment,
-                journal,
-                context.member.index(),
-                opened -> startTerm(opened, records),
-                this::resignLeadership);
+        storedRecords = records;
+        log.startTerm(context.member.index());
     }
 
     @Override
@@ -90,12 +91,11 @@ final class LeaderElection implements CoordinatorStore.Listener {
     }
 
     private void endTerm() {
-        context.openingCatalogLog = false;
-        if (log != null) {
+        if (context.openingCatalogLog || isLeading()) {
             LOG.warn("no longer the leader: coordinator={}", context.member.getName());
-            log.close();
-            log = null;
+            replaceLog(); // It may include documents that never commit.
         }
+        context.openingCatalogLog = false;
         Leader previous = leader;
         leader = null;
         if (previous != null) {
@@ -105,10 +105,29 @@ final class LeaderElection implements CoordinatorStore.Listener {
         }
     }
 
-    private void startTerm(CatalogLog opened, Map<String, String> records) {
+    private void replaceLog() {
+        log.close();
+        log = new CatalogLog(environment, journal, this);
+    }
+
+    @Override
+    public void onDocumentsLost() {
+        replaceLog();
+        if (context.openingCatalogLog) {
+            log.startTerm(context.member.index());
+        }
+    }
+
+    @Override
+    public void onFenced() {
+        resignLeadership();
+    }
+
+    @Override
+    public void onReplayed() {
         LOG.info("became the leader: coordinator={}", context.member.getName());
         context.openingCatalogLog = false;
-        leader = new Leader(context, opened, store, records, apiKeys, distributeCatalog);
+        leader = new Leader(context, log, store, storedRecords, apiKeys, distributeCatalog);
         onTermStart.run();
     }
 

@@ -2,6 +2,7 @@ package io.beacon.coordinator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.beacon.cluster.CoordinatorClient;
 import io.beacon.coordinator.policy.OverloadDetector;
 import io.beacon.coordinator.policy.SurgeDetector;
 import io.beacon.protocol.Messages;
@@ -76,6 +77,9 @@ final class LoadReports {
         long intervalNanos = monotonicNanos - partition.sampledMonotonicNanos;
         if (restarted || intervalNanos >= MIN_SAMPLE_NANOS) {
             if (!restarted) {
+                if (intervalNanos >= 2 * CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS) {
+                    partition.skippedReportNanos = nowNanos;
+                }
                 changed |= addSamples(partition, intervalNanos, busyNanos - partition.sampledBusyNanos);
             }
             startSample(partition, monotonicNanos, busyNanos);

@@ -78,7 +78,9 @@ final class PartitionVerdicts {
             partition.candidateVerdict = candidate;
             partition.candidateNanos = clock.getNanos();
         }
-        boolean contended = candidate == Verdict.UNRESPONSIVE && !clock.hasElapsed(contentionNanos, CONTENTION_MILLIS);
+        boolean contended = (candidate == Verdict.UNRESPONSIVE && !clock.hasElapsed(contentionNanos, CONTENTION_MILLIS))
+                || ((candidate == Verdict.UNRESPONSIVE || candidate == Verdict.SLOW)
+                        && haveMostOthersStalled(partition));
         long confirmationMillis = contended ? context.settings.heartbeatTimeoutMillis() : candidate.confirmationMillis;
         if (!clock.hasElapsed(partition.candidateNanos, confirmationMillis)) {
             return;
@@ -89,6 +91,17 @@ final class PartitionVerdicts {
             partition.verdict = verdict;
             partition.verdictNanos = clock.getNanos();
         }
+    }
+
+    /** The gateways do not report a stall that is shorter than their learned timeout, or that delays no command. */
+    private boolean haveMostOthersStalled(PartitionView partition) {
+        List<PartitionView> others = context.view.partitions.stream()
+                .filter(other -> other != partition && context.failures.isRunning(other))
+                .toList();
+        long stalledCount = others.stream()
+                .filter(other -> !clock.hasElapsed(other.skippedReportNanos, CONTENTION_MILLIS))
+                .count();
+        return stalledCount > Math.max(1, others.size() / 2);
     }
 
     private void recordEndedStall(PartitionView partition) {

@@ -55,6 +55,8 @@ final class PartitionView extends NodeView {
     long sampledMonotonicNanos;
 
     long sampledBusyNanos;
+    /** When its own clock last showed that it had skipped a periodic report. */
+    long skippedReportNanos = RunClock.NEVER;
 
     PartitionView(Member member, PolicySettings settings, RunClock clock) {
         super(member, clock);

@@ -10,7 +10,10 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.AdminService;
 import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pair keeps its owner when a change of owner cannot help. */
@@ -44,14 +47,43 @@ class OwnershipStabilityTest {
         checkPromise(fenceCount == 0, "fenceCount=" + fenceCount);
     }
 
-    private static long countFencesWithSchedulingDelays(int delayMillis) {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void shouldKeepOwnerOnceAllPartitionsHaveHadRandomSchedulingDelays(long seed) {
+        ScriptedRun run = startTradingWithStandby();
+        Random random = new Random(seed);
+        pausePartitionsAtRandom(run, random, 25);
+        LivenessCheck check = new LivenessCheck(run.simulation);
+
+        pausePartitionsAtRandom(run, random, 600);
+
+        assertThat(check.getFenceCount()).isZero();
+    }
+
+    /** One pause starts every 200 ms. Its duration is exponential, with a mean of 35 ms. */
+    private static void pausePartitionsAtRandom(ScriptedRun run, Random random, int pauseCount) {
+        for (int index = 0; index < pauseCount; index++) {
+            long pauseMillis = 1 + Math.min(190, (long) (35 * random.nextExponential()));
+            run.injectFault(
+                    run.cluster.getMember(Role.PARTITION, random.nextInt(3)),
+                    NodeFault.PAUSE,
+                    pauseMillis * MILLISECOND);
+            run.world.runFor(200 * MILLISECOND);
+        }
+    }
+
+    private static ScriptedRun startTradingWithStandby() {
         ScriptedRun run = new ScriptedRun(1, TestPlans.createPlan("coordinator: {recovery_target_millis: 0}"));
         run.world.runFor(25 * SECOND); // The gateways' timeout decays to its minimum.
         for (int gatewayIndex = 0; gatewayIndex < 2; gatewayIndex++) {
             new CommandFlow(run, gatewayIndex).sendPeriodically(CommandFlow.UNFILLED_ORDER, 1, 4 * MILLISECOND);
         }
         run.world.runFor(SECOND);
+        return run;
+    }
 
+    private static long countFencesWithSchedulingDelays(int delayMillis) {
+        ScriptedRun run = startTradingWithStandby();
         LivenessCheck check = new LivenessCheck(run.simulation);
         for (Member partition : run.cluster.catalog.getMembers(Role.PARTITION)) {
             run.pausePeriodically(partition, delayMillis * MILLISECOND, 300 * MILLISECOND);

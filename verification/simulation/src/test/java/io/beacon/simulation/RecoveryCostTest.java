@@ -47,7 +47,6 @@ class RecoveryCostTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the catalog log has no checkpoint", withExceptions = BrokenPromiseException.class)
     void shouldElectLeaderWithoutReplayingEveryCatalogChange() {
         long firstReadCount = countElectionReadsAfterChanges(50);
         long secondReadCount = countElectionReadsAfterChanges(450);
@@ -121,10 +120,17 @@ class RecoveryCostTest {
                 readCount.incrementAndGet();
             }
         });
-        run.injectFault(run.cluster.findLeader(), NodeFault.KILL, 2 * SECOND);
+        Member formerLeader = run.cluster.findLeader();
+        run.injectFault(formerLeader, NodeFault.KILL, 2 * SECOND);
+        run.simulation.waitUntil(
+                "another leader",
+                () -> run.cluster.findLeader() == null || formerLeader.equals(run.cluster.findLeader())
+                        ? "there is none"
+                        : null);
+        long electionReadCount = readCount.get();
         run.simulation.waitUntilReady();
-        assertThat(readCount).hasPositiveValue();
-        return readCount.get();
+        assertThat(electionReadCount).isPositive();
+        return electionReadCount;
     }
 
     private AtomicLong observeReplayWorkCount(Member partition) {

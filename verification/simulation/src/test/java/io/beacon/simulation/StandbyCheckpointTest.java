@@ -12,8 +12,10 @@ import org.junit.jupiter.api.Test;
 
 /** A pair that needs a standby, and a checkpoint every few hundred entries. */
 class StandbyCheckpointTest {
-    private final ScriptedRun run =
-            new ScriptedRun(1, TestPlans.createPlan("coordinator: {checkpoint_load_bytes_per_second: 1000}"));
+    private final ScriptedRun run = new ScriptedRun(
+            1,
+            TestPlans.createPlan(
+                    "{coordinator: {checkpoint_load_bytes_per_second: 1000}, partition: {checkpoint_entry_count: 400}}"));
 
     @BeforeEach
     void startLoad() {

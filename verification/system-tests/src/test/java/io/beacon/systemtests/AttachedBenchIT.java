@@ -3,11 +3,13 @@ package io.beacon.systemtests;
 import static io.beacon.systemtests.TestCommands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cluster.Role;
 import io.beacon.systemtests.TestCommands.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -60,6 +62,27 @@ class AttachedBenchIT {
             }
             assertThat(taker.join().exitCode()).as(taker.join().output()).isZero();
         }
+    }
+
+    @Test
+    void shouldVerifyRunThatEndsWithoutALeader() throws IOException, InterruptedException {
+        try (TestCluster cluster = new TestCluster(CLUSTER, directory.resolve("cluster"))) {
+            cluster.start();
+            Files.writeString(directory.resolve("maker.yaml"), MAKER_LOAD.formatted(1));
+            CompletableFuture<CommandResult> maker =
+                    CompletableFuture.supplyAsync(() -> runBench(cluster, "maker"), task -> new Thread(task).start());
+            while (!maker.isDone() && !hasFiles(directory.resolve("maker/history"))) {
+                TimeUnit.MILLISECONDS.sleep(10);
+            }
+            cluster.processes.killMember(cluster.getMembers(Role.COORDINATOR).get(0));
+
+            assertThat(maker.join().output()).contains("0 violations, 0 unresolved commands", "run 'beacon policy on'");
+        }
+    }
+
+    private static boolean hasFiles(Path directory) {
+        String[] names = directory.toFile().list();
+        return names != null && names.length > 0;
     }
 
     private CommandResult runBench(TestCluster cluster, String name) {

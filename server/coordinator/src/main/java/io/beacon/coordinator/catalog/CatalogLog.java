@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One leader's access to the log that holds the catalog, the key registry and the operators' settings. Its getters
+ * One coordinator's copy of the log that holds the catalog, the key registry and the operators' settings. Its getters
  * include the entries that are appended and not yet committed. A callback runs once its entry is committed, and never if
  * the log is closed first.
  */
@@ -45,30 +45,19 @@ public final class CatalogLog implements RecordStore {
     private Catalog catalog = Catalog.EMPTY;
     private Catalog firstCatalog = Catalog.EMPTY;
 
-    /** Fences the previous leader, replays the log, and then calls onOpened. */
-    public CatalogLog(
-            Environment environment,
-            JournalClient journal,
-            int coordinatorIndex,
-            Consumer<CatalogLog> onOpened,
-            Runnable onFenced) {
+    /** Follows the log until {@link #startTerm}, so that an election replays only its end. */
+    public CatalogLog(Environment environment, JournalClient journal, DocumentLog.Listener listener) {
         log = new DocumentLog(
-                environment, journal, LOG_ID, FIRST_WRITER_ID - coordinatorIndex, new DocumentLog.Listener() {
-                    @Override
-                    public void onDocument(String document) {
-                        applyDocument(Json.parseJson(document, Document.class));
-                    }
+                environment,
+                journal,
+                LOG_ID,
+                document -> applyDocument(Json.parseJson(document, Document.class)),
+                listener);
+    }
 
-                    @Override
-                    public void onReplayed() {
-                        onOpened.accept(CatalogLog.this);
-                    }
-
-                    @Override
-                    public void onFenced() {
-                        onFenced.run();
-                    }
-                });
+    /** Fences the previous leader, and replays the rest of the log. */
+    public void startTerm(int coordinatorIndex) {
+        log.startTerm(FIRST_WRITER_ID - coordinatorIndex);
     }
 
     /** Returns {@link Catalog#EMPTY} if the log has no catalog yet. */

@@ -12,21 +12,24 @@ import io.beacon.replay.LogReader;
 import io.beacon.runtime.Environment;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One term as the writer of a journal log of text documents. Opening it fences the previous writer, and replays every
- * complete document. docs/formats/catalog.md specifies how a document is split over entries.
+ * A journal log of text documents, which is followed from its start and then written for one term. The term fences the
+ * previous writer, and replays the remaining documents. docs/formats/catalog.md specifies how a document is split over entries.
  */
-final class DocumentLog implements LogWriter.Listener {
-    interface Listener {
-        void onDocument(String document);
+public final class DocumentLog implements LogWriter.Listener {
+    public interface Listener {
 
         /** All documents of earlier terms have been delivered, and appends are allowed. */
         void onReplayed();
+
+        /** Before onReplayed, the journal has lost a delivered entry. This log is closed. */
+        void onDocumentsLost();
 
         /** Another writer has opened the log, or the journal has lost its end. This one is closed. */
         void onFenced();
@@ -47,19 +50,29 @@ final class DocumentLog implements LogWriter.Listener {
     private final Environment environment;
     private final JournalClient journal;
     private final int logId;
+    private final Consumer<String> onDocument;
     private final Listener listener;
-    private final LogWriter writer;
+    private final ByteArrayOutputStream partialDocument = new ByteArrayOutputStream();
     private final ArrayDeque<PendingAppend> pendingAppends = new ArrayDeque<>();
-    private @Nullable LogReader reader;
-    private long lastReadSequence;
+    private @Nullable LogWriter writer;
+    private LogReader reader;
+    private EntryMark lastReadEntry = EntryMark.NONE;
     private long diskGeneration;
     private boolean replayed;
 
-    DocumentLog(Environment environment, JournalClient journal, int logId, int writerId, Listener listener) {
+    DocumentLog(
+            Environment environment, JournalClient journal, int logId, Consumer<String> onDocument, Listener listener) {
         this.environment = environment;
         this.journal = journal;
         this.logId = logId;
+        this.onDocument = onDocument;
         this.listener = listener;
+        reader = openReader(Long.MAX_VALUE);
+        reader.setBatched(true);
+    }
+
+    void startTerm(int writerId) {
+        reader.close();
         writer = journal.takeOver(logId, 0, writerId, environment.getRandom().nextLong(1, Long.MAX_VALUE), this);
     }
 
@@ -77,8 +90,9 @@ final class DocumentLog implements LogWriter.Listener {
             entries.putLong(offset + TIMESTAMP_OFFSET, timestampNanos, LITTLE_ENDIAN);
             entries.putBytes(offset + PAYLOAD_OFFSET, bytes, index * MAX_PAYLOAD_LENGTH, length);
         }
-        pendingAppends.addLast(new PendingAppend(writer.getNextSequence() + entryCount - 1, onCommitted));
-        writer.appendEntries(entries, 0, entryCount);
+        LogWriter termWriter = Objects.requireNonNull(writer);
+        pendingAppends.addLast(new PendingAppend(termWriter.getNextSequence() + entryCount - 1, onCommitted));
+        termWriter.appendEntries(entries, 0, entryCount);
     }
 
     /** Returns whether the takeover, the replay or an append is incomplete. */
@@ -88,30 +102,39 @@ final class DocumentLog implements LogWriter.Listener {
 
     /** Grows while the replay or the appends make progress. */
     long getLastReadSequence() {
-        return lastReadSequence;
+        return lastReadEntry.sequence();
     }
 
     void close() {
         pendingAppends.clear();
-        writer.close();
-        if (reader != null) {
-            reader.close();
+        reader.close();
+        if (writer != null) {
+            writer.close();
         }
     }
 
     @Override
     public void onStart(long epoch, long epochStartSequence, DirectBuffer entry, int entryOffset) {
-        ByteArrayOutputStream document = new ByteArrayOutputStream();
+        if (epochStartSequence <= lastReadEntry.sequence()) {
+            handleLoss();
+            return;
+        }
         // The reader stays open after the replay, because a writer cannot continue a log that was restored from an old
         // copy.
-        reader = journal.read(logId, 1, new LogReader.Listener() {
+        reader = openReader(epochStartSequence);
+    }
+
+    private LogReader openReader(long epochStartSequence) {
+        return journal.read(logId, lastReadEntry, new LogReader.Listener() {
             @Override
             public void onEntries(long firstSequence, DirectBuffer entries, int offset, int entryCount) {
                 for (int index = 0; index < entryCount && firstSequence + index < epochStartSequence; index++) {
-                    decodeEntry(logId, entries, offset + index * ENTRY_LENGTH, document, listener::onDocument);
+                    decodeEntry(logId, entries, offset + index * ENTRY_LENGTH, partialDocument, onDocument);
                 }
-                lastReadSequence = firstSequence + entryCount - 1;
-                if (!replayed && lastReadSequence >= epochStartSequence) {
+                lastReadEntry = new EntryMark(
+                        firstSequence + entryCount - 1,
+                        EntryMark.readTimestampNanos(entries, offset + (entryCount - 1) * ENTRY_LENGTH));
+                if (!replayed && lastReadEntry.sequence() >= epochStartSequence) {
                     replayed = true;
                     listener.onReplayed();
                 }
@@ -119,10 +142,18 @@ final class DocumentLog implements LogWriter.Listener {
 
             @Override
             public void onEntryLost(EntryMark lostEntry) {
-                close();
-                listener.onFenced();
+                handleLoss();
             }
         });
+    }
+
+    private void handleLoss() {
+        close();
+        if (replayed) {
+            listener.onFenced();
+        } else {
+            listener.onDocumentsLost();
+        }
     }
 
     long getDiskGeneration() {

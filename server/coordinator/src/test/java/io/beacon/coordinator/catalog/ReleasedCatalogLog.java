@@ -14,15 +14,15 @@ public final class ReleasedCatalogLog implements DocumentLog.Listener {
 
     public ReleasedCatalogLog(Environment environment, JournalClient journal, Catalog catalog) {
         this.catalog = catalog;
-        log = new DocumentLog(environment, journal, CatalogLog.LOG_ID, -2, this);
+        log = new DocumentLog(environment, journal, CatalogLog.LOG_ID, ReleasedCatalogLog::rejectDocument, this);
+        log.startTerm(-2);
     }
 
     public boolean isCommitted() {
         return committed;
     }
 
-    @Override
-    public void onDocument(String document) {
+    private static void rejectDocument(String document) {
         throw new IllegalStateException("the catalog's log is not empty: document=" + document);
     }
 
@@ -31,6 +31,9 @@ public final class ReleasedCatalogLog implements DocumentLog.Listener {
         CatalogChange change = CatalogChange.computeChange(Catalog.EMPTY, catalog);
         log.appendDocument(Json.formatJson(new CatalogLog.Document(change, null, null)), () -> committed = true);
     }
+
+    @Override
+    public void onDocumentsLost() {}
 
     @Override
     public void onFenced() {}

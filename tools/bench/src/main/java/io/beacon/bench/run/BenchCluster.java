@@ -13,6 +13,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.YamlFiles;
 import io.beacon.coordinator.admin.AdminClient;
+import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminMessages;
 import io.beacon.launcher.LocalCluster;
 import io.beacon.runtime.FreePorts;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster of a run: the scenario's own, which it starts and removes, or a running one, which it leaves running. */
@@ -39,6 +41,7 @@ final class BenchCluster implements AutoCloseable {
     private static final int SESSION_ID_BLOCK_COUNT = 399;
 
     private final BenchOptions options;
+    private final Consumer<String> progress;
     private final ClusterFile file;
     private final LocalCluster processes;
     private final @Nullable FaultControlFile faultControl;
@@ -49,8 +52,9 @@ final class BenchCluster implements AutoCloseable {
     private boolean released;
 
     /** Reads or creates the cluster file. Starts nothing. */
-    BenchCluster(Scenario scenario, BenchOptions options, OutputDirectory output) {
+    BenchCluster(Scenario scenario, BenchOptions options, OutputDirectory output, Consumer<String> progress) {
         this.options = options;
+        this.progress = progress;
         Path attachedFile = options.attachedClusterFile();
         file = attachedFile != null
                 ? ClusterFile.readFile(attachedFile)
@@ -168,6 +172,15 @@ final class BenchCluster implements AutoCloseable {
         }
     }
 
+    private void restorePolicy(AdminClient client) {
+        try {
+            client.setPolicyEnabled(policyEnabledBefore);
+        } catch (AdminException e) {
+            progress.accept("WARNING: cannot restore the migration policy; run 'beacon policy "
+                    + (policyEnabledBefore ? "on" : "off") + "': " + e.getMessage());
+        }
+    }
+
     private synchronized void releaseCluster() {
         if (released) {
             return;
@@ -176,7 +189,7 @@ final class BenchCluster implements AutoCloseable {
         if (isAttached()) {
             processes.detach(); // The members that a fault restarted.
             if (admin != null) {
-                admin.setPolicyEnabled(policyEnabledBefore);
+                restorePolicy(admin);
             }
             return;
         }

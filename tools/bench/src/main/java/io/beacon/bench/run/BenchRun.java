@@ -53,7 +53,7 @@ public final class BenchRun {
         Catalog catalog;
         LoadPlan plan;
         RunRecord run;
-        try (BenchCluster cluster = new BenchCluster(scenario, options, output)) {
+        try (BenchCluster cluster = new BenchCluster(scenario, options, output, progress)) {
             validateCluster.accept(cluster.getFile());
             catalog = cluster.getCatalog();
             plan = createPlan(catalog);

@@ -7,6 +7,7 @@ import io.beacon.bench.report.RunRecord;
 import io.beacon.bench.scenario.LoadPlan;
 import io.beacon.bench.scenario.Scenario;
 import io.beacon.coordinator.admin.AdminClient;
+import io.beacon.coordinator.admin.AdminException;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -43,12 +44,14 @@ final class LoadDriver {
     }
 
     RunRecord driveLoad(boolean migrationEnabled) throws InterruptedException {
+        MigrationMonitor monitor = new MigrationMonitor(admin, progress);
+        monitor.excludeEarlierMigrations(); // There may be no leader after the preload.
         int sessionCount = plan.getSessions().size();
         double loginSeconds = waitUntilZero("logins", counters -> sessionCount - counters.loggedInCount);
         reportProgress("Logged in %,d sessions in %.1f s", sessionCount, loginSeconds);
         preloadBooks();
         DiskImages.copyOldDisks(scenario.faults, cluster.getProcesses());
-        MigrationMonitor monitor = new MigrationMonitor(admin, progress);
+        monitor.excludeEarlierMigrations();
         generator.prepareLoad();
         RunClock clock = new RunClock(START_DELAY_SECONDS + scenario.warmupSeconds);
         generator.startLoad(clock.getOriginEpochNanos());
@@ -64,7 +67,11 @@ final class LoadDriver {
             new OperatorEvents(plan, cluster, admin, timeline, migrationEnabled).scheduleEvents();
             faults.scheduleFaults(migrationEnabled);
             clock.sleepUntil(-POLICY_LEAD_SECONDS);
-            admin.setPolicyEnabled(migrationEnabled);
+            try {
+                admin.setPolicyEnabled(migrationEnabled);
+            } catch (AdminException e) {
+                timeline.recordResult(clock.getSeconds(), "set", "policy", e.getMessage());
+            }
             monitor.pollMigrations();
             timeline.startBackgroundTask(() -> monitorMigrations(monitor, clock));
             clock.sleepUntil(0);

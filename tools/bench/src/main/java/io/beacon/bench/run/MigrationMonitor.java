@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the migrations that begin after its construction, by polling, because the coordinator retains only some. */
+/** Collects a run's migrations by polling, because the coordinator retains only some. */
 final class MigrationMonitor {
     private final AdminClient admin;
     private final Consumer<String> progress;
@@ -26,7 +26,15 @@ final class MigrationMonitor {
     MigrationMonitor(AdminClient admin, Consumer<String> progress) {
         this.admin = admin;
         this.progress = progress;
-        admin.getMigrations().forEach(record -> earlierMigrationIds.add(record.migrationId()));
+    }
+
+    /** Excludes the migrations that have begun so far. Without a leader, it only warns. */
+    void excludeEarlierMigrations() {
+        try {
+            admin.getMigrations().forEach(record -> earlierMigrationIds.add(record.migrationId()));
+        } catch (AdminException e) {
+            progress.accept("WARNING: the report may include migrations from before the load: " + e.getMessage());
+        }
     }
 
     /** Has no effect while there is no leader. One thread at a time calls it. */
