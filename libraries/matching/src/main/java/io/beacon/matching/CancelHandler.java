@@ -20,7 +20,7 @@ final class CancelHandler extends CommandHandler {
             return rejectEntry(entry, session, reason != NONE ? reason : OutcomeReason.UNKNOWN_ORDER);
         }
         long order = book.getAddress(index);
-        OutcomeWriter.setRemainingQuantity(outcomes.appendOrderAck(entry, session, order, true), 0);
+        OutcomeWriter.setRemainingQuantity(acceptChange(entry, session, order, true), 0);
         if (OrderRecord.getSessionIndex(order) != sessionIndex) {
             outcomes.appendCancelled(order, OutcomeReason.REQUESTED, true);
         }

@@ -37,17 +37,33 @@ abstract class CommandHandler {
                 locator, sessionIndex, SessionTable.getAccountId(session), EntryRecord.getClientOrderId(entry));
     }
 
-    /** Returns the order of a CANCEL or REPLACE, or NO_RECORD. An entry with a side reaches only its own session's orders. */
+    /** Returns the order of a CANCEL or REPLACE, or NO_RECORD. A scoped entry reaches only its own session's orders. */
     final int findTargetOrder(long entry, int sessionIndex, long session, long locator) {
         int index = findNamedOrder(entry, sessionIndex, session, locator);
-        int side = EntryRecord.getSide(entry);
-        if (side == Side.NONE.value() || index == NO_RECORD || controls.getRulesVersion() < 3) {
+        if (!isScoped(entry) || index == NO_RECORD) {
             return index;
         }
         long order = book.getAddress(index);
-        return OrderRecord.getSide(order) == side && OrderRecord.getSessionIndex(order) == sessionIndex
+        long expectedOrderId = EntryRecord.getRelatedId(entry);
+        return OrderRecord.getSide(order) == EntryRecord.getSide(entry)
+                        && OrderRecord.getSessionIndex(order) == sessionIndex
+                        && (expectedOrderId == 0 || expectedOrderId == OrderRecord.getOrderId(order))
                 ? index
                 : NO_RECORD;
+    }
+
+    /** Returns whether a CANCEL or REPLACE has a side, so that its relatedId is an orderId. */
+    final boolean isScoped(long entry) {
+        return EntryRecord.getSide(entry) != Side.NONE.value() && controls.getRulesVersion() >= 3;
+    }
+
+    /** Accepts a CANCEL or REPLACE, and returns the ack. Subscribers read its relatedId as a new client order identifier. */
+    final long acceptChange(long entry, long session, long order, boolean resting) {
+        long ack = outcomes.appendOrderAck(entry, session, order, resting);
+        if (isScoped(entry)) {
+            OutcomeWriter.setRelatedId(ack, 0);
+        }
+        return ack;
     }
 
     /** Returns false, because the entry is complete. */

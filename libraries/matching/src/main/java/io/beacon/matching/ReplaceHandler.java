@@ -5,6 +5,7 @@ import static io.beacon.matching.NativeMemory.putLong;
 import static io.beacon.matching.RecordPool.NO_RECORD;
 import static io.beacon.protocol.codec.OutcomeReason.NONE;
 
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 
@@ -53,7 +54,7 @@ final class ReplaceHandler extends CommandHandler {
             putLong(order + OrderRecord.QUANTITY, quantity);
             incomingOrder.start();
         }
-        outcomes.appendOrderAck(entry, session, order, resting);
+        acceptChange(entry, session, order, resting);
         if (OrderRecord.getSessionIndex(order) != sessionIndex) {
             long report = outcomes.appendReport(OutcomeType.REPLACED, NONE, order, resting);
             OutcomeWriter.setRelatedId(report, EntryRecord.getClientOrderId(entry));
@@ -62,7 +63,9 @@ final class ReplaceHandler extends CommandHandler {
     }
 
     private OutcomeReason checkReplace(long entry, long order) {
-        if (EntryRecord.getRelatedId(entry) < 0) {
+        long newClientOrderId = getNewClientOrderId(entry);
+        boolean renaming = newClientOrderId != OrderRecord.getClientOrderId(order);
+        if (newClientOrderId < 0 || (renaming && isReservedId(newClientOrderId, order))) {
             return OutcomeReason.INVALID_CLIENT_ORDER_ID;
         }
         long price = EntryRecord.getPrice(entry);
@@ -74,16 +77,21 @@ final class ReplaceHandler extends CommandHandler {
         if (quantity <= OrderRecord.getFilledQuantity(order)) {
             return OutcomeReason.QUANTITY_NOT_ABOVE_FILLED;
         }
-        long newClientOrderId = getNewClientOrderId(entry);
-        if (newClientOrderId != OrderRecord.getClientOrderId(order)
-                && book.findOrder(book.getAccountId(order), newClientOrderId) != NO_RECORD) {
+        if (renaming && book.findOrder(book.getAccountId(order), newClientOrderId) != NO_RECORD) {
             return OutcomeReason.DUPLICATE_CLIENT_ORDER_ID;
         }
         return NONE;
     }
 
-    private static long getNewClientOrderId(long entry) {
+    /** A scoped entry for an unacknowledged order has no orderId, so no other order of its session may get its identifier. */
+    private boolean isReservedId(long clientOrderId, long order) {
+        int sessionId = SessionTable.getSessionId(sessions.getAddress(OrderRecord.getSessionIndex(order)));
+        return clientOrderId == Records.createReservedClientOrderId(sessionId, clientOrderId)
+                && controls.getRulesVersion() >= 3;
+    }
+
+    private long getNewClientOrderId(long entry) {
         long relatedId = EntryRecord.getRelatedId(entry);
-        return relatedId == 0 ? EntryRecord.getClientOrderId(entry) : relatedId;
+        return relatedId == 0 || isScoped(entry) ? EntryRecord.getClientOrderId(entry) : relatedId;
     }
 }

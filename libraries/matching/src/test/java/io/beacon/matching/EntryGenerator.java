@@ -3,12 +3,15 @@ package io.beacon.matching;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 import io.beacon.protocol.codec.TradingStatus;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -60,6 +63,10 @@ final class EntryGenerator {
     /** Spreads client order identifiers over the bits of a long. */
     private final int clientOrderIdShift;
 
+    /** By sessionId: the last NEW_ORDER, with its entry sequence as relatedId. */
+    private final Map<Integer, EntryDecoder> lastOrders = new HashMap<>();
+
+    private long entrySequence;
     private int entryCount;
 
     EntryGenerator(SplittableRandom random, Profile profile) {
@@ -86,9 +93,31 @@ final class EntryGenerator {
             if (index == delistingIndex) {
                 entry = Entries.createStatus(TradingStatus.DELISTED);
             }
+            addScopeFields(entry);
             entries.putBytes(index * Records.ENTRY_LENGTH, entry.buffer(), 0, Records.ENTRY_LENGTH);
         }
         return entries;
+    }
+
+    /** Lets half of the scoped entries name their session's last order, and a few replaces rename into a reserved range. */
+    private void addScopeFields(EntryEncoder entry) {
+        UnsafeBuffer copy = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
+        copy.putBytes(0, entry.buffer(), 0, Records.ENTRY_LENGTH);
+        EntryDecoder fields = new EntryDecoder().wrap(copy, 0);
+        EntryDecoder order = lastOrders.get(fields.sessionId());
+        boolean isReplace = fields.entryTypeRaw() == EntryType.REPLACE.value();
+        entrySequence++;
+        if (fields.entryTypeRaw() == EntryType.NEW_ORDER.value()) {
+            new EntryEncoder().wrap(copy, 0).relatedId(entrySequence);
+            lastOrders.put(fields.sessionId(), fields);
+        } else if ((isReplace || fields.entryTypeRaw() == EntryType.CANCEL.value())
+                && fields.sideRaw() != 0
+                && order != null
+                && entrySequence % 2 == 0) {
+            entry.clientOrderId(order.clientOrderId()).relatedId(order.relatedId());
+        } else if (isReplace && entrySequence % 61 == 0) {
+            entry.relatedId(Records.createReservedClientOrderId(fields.sessionId(), entrySequence));
+        }
     }
 
     private EntryEncoder createRefillEntry(int phaseIndex) {

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.EntryEncoder;
@@ -152,6 +153,40 @@ class MatchingRulesTest {
                         "OPEN_ORDER 12#7 4@100 4 RESTING",
                         "OPEN_ORDER 12#3 5@100 5 RESTING",
                         "OPEN_ORDER 12#1 6@100 6 RESTING");
+    }
+
+    @Test
+    void shouldApplyAScopedCommandOnlyToItsOrderId() {
+        addOrder(10, 1, BUY, 5, 99);
+
+        assertThat(applyEntry(createCommand(EntryType.CANCEL, 10, 1).side(BUY).relatedId(3)))
+                .containsExactly("REJECTED UNKNOWN_ORDER 10#1 0@0 0 NONE");
+        assertThat(applyEntry(createCommand(EntryType.REPLACE, 10, 1)
+                        .side(BUY)
+                        .relatedId(2)
+                        .quantity(4)
+                        .price(99)))
+                .containsExactly("ACCEPTED 10#1 4@99 4 RESTING");
+        assertThat(applyEntry(createCommand(EntryType.CANCEL, 10, 1).side(BUY).relatedId(2)))
+                .containsExactly("ACCEPTED 10#1 4@99 0 RESTING");
+    }
+
+    @Test
+    void shouldNotRenameAnOrderIntoItsSessionsReservedRangeFromVersion3() {
+        addOrder(10, 1, BUY, 5, 99);
+        long reservedId = Records.createReservedClientOrderId(10, 7);
+
+        assertThat(applyEntry(createCommand(EntryType.REPLACE, 11, 1)
+                        .relatedId(reservedId)
+                        .quantity(5)
+                        .price(99)))
+                .containsExactly("REJECTED INVALID_CLIENT_ORDER_ID 11#1 5@99 0 NONE");
+        applyEntry(Entries.createUnlimitedConfiguration(2));
+        assertThat(applyEntry(createCommand(EntryType.REPLACE, 11, 1)
+                        .relatedId(reservedId)
+                        .quantity(5)
+                        .price(99)))
+                .startsWith("ACCEPTED 11#1 5@99 5 RESTING");
     }
 
     @Test

@@ -24,4 +24,9 @@ public final class Records {
     public static final int MAX_CREDIT_LIMIT = 8192;
 
     private Records() {}
+
+    /** Returns the client order identifier in the session's reserved range that has the lower 32 bits of orderNumber. */
+    public static long createReservedClientOrderId(int sessionId, long orderNumber) {
+        return (1L << 62) | ((long) sessionId << Integer.SIZE) | (orderNumber & 0xFFFF_FFFFL);
+    }
 }

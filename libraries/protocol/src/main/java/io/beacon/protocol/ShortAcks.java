@@ -21,8 +21,10 @@ public final class ShortAcks {
     private static final int ACCEPTED = OutcomeType.ACCEPTED.value();
     private static final int REJECTED = OutcomeType.REJECTED.value();
     private static final int CANCEL = EntryType.CANCEL.value();
+    private static final int REPLACE = EntryType.REPLACE.value();
 
     // These offsets are the same in an entry.
+    private static final int SIDE = OutcomeDecoder.sideEncodingOffset();
     private static final int ACCOUNT_ID = OutcomeDecoder.accountIdEncodingOffset();
     private static final int CLIENT_ORDER_ID = OutcomeDecoder.clientOrderIdEncodingOffset();
     private static final int PRICE = OutcomeDecoder.priceEncodingOffset();
@@ -52,7 +54,7 @@ public final class ShortAcks {
         long quantity = entry.getLong(QUANTITY, LITTLE_ENDIAN);
         ack.putInt(offset + ACCOUNT_ID, entry.getInt(ACCOUNT_ID));
         ack.putLong(offset + CLIENT_ORDER_ID, entry.getLong(CLIENT_ORDER_ID));
-        ack.putLong(offset + RELATED_ID, entry.getLong(RELATED_ID));
+        ack.putLong(offset + RELATED_ID, isAcceptedScopedCommand(enums, entry) ? 0 : entry.getLong(RELATED_ID));
         addToField(ack, offset + PRICE, entry.getLong(PRICE, LITTLE_ENDIAN) & ~getCancelMask(enums));
         addToField(ack, offset + QUANTITY, quantity & ~getCancelMask(enums));
         addToField(ack, offset + REMAINING_QUANTITY, quantity & getOpenOrderMask(enums));
@@ -70,6 +72,12 @@ public final class ShortAcks {
     /** Selects the outcomes whose remainingQuantity is sent relative to their unfilled quantity. */
     static long getOpenOrderMask(long enums) {
         return matchLowByte(enums >>> OUTCOME_TYPE_SHIFT, ACCEPTED) & ~getCancelMask(enums);
+    }
+
+    /** The ack of such a CANCEL or REPLACE does not repeat relatedId. */
+    private static boolean isAcceptedScopedCommand(long enums, DirectBuffer entry) {
+        long typeMask = getCancelMask(enums) | matchLowByte(enums, REPLACE);
+        return (matchLowByte(enums >>> OUTCOME_TYPE_SHIFT, ACCEPTED) & typeMask & entry.getByte(SIDE)) != 0;
     }
 
     private static long matchLowByte(long bits, int expectedByte) {

@@ -1,5 +1,6 @@
 package io.beacon.fix;
 
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
@@ -89,7 +90,7 @@ final class Order {
 
     /** The sessions of an account share its client order identifiers, so each FIX session has its own range. */
     static long createClientOrderId(int sessionId, long orderNumber) {
-        return (1L << 62) | ((long) sessionId << Integer.SIZE) | (orderNumber & 0xFFFF_FFFFL);
+        return Records.createReservedClientOrderId(sessionId, orderNumber);
     }
 
     /** Copies every field that outcomes determine. */

@@ -265,7 +265,7 @@ final class RequestParser {
         }
         checkOrderFields(order, request, message);
         request.clientOrderId = order.clientOrderId;
-        request.side = order.side; // The pair then ignores another session's order that has taken the identifier.
+        request.side = order.side; // The pair then ignores another order that has taken the identifier.
         return order;
     }
 

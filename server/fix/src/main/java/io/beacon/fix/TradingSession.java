@@ -341,6 +341,9 @@ final class TradingSession implements FixApplication, SessionTransport {
             fields.clientOrderId = request.clientOrderId;
             fields.price = request.price;
             fields.quantity = request.quantity;
+            if (request.type != Request.NEW_ORDER && request.order != null) {
+                fields.relatedId = request.order.orderId;
+            }
             submittedCount++;
             requireNonNull(core).submitCommand(fields);
         }

@@ -201,7 +201,7 @@ final class TradingState {
                 && request.order != null
                 && request.order.orderId != 0
                 && request.order.orderId != outcome.orderId()) {
-            // Another session gave the order's client order identifier to another order.
+            // Before rules version 3: another session gave the order's client order identifier to another order.
             failRequest(request, createFailure(request, OutcomeReason.UNKNOWN_ORDER), listener);
             updateOrder(pairId, null, outcome, listener);
         } else if (request != null && request.type == Request.MASS_CANCEL) {

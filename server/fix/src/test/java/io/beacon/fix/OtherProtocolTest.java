@@ -4,7 +4,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OtherProtocolTest extends VenueTest {
     private final String apiKey = venue.createKey(1, 1);
@@ -56,26 +55,29 @@ class OtherProtocolTest extends VenueTest {
         seller.expectMessage("150=F|31=1.00");
     }
 
-    @Test
-    @ExpectedToFail(value = "a command cannot name an orderId", withExceptions = IllegalStateException.class)
-    void shouldNotCancelAnotherOrderOfTheSessionThatGotTheIdentifier() {
+    @ParameterizedTest
+    @ValueSource(strings = {"F|11=request", "G|11=request|40=2|44=2|38=1"})
+    void shouldNotCancelAnotherOrderOfTheSessionThatGotTheIdentifier(String request) {
         placeOrder(first, "other", BUY + "|44=1|38=1");
         CoreClient sibling = new CoreClient(venue, venue.createKey(2, 1));
         sibling.renameOrder(Order.createClientOrderId(1, 1), 7);
         first.expectMessage("150=5");
         venue.getProcess(venue.getGateway(0)).pause();
-        first.sendMessage("F", "11=cancel|41=bid|" + BUY);
+        first.sendMessage(request.substring(0, 1), request.substring(2) + "|41=bid|" + BUY);
         venue.runForMillis(2);
         sibling.renameOrder(7, 8);
         sibling.renameOrder(Order.createClientOrderId(1, 2), 7);
         venue.runForMillis(2);
         venue.getProcess(venue.getGateway(0)).resume();
 
-        venue.waitUntil(() -> first.hasMessage("35=9"));
-        venue.runForMillis(100);
-        if (first.hasMessage("150=4")) {
-            throw new IllegalStateException("the other order was cancelled");
-        }
+        first.expectMessage("150=5|11=bid");
+        first.expectMessage("150=5|11=other");
+        first.expectMessage("35=9|11=request|39=0|58=ORDER_CHANGED retryable=true...");
+        first.expectNoMessage();
+        first.sendMessage("G", "11=retry|41=bid|40=2|44=3|38=1|" + BUY);
+        first.expectMessage("150=5|11=retry|44=3.00");
+        first.sendMessage("F", "11=cancel|41=retry|" + BUY);
+        first.expectMessage("150=4|11=cancel|44=3.00");
     }
 
     @Test

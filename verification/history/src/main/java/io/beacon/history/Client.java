@@ -51,7 +51,7 @@ final class Client {
 
     /** Checks that ack, which is from pairId, repeats a command that this client sent. */
     void checkAckContent(Command sentCommand, int pairId, OutcomeDecoder ack, ViolationLog violations) {
-        Command sequencedCommand = Command.decodeAck(pairId, ack);
+        Command sequencedCommand = sentCommand.decodeAck(pairId, ack);
         if (!sentCommand.equals(sequencedCommand) || ack.accountId() != accountId) {
             Map<String, Object> expectedFields = sentCommand.getFields();
             Map<String, Object> actualFields = sequencedCommand.getFields();

@@ -27,23 +27,32 @@ record Command(
                 record.getLong(HistoryRecord.RELATED_ID_OFFSET));
     }
 
-    /** Returns the command that ack repeats, without the order fields that an accepted CANCEL or REPLACE adds. */
-    static Command decodeAck(int pairId, OutcomeDecoder ack) {
+    /**
+     * Returns the command that ack, the answer to this one, repeats. It omits the order fields that an accepted CANCEL or REPLACE
+     * adds, except those that a scoped one requires: the side, and the orderId as relatedId.
+     */
+    Command decodeAck(int ackPairId, OutcomeDecoder ack) {
         boolean isAccepted = ack.outcomeType() == OutcomeType.ACCEPTED;
         boolean isAcceptedCancel = isAccepted && ack.entryType() == EntryType.CANCEL;
-        boolean isAcceptedReplace = isAccepted && ack.entryType() == EntryType.REPLACE;
-        int enums = ack.buffer().getInt(ack.offset());
-        if (ack.entryType() == EntryType.CANCEL || ack.entryType() == EntryType.REPLACE) {
-            enums &= ~SIDE_MASK; // A FIX gateway adds the order's side.
+        boolean namesOrder = ack.entryType() == EntryType.CANCEL || ack.entryType() == EntryType.REPLACE;
+        boolean isScoped = namesOrder && (enums & SIDE_MASK) != 0;
+        int ackEnums = ack.buffer().getInt(ack.offset());
+        if (isAccepted && namesOrder) {
+            ackEnums &= isScoped ? ENTRY_TYPE_MASK | SIDE_MASK : ENTRY_TYPE_MASK;
+        }
+        long ackRelatedId = ack.relatedId();
+        if (isScoped && ackRelatedId == 0) {
+            // A rejected entry has no orderId if the gateway submitted it before the order's ack.
+            ackRelatedId = isAccepted ? ack.orderId() : relatedId;
         }
         return new Command(
                 ack.requestSequence(),
-                pairId,
-                isAcceptedCancel || isAcceptedReplace ? enums & ENTRY_TYPE_MASK : enums,
+                ackPairId,
+                ackEnums,
                 ack.clientOrderId(),
                 isAcceptedCancel ? 0 : ack.price(),
                 isAcceptedCancel ? 0 : ack.quantity(),
-                ack.relatedId());
+                ackRelatedId);
     }
 
     Map<String, Object> getFields() {

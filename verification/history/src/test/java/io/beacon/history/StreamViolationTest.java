@@ -1,5 +1,7 @@
 package io.beacon.history;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.Side;
@@ -47,6 +49,43 @@ class StreamViolationTest extends ViolationTestBase {
         ModelVenue.editEntry(entry).price(99);
         venue.appendEntry(1, entry);
         assertOnlyViolation(ViolationKind.ALTERED_COMMAND, "sequence=5, sessionId=1", "price: expected=100, actual=99");
+    }
+
+    @Test
+    void shouldDetectSideAddedToRejectedCancel() {
+        byte[] entry = venue.createCommand(1, EntryType.CANCEL);
+        venue.sendCommand(1, 1, entry);
+        ModelVenue.editEntry(entry).side(Side.SELL);
+        venue.appendEntry(1, entry);
+        assertOnlyViolation(ViolationKind.ALTERED_COMMAND, "side: expected=NONE, actual=SELL");
+    }
+
+    @Test
+    void shouldDetectScopedCancelOfAnotherOrder() {
+        venue.appendEntry(1, sendScopedCancel(1, 3, 9));
+        byte[] pipelinedEntry = sendScopedCancel(1, 4, 3);
+        ModelVenue.editEntry(pipelinedEntry).relatedId(0);
+        venue.appendEntry(1, pipelinedEntry);
+        venue.appendEntry(1, sendScopedCancel(1, 3, 3));
+        venue.deliverAllEvents();
+        assertThat(RandomWorkload.verifyEvents(events).isPassed()).isTrue();
+
+        byte[] entry = sendScopedCancel(2, 4, 9);
+        ModelVenue.editEntry(entry).side(Side.NONE).relatedId(0);
+        venue.appendEntry(1, entry);
+        assertOnlyViolation(ViolationKind.ALTERED_COMMAND, "relatedId: expected=9, actual=4");
+    }
+
+    /** The cancel has the client order identifier of the bid whose ack has ackSequence. */
+    private byte[] sendScopedCancel(int sessionId, long ackSequence, long expectedOrderId) {
+        byte[] entry = venue.createCommand(sessionId, EntryType.CANCEL);
+        ModelVenue.editEntry(entry)
+                .side(Side.BUY)
+                .clientOrderId(
+                        findEvent(RecordType.REPORT, ackSequence).getOutcome().clientOrderId())
+                .relatedId(expectedOrderId);
+        venue.sendCommand(sessionId, 1, entry);
+        return entry;
     }
 
     @Test

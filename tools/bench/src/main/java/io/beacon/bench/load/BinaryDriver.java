@@ -69,7 +69,8 @@ final class BinaryDriver implements SessionDriver, SessionListener {
                                 command.quantity,
                                 tag);
                 };
-        session.recordCommand(pairId, command, context.getEpochNanos(), requestSequence, clientOrderId);
+        session.recordCommand(
+                pairId, command, context.getEpochNanos(), requestSequence, command.side, clientOrderId, 0);
     }
 
     @Override

@@ -50,6 +50,9 @@ final class FixDriver implements SessionDriver, FixInitiator.Listener {
         /** The client order identifier that the gateway assigned, or 0 before the ack. */
         private long assignedId;
 
+        /** 0 before the ack. */
+        private long orderId;
+
         OrderIds(String clOrdId) {
             this.clOrdId = clOrdId;
         }
@@ -182,8 +185,10 @@ final class FixDriver implements SessionDriver, FixInitiator.Listener {
         boolean accepted = outcome != null && outcome.outcomeType() == OutcomeType.ACCEPTED;
         if (order != null && accepted) {
             order.clOrdId = request.requestId();
-            order.assignedId =
-                    type == EntryType.NEW_ORDER ? requireNonNull(outcome).clientOrderId() : order.assignedId;
+            if (type == EntryType.NEW_ORDER) {
+                order.assignedId = requireNonNull(outcome).clientOrderId();
+                order.orderId = outcome.orderId();
+            }
         }
         if (accepted ? type == EntryType.CANCEL : type == EntryType.NEW_ORDER) {
             orders.remove(new OrderKey(request.pairId(), command.clientOrderId), order);
@@ -235,8 +240,17 @@ final class FixDriver implements SessionDriver, FixInitiator.Listener {
                     generation,
                     RequestSequences.createRequestSequence(generation, 1));
         }
+        Command command = request.command();
+        EntryType type = command.kind.getEntryType();
+        OrderIds target = type == EntryType.CANCEL || type == EntryType.REPLACE ? request.order() : null;
         session.recordCommand(
-                request.pairId(), request.command(), request.sentEpochNanos(), requestSequence, clientOrderId);
+                request.pairId(),
+                command,
+                request.sentEpochNanos(),
+                requestSequence,
+                target == null ? command.side : OpenOrders.getSide(command.clientOrderId),
+                clientOrderId,
+                target == null ? 0 : target.orderId);
     }
 
     private void recordReport(Message message, OutcomeDecoder outcome, boolean describesOrder, long nowNanos)

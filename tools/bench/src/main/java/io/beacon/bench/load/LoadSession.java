@@ -6,6 +6,7 @@ import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalReason;
+import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -63,8 +64,15 @@ final class LoadSession {
         sendBacklog();
     }
 
-    /** clientOrderId is the one that the gateway sent to the pair. */
-    void recordCommand(int pairId, Command command, long sentEpochNanos, long requestSequence, long clientOrderId) {
+    /** side and clientOrderId are those that the gateway sent to the pair. orderId is 0 unless the command is scoped. */
+    void recordCommand(
+            int pairId,
+            Command command,
+            long sentEpochNanos,
+            long requestSequence,
+            Side side,
+            long clientOrderId,
+            long orderId) {
         history.recordCommand(
                 plan.index(),
                 command.intendedNanos + context.epochOffsetNanos,
@@ -72,13 +80,13 @@ final class LoadSession {
                 requestSequence,
                 pairId,
                 command.kind.getEntryType(),
-                command.side,
+                side,
                 command.kind.getOrderType(),
                 command.selfTradePrevention,
                 clientOrderId,
                 command.price,
                 command.quantity,
-                0);
+                orderId);
     }
 
     /** Records an ack or an order report, before {@link #onAck} or {@link #onOrderClosed}. */
