@@ -9,7 +9,7 @@
   remaining chain, and the session logs and reports a correction for each order that differs (log format 4).
 - **Test:** `JournalLossTest`
 - **Cost and limits:** A resume with missed reports also reads the outcome at its cursor, which a feed may have to regenerate. The
-  first logon after a loss reads the session's whole chain on that pair. **Still open:** if the new chain ends at exactly the
-  sequence of the lost cursor, the loss is not detected (`shouldDetectAnotherOutcomeAtTheCursorIfNoneFollows`, expected to fail).
-  Reading that outcome would make every logon depend on a feed for each of its pairs; the fence's outcome would have to identify
-  the chain's last outcome instead, which changes the pair's state.
+  first logon after a loss reads the session's whole chain on that pair.
+- **A chain that ends at the lost cursor:** reading that outcome would make every logon depend on a feed for each of its pairs. In rules version 3 the
+  fence's outcome has the timestamp of the chain's last outcome instead (`shouldDetectAnotherOutcomeAtTheCursorIfNoneFollows`). That costs one more
+  store per outcome, to a cache line that is already written; it was not measured.

@@ -93,7 +93,7 @@ final class OutcomeWriter {
     long appendAck(long entry, long session, OutcomeReason reason) {
         long outcome =
                 appendHead(entry, reason == OutcomeReason.NONE ? OutcomeType.ACCEPTED : OutcomeType.REJECTED, reason);
-        setPreviousSessionSequence(outcome, sessions.extendChain(session, outcomeSequence));
+        setPreviousSessionSequence(outcome, sessions.extendChain(session, outcomeSequence, timestampNanos));
         return outcome;
     }
 
@@ -103,7 +103,7 @@ final class OutcomeWriter {
         putLong(outcome + OutcomeEncoder.orderIdEncodingOffset(), entrySequence);
         setRemainingQuantity(outcome, EntryRecord.getQuantity(entry));
         putLong(outcome + OutcomeEncoder.filledQuantityEncodingOffset(), 0);
-        setPreviousSessionSequence(outcome, sessions.extendChain(session, outcomeSequence));
+        setPreviousSessionSequence(outcome, sessions.extendChain(session, outcomeSequence, timestampNanos));
     }
 
     /** Appends ACCEPTED with the fields of order, except its clientOrderId. */
@@ -111,7 +111,7 @@ final class OutcomeWriter {
         long outcome = claimOutcome();
         copyRequestFields(outcome, entry);
         setOrderFields(outcome, (getLong(entry) & NON_ORDER_BYTES_MASK) | ACCEPTED, order, resting);
-        setPreviousSessionSequence(outcome, sessions.extendChain(session, outcomeSequence));
+        setPreviousSessionSequence(outcome, sessions.extendChain(session, outcomeSequence, timestampNanos));
         return outcome;
     }
 
@@ -143,7 +143,7 @@ final class OutcomeWriter {
         setRelatedId(outcome, 0);
         putLong(outcome + OutcomeEncoder.clientOrderIdEncodingOffset(), OrderRecord.getClientOrderId(order));
         setOrderFields(outcome, entryType | packType(type, reason), order, resting);
-        setPreviousSessionSequence(outcome, sessions.extendChain(session, outcomeSequence));
+        setPreviousSessionSequence(outcome, sessions.extendChain(session, outcomeSequence, timestampNanos));
         return outcome;
     }
 
@@ -172,7 +172,8 @@ final class OutcomeWriter {
         putLong(outcome + OutcomeEncoder.relatedIdEncodingOffset(), relatedId);
     }
 
-    void setTimestampBounds(long fenceOutcome) {
+    void setFenceTimestamps(long fenceOutcome, long session) {
+        putLong(fenceOutcome + OutcomeEncoder.orderIdEncodingOffset(), SessionTable.getChainEndTimestampNanos(session));
         setRemainingQuantity(fenceOutcome, timestampBounds.getMaxDecreaseNanos());
         putLong(
                 fenceOutcome + OutcomeEncoder.filledQuantityEncodingOffset(),

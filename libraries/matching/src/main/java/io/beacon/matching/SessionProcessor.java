@@ -33,7 +33,7 @@ final class SessionProcessor {
             long outcome = outcomes.appendControl(entry, OutcomeReason.NONE);
             OutcomeWriter.setPreviousSessionSequence(outcome, SessionTable.getChainEnd(session));
             if (controls.getRulesVersion() >= 3) {
-                outcomes.setTimestampBounds(outcome);
+                outcomes.setFenceTimestamps(outcome, session);
             }
             if (hadCancelOnDisconnect) {
                 scans.cancelSessionOrders(index, OutcomeReason.DISCONNECTED);

@@ -27,6 +27,10 @@ final class SessionTable extends RecordPool {
     private static final int REQUEST_SEQUENCE = 0;
     private static final int CHAIN_END = 8;
     private static final int LOGIN_NONCE = 16;
+
+    /** Only without FLAG_HAS_NONCE. It is not in the state hash. */
+    private static final int CHAIN_END_TIMESTAMP = LOGIN_NONCE;
+
     /** An odd hash of the constant fields. The state hash is the sum of weight times a linear form of the others. */
     private static final int HASH_WEIGHT = 24;
 
@@ -146,23 +150,36 @@ final class SessionTable extends RecordPool {
         return getLong(session + CHAIN_END);
     }
 
+    /** Returns 0 for an empty chain, and for a session that has had a login. */
+    static long getChainEndTimestampNanos(long session) {
+        return hasNonce(session) ? 0 : getLong(session + CHAIN_END_TIMESTAMP);
+    }
+
     static boolean hasCancelOnDisconnect(long session) {
         return (getInt(session + FLAGS) & FLAG_CANCEL_ON_DISCONNECT) != 0;
     }
 
     static boolean hasLoginNonce(long session, long nonce) {
-        return (getInt(session + FLAGS) & FLAG_HAS_NONCE) != 0 && getLong(session + LOGIN_NONCE) == nonce;
+        return hasNonce(session) && getLastNonce(session) == nonce;
+    }
+
+    private static boolean hasNonce(long session) {
+        return (getInt(session + FLAGS) & FLAG_HAS_NONCE) != 0;
+    }
+
+    private static long getLastNonce(long session) {
+        return hasNonce(session) ? getLong(session + LOGIN_NONCE) : 0;
     }
 
     /** Negative nonces are ordered, and all others are not. */
     static boolean hasLaterLogin(long session, long nonce) {
-        long lastNonce = getLong(session + LOGIN_NONCE);
+        long lastNonce = getLastNonce(session);
         return lastNonce < 0 && nonce < lastNonce;
     }
 
     /** The upper half of a nonce identifies a client instance. */
     static boolean hasLoginOfInstance(long session, long nonce) {
-        return getLong(session + LOGIN_NONCE) >>> Integer.SIZE == nonce >>> Integer.SIZE;
+        return getLastNonce(session) >>> Integer.SIZE == nonce >>> Integer.SIZE;
     }
 
     static boolean isRevoked(long session) {
@@ -204,11 +221,15 @@ final class SessionTable extends RecordPool {
     }
 
     /** Returns the previous end of the chain. */
-    long extendChain(long session, long outcomeSequence) {
+    long extendChain(long session, long outcomeSequence, long timestampNanos) {
+        if (!hasNonce(session)) {
+            putLong(session + CHAIN_END_TIMESTAMP, timestampNanos);
+        }
         return replaceLong(session, CHAIN_END, CHAIN_END_FACTOR, outcomeSequence);
     }
 
     void setLoginNonce(long session, long nonce) {
+        putLong(session + LOGIN_NONCE, getLastNonce(session)); // Removes a timestamp, which the hash lacks.
         replaceLong(session, LOGIN_NONCE, LOGIN_NONCE_FACTOR, nonce);
         replaceInt(session, FLAGS, FLAGS_FACTOR, getInt(session + FLAGS) | FLAG_HAS_NONCE);
     }

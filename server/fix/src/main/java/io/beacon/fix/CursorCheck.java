@@ -38,8 +38,10 @@ final class CursorCheck {
         return loginInvalid;
     }
 
-    long selectCursor(int pairId, long cursor, long chainEnd) {
-        if (cursor > chainEnd || divergedPairIds.contains(pairId)) {
+    long selectCursor(int pairId, long cursor, long chainEnd, long chainEndTimestampNanos) {
+        if (cursor > chainEnd
+                || (cursor == chainEnd && differsFromCursor(pairId, chainEndTimestampNanos))
+                || divergedPairIds.contains(pairId)) {
             rebuildsByPairId.put(pairId, new PairRebuild(sessionId, state, pairId, cursor));
             return 0;
         } else if (cursor < chainEnd) {
@@ -53,8 +55,7 @@ final class CursorCheck {
     boolean checkOutcome(int pairId, OutcomeDecoder outcome) {
         Long cursor = unverifiedCursors.remove(pairId);
         if (cursor != null) {
-            long timestampNanos = state.getCursorTimestampNanos(pairId);
-            if (outcome.sequence() != cursor || (timestampNanos != 0 && outcome.timestampNanos() != timestampNanos)) {
+            if (outcome.sequence() != cursor || differsFromCursor(pairId, outcome.timestampNanos())) {
                 divergedPairIds.add(pairId);
                 loginInvalid = true;
             }
@@ -70,6 +71,12 @@ final class CursorCheck {
             onRebuilt.accept(rebuild);
         }
         return true;
+    }
+
+    /** A timestamp of 0 is unknown. */
+    private boolean differsFromCursor(int pairId, long timestampNanos) {
+        long cursorNanos = state.getCursorTimestampNanos(pairId);
+        return cursorNanos != 0 && timestampNanos != 0 && timestampNanos != cursorNanos;
     }
 
     /** The replay has ended. */

@@ -198,8 +198,8 @@ final class TradingSession implements FixApplication, SessionTransport {
     }
 
     @Override
-    public long selectCursor(int pairId, long requestedCursor, long chainEnd) {
-        return cursorCheck.selectCursor(pairId, requestedCursor, chainEnd);
+    public long selectCursor(int pairId, long requestedCursor, long chainEnd, long chainEndTimestampNanos) {
+        return cursorCheck.selectCursor(pairId, requestedCursor, chainEnd, chainEndTimestampNanos);
     }
 
     @Override

@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The pairs' journal group is restored from an old copy, while the session's log on group 0 is current. */
 class JournalLossTest extends VenueTest {
@@ -100,16 +99,11 @@ class JournalLossTest extends VenueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a cursor that equals the end of the chain is not verified",
-            withExceptions = IllegalStateException.class)
     void shouldDetectAnotherOutcomeAtTheCursorIfNoneFollows() {
         fillOrderAtLostCursor();
         RawClient client = logOnAgain(0, first);
-        venue.runForMillis(5000);
-        if (!client.hasMessage("58=JOURNAL_LOSS")) {
-            throw new IllegalStateException("the lost fill was not corrected");
-        }
+        client.expectMessage("150=D|14=0|58=JOURNAL_LOSS");
+        client.expectMessage("150=F|14=1.00000000");
     }
 
     /** Replaces a lost fill of 5 by a fill of 1 with the same outcome sequence, and returns the seller. */

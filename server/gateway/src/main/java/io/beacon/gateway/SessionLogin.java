@@ -134,7 +134,7 @@ final class SessionLogin {
         int pairId = sessionPair.channel.getPairId();
         long cursor = cursorsByPairId.get(pairId);
         if (cursor > 0) {
-            cursor = session.getTransport().selectCursor(pairId, cursor, chainEnd);
+            cursor = session.getTransport().selectCursor(pairId, cursor, chainEnd, fence.orderId());
         }
         if (cursor > chainEnd) {
             session.disconnect(

@@ -21,7 +21,7 @@ public interface SessionTransport {
     }
 
     /** Returns the sequence after which a pair's replay starts. A result above chainEnd ends the login. */
-    default long selectCursor(int pairId, long requestedCursor, long chainEnd) {
+    default long selectCursor(int pairId, long requestedCursor, long chainEnd, long chainEndTimestampNanos) {
         return requestedCursor;
     }
 
