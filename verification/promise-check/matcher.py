@@ -27,6 +27,7 @@ class SessionState:
     gateway_id: int = 0
     cancel_on_disconnect: bool = False
     chain_end: int = 0
+    chain_end_timestamp_nanos: int = 0
     is_revoked: bool = False
     is_disabled: bool = False
 
@@ -98,6 +99,7 @@ class Matcher:
         if is_chained:
             session = self.sessions[fields.get("session_id", template.session_id)]
             fields["previous_session_sequence"], session.chain_end = session.chain_end, self.sequence
+            session.chain_end_timestamp_nanos = self.entry.timestamp_nanos
         fields.setdefault("entry_type", self.entry.entry_type)
         fields.update(sequence=self.sequence, entry_sequence=self.entry_sequence, timestamp_nanos=self.entry.timestamp_nanos)
         values = list(template)  # Faster than _replace.
@@ -181,9 +183,10 @@ class Matcher:
         session.cancel_on_disconnect = entry.cancel_on_disconnect == 1
         if entry.entry_type == p.SESSION_FENCE:
             self.record_timestamp()
-            decreases = dict(remaining_quantity=self.largest_decrease_nanos, filled_quantity=self.highest_before_decrease_nanos)
+            timestamps = dict(remaining_quantity=self.largest_decrease_nanos, filled_quantity=self.highest_before_decrease_nanos,
+                              order_id=session.chain_end_timestamp_nanos)
             self.emit_outcome(entry, False, outcome_type=p.CONTROL, previous_session_sequence=session.chain_end,
-                              **(decreases if self.rules_version >= 3 else {}))
+                              **(timestamps if self.rules_version >= 3 else {}))
             if had_cancel_on_disconnect:
                 self.cancel_session_orders(entry.session_id)
         elif entry.entry_type == p.SESSION_END:
@@ -254,9 +257,16 @@ class Matcher:
         require_condition((account_id, client_order_id) in self.client_orders, UNKNOWN_ORDER)
         return self.client_orders[account_id, client_order_id]
 
+    def is_scoped(self, entry):
+        return entry.side and self.rules_version >= 3
+
+    def get_unscoped_related_id(self, entry):
+        return 0 if self.is_scoped(entry) else entry.related_id
+
     def find_order_to_change(self, entry, account_id):
         order = self.find_order(account_id, entry.client_order_id)
-        if entry.side and self.rules_version >= 3:
+        if self.is_scoped(entry):
+            require_condition(entry.related_id in (0, order.order_id), UNKNOWN_ORDER)
             require_condition((order.side, order.session_id) == (entry.side, entry.session_id), UNKNOWN_ORDER)
         return order
 
@@ -386,16 +396,18 @@ class Matcher:
     def cancel_order(self, entry, account_id):
         order = self.find_order_to_change(entry, account_id)
         self.remove_order(order)
-        self.emit_ack(placement=1, **order.get_fields(remaining_quantity=0))
+        self.emit_ack(placement=1, related_id=self.get_unscoped_related_id(entry), **order.get_fields(remaining_quantity=0))
         if order.session_id != entry.session_id:
             self.emit_report(p.CANCELLED, order, 1, reason=REQUESTED, remaining_quantity=0)
 
     def replace_order(self, entry, account_id):
         order = self.find_order_to_change(entry, account_id)
-        require_condition(entry.related_id >= 0, INVALID_CLIENT_ORDER_ID)
+        related_id = self.get_unscoped_related_id(entry)
+        new_id = related_id or entry.client_order_id
+        enters_fix_range = new_id != order.client_order_id and new_id >> 32 == 1 << 30 | order.session_id
+        require_condition(new_id >= 0 and not (enters_fix_range and self.rules_version >= 3), INVALID_CLIENT_ORDER_ID)
         self.validate_amounts(entry.price, entry.quantity)
         require_condition(entry.quantity > order.filled_quantity, QUANTITY_NOT_ABOVE_FILLED)
-        new_id = entry.related_id or entry.client_order_id
         require_condition(self.client_orders.get((account_id, new_id), order) is order, DUPLICATE_CLIENT_ORDER_ID)
         crosses = self.find_maker(order.side, entry.price) is not None
         require_condition(not (crosses and order.order_type == p.POST_ONLY), POST_ONLY_WOULD_TRADE)
@@ -406,7 +418,8 @@ class Matcher:
         else:
             self.remove_order(order)
         order.client_order_id, order.price, order.quantity = new_id, entry.price, entry.quantity
-        self.emit_ack(placement=int(not crosses), **order.get_fields(client_order_id=entry.client_order_id))
+        self.emit_ack(placement=int(not crosses), related_id=related_id,
+                      **order.get_fields(client_order_id=entry.client_order_id))
         if order.session_id != entry.session_id:
             self.emit_report(p.REPLACED, order, int(not crosses), related_id=entry.client_order_id)
         if crosses:

@@ -220,10 +220,19 @@ final class CommandProcessor {
 
     private @Nullable Order findNamedOrder(Session session) {
         Order order = book.findOrder(session.accountId, entry.clientOrderId());
-        if (order == null || rulesVersion < 3 || entry.side() == Side.NONE) {
+        if (order == null || !isScoped()) {
             return order;
         }
-        return order.side == entry.side() && order.session == session ? order : null;
+        boolean hasExpectedId = entry.relatedId() == 0 || entry.relatedId() == order.orderId;
+        return order.side == entry.side() && order.session == session && hasExpectedId ? order : null;
+    }
+
+    private boolean isScoped() {
+        return rulesVersion >= 3 && entry.side() != Side.NONE;
+    }
+
+    private long getUnscopedRelatedId() {
+        return isScoped() ? 0 : entry.relatedId();
     }
 
     private OutcomeReason tryCancel(Session session) {
@@ -232,7 +241,7 @@ final class CommandProcessor {
             return OutcomeReason.UNKNOWN_ORDER;
         }
         book.removeOrder(order);
-        publisher.beginOrderAck(order, Placement.RESTING).remainingQuantity(0);
+        publisher.beginOrderAck(order, Placement.RESTING).remainingQuantity(0).relatedId(getUnscopedRelatedId());
         publisher.publishInChain(session);
         if (order.session != session) {
             publisher.publishCancelled(order, Placement.RESTING, OutcomeReason.REQUESTED);
@@ -245,7 +254,7 @@ final class CommandProcessor {
         if (order == null) {
             return OutcomeReason.UNKNOWN_ORDER;
         }
-        long newClientOrderId = entry.relatedId() == 0 ? order.clientOrderId : entry.relatedId();
+        long newClientOrderId = getUnscopedRelatedId() == 0 ? order.clientOrderId : entry.relatedId();
         OutcomeReason reason = checkReplace(order, newClientOrderId, pairLimits);
         if (reason != OutcomeReason.NONE) {
             return reason;
@@ -258,7 +267,10 @@ final class CommandProcessor {
         order.price = entry.price();
         order.quantity = entry.quantity();
         Placement placement = keepsPriority ? Placement.RESTING : executor.getAckPlacement(order);
-        publisher.beginOrderAck(order, placement).clientOrderId(entry.clientOrderId());
+        publisher
+                .beginOrderAck(order, placement)
+                .clientOrderId(entry.clientOrderId())
+                .relatedId(getUnscopedRelatedId());
         publisher.publishInChain(session);
         if (order.session != session) {
             publisher
@@ -273,7 +285,10 @@ final class CommandProcessor {
     }
 
     private OutcomeReason checkReplace(Order order, long newClientOrderId, PairLimits pairLimits) {
-        if (newClientOrderId < 0) {
+        boolean entersFixRange = rulesVersion >= 3
+                && newClientOrderId != order.clientOrderId
+                && newClientOrderId >>> Integer.SIZE == ((1 << 30) | order.session.sessionId);
+        if (newClientOrderId < 0 || entersFixRange) {
             return OutcomeReason.INVALID_CLIENT_ORDER_ID;
         }
         OutcomeReason reason =

@@ -83,6 +83,7 @@ final class OutcomePublisher {
         outcome.previousSessionSequence(session.chainEndSequence);
         publishOutsideChain();
         session.chainEndSequence = outcomeSequence;
+        session.chainEndTimestampNanos = entry.timestampNanos();
     }
 
     void publishOutsideChain() {

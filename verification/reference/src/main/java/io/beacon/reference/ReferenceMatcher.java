@@ -157,6 +157,7 @@ public final class ReferenceMatcher {
             publisher
                     .beginHead(OutcomeType.CONTROL)
                     .previousSessionSequence(session.chainEndSequence)
+                    .orderId(rulesVersion < 3 || session.lastLoginNonce != null ? 0 : session.chainEndTimestampNanos)
                     .remainingQuantity(reported.largestDecreaseNanos())
                     .filledQuantity(reported.highestBeforeDecreaseNanos());
             publisher.publishOutsideChain();

@@ -13,6 +13,7 @@ final class Session {
     boolean revoked;
     boolean disabled;
     long chainEndSequence;
+    long chainEndTimestampNanos;
 
     @Nullable
     Long lastLoginNonce;
