@@ -1,10 +1,15 @@
 # A full partition cannot regenerate outcomes
 
-- **Status:** Open; no fix was attempted.
+- **Status:** Fixed for the gateway and for sessions that missed nothing. Open for a session that missed a report.
 - **Found by:** the project's own notes, K27.
-- **Symptom:** A gateway has missed outcomes while all feeds of the pair are down, and a second copy of the book does not fit in the
-  owner's memory. Its sessions get no result on that pair until a feed returns.
+- **Symptom:** A gateway had missed outcomes while all feeds of the pair were down, and a second copy of the book did not fit in the
+  owner's memory. None of its sessions got a result on that pair until a feed returned.
 - **Cause:** `OutcomeRegeneration` replays into a second book. `PageAccounting` ends it when twice the book plus the other owned pairs
-  exceed the page budget.
-- **Test:** `MemoryLimitTest.shouldRegenerateOutcomesWithoutAFeedOnAFullPartition`, expected to fail. A command waits for all 8 s while
-  the regeneration restarts again and again, against 3 ms with more memory.
+  exceed the page budget. The gateway was not told, and requested it again and again.
+- **Fix:** The owner rejects the request. The gateway skips the gap and disconnects the pair's sessions, as its restart would. The fence
+  of each resume shows whether that session has missed a report. The others trade again.
+- **Test:** `MemoryLimitTest.shouldRegenerateOutcomesWithoutAFeedOnAFullPartition`.
+- **Still open:** A missed report can come only from a feed or a second book. A pair grows to half of what the others leave, and the
+  others may then use the other half. Reserving that half would refuse every other pair's orders once one book is full, and a limit of
+  a third would put existing books beyond theirs. Neither was implemented. `MemoryLimitTest.shouldDeliverAMissedAckWithoutAFeedOnAFullPartition`
+  is expected to fail.

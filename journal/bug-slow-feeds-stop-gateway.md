@@ -1,12 +1,13 @@
-# A gateway never catches up while the feeds are slower than the outcome retention
+# A gateway never caught up while the feeds were slower than the outcome retention
 
-- **Status:** Open; no fix was attempted.
-- **Found by:** the project's own notes, K4.
-- **Symptom:** A gateway has missed outcomes of a busy pair, while the feeds are delayed by more than `outcome_retention_millis` (250
-  ms). Its sessions get no result on that pair while the delay lasts.
-- **Cause:** When the gateway has read to the feed's end, the owner has dropped the next outcomes, and rejects the subscription again.
-  The owner regenerates outcomes only if no feed answers.
-- **Test:** `SlowLinkTest.shouldCatchUpWhileTheFeedIsSlowerThanTheRetention`, expected to fail. A command waits for over 7 s, against 3
-  ms with a fast feed.
-- **Also seen:** Seed 51013419 at commit 5f0d6af. Each recovery from the slow feed, and then from the owner, took 750 ms against a
-  retention of 20 ms or 128 outcomes.
+- **Status:** Fixed.
+- **Found by:** the project's own notes, K4; simulation seed 51013419 at 5f0d6af.
+- **Symptom:** A gateway had missed outcomes of a busy pair, while the feeds were delayed by more than `outcome_retention_millis` (250
+  ms). Its sessions got no result on that pair while the delay lasted.
+- **Cause:** When the gateway had read up to the owner's first retained outcome, the owner had dropped the next ones, and rejected the
+  subscription again. With a paused feed, each repetition also waited for the feeds' timeouts before it asked for a regeneration.
+- **Fix:** The retention time does not apply while a connected gateway recovers. A repeated recovery asks for regeneration at once.
+  The limit on the count must stay, so the gap can still grow. If it does after 3 s, the gateway skips it and disconnects the pair's
+  sessions. A resume reads a fixed range, and therefore ends with a feed of any speed.
+- **Tests:** `SlowLinkTest.shouldCatchUpWhileTheFeedIsSlowerThanTheRetention` and `shouldTradeWhileTheFeedTrailsByMoreThanTheRetainedOutcomeCount`.
+- **Cost:** During a recovery the owner retains up to `max_retained_outcome_count` outcomes. A skipped gap applies cancel-on-disconnect.

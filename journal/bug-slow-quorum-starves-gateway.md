@@ -1,10 +1,13 @@
-# An owner with a slow quorum starves a gateway
+# An owner with a slow quorum starved a gateway
 
-- **Status:** Open; no fix was attempted.
-- **Found by:** the project's own notes, K3.
-- **Symptom:** An owner can commit only through a slow replica, and its queue (`max_queued_entry_count`) stays full; seen only with a
-  small queue. Sessions on a more distant gateway get neither an ack nor a refusal, and the owner is not replaced.
-- **Cause:** `Ingress` rejects a batch with `COMMAND_GAP` while the queue is full, and the nearer gateway refills it first. No rule
-  replaces an owner that commits slowly.
-- **Test:** `SlowLinkTest.shouldServeDistantGatewayWithASlowQuorum`, expected to fail. A command waits for all 8 s, against 64 ms
-  without the delay.
+- **Status:** Fixed.
+- **Found by:** the project's own notes, K3; simulation seed 42004305 at 0aabf4a.
+- **Symptom:** An owner could commit only through a slow replica, and its queue (`max_queued_entry_count`) stayed full. Sessions on a
+  more distant gateway got neither an ack nor a refusal.
+- **Cause:** `Ingress` rejected every batch with `COMMAND_GAP` while the queue was full, and the nearer gateway refilled it first. Even an
+  empty batch, which only reports demand, ended the subscription.
+- **Fix:** A full queue still takes one batch from each shard that has no unapplied entry, while the partition's share for entries has
+  room. A pair's own limit is half of what the others leave, so that room normally exists. Empty batches are always accepted. The
+  owner is still not replaced, because it serves.
+- **Test:** `SlowLinkTest.shouldServeDistantGatewayWithASlowQuorum`.
+- **Cost:** A pair's queue can exceed its limit by 512 entries per shard, within the same memory share.

@@ -46,6 +46,9 @@ public final class PairSubscription {
          */
         default void onCursorLost() {}
 
+        /** The owner lacks the memory for {@link #requestRegeneration}. */
+        default void onRegenerationRejected() {}
+
         /** {@link #canSendCommands} has become true for a new attempt. A gateway resends its unresolved commands. */
         default void onCommandStreamStart() {}
     }
@@ -208,6 +211,12 @@ public final class PairSubscription {
         }
     }
 
+    /** Ends a recovery without the missing outcomes. The subscription continues with the newest outcome. */
+    public void skipMissingOutcomes() {
+        cursor = NEWEST_CURSOR;
+        retryLater();
+    }
+
     /** Ends delivery. */
     public void close() {
         if (connection != null) {
@@ -272,6 +281,10 @@ public final class PairSubscription {
     }
 
     void onRejection(SubscriptionRejectedDecoder rejection) {
+        if (rejection.subscriptionId() == REGENERATION_REQUEST_ID && state == State.RECOVERING) {
+            listener.onRegenerationRejected();
+            return;
+        }
         if (!isCurrentAttempt(rejection.subscriptionId())) {
             return;
         }

@@ -49,7 +49,7 @@ final class PairChannel implements PairSubscription.Listener {
 
     private boolean cutOff;
     private @Nullable Slot firstUnsent;
-    private @Nullable GapRecovery gapRecovery;
+    private final GapRecovery gapRecovery;
 
     final PairTraffic traffic = new PairTraffic();
     final OwnerContact ownerContact;
@@ -65,6 +65,7 @@ final class PairChannel implements PairSubscription.Listener {
         this.resources = resources;
         this.pairId = pairId;
         subscription = partitionLinks.subscribe(pairId, Records.NEWEST_CURSOR, this);
+        gapRecovery = new GapRecovery(resources, subscription);
         queue = new AdmissionQueue(subscription, resources, this::forwardEntry);
         ownerContact = new OwnerContact(
                 partitionLinks,
@@ -203,9 +204,13 @@ final class PairChannel implements PairSubscription.Listener {
     @Override
     public void onCursorLost() {
         router.getAddedPairGate().discardResponse(); // Its lastSequence may be lost too.
+        abandonCommands("the journal has lost entries", false);
+    }
+
+    private void abandonCommands(String cause, boolean endsEverySession) {
         for (Session session : resources.sessionTable().copySessions()) {
-            if (session.usesPair(pairId)) {
-                session.disconnect(DisconnectReason.UNAVAILABLE, "the journal has lost entries: pairId=" + pairId);
+            if (endsEverySession || session.usesPair(pairId)) {
+                session.disconnect(DisconnectReason.UNAVAILABLE, cause + ": pairId=" + pairId);
             }
         }
         while (!window.isEmpty()) {
@@ -215,14 +220,29 @@ final class PairChannel implements PairSubscription.Listener {
 
     @Override
     public void onCursorNotRetained(long firstRetainedSequence) {
-        if (gapRecovery != null) {
-            gapRecovery.close();
+        if (!gapRecovery.tryReadGap(firstRetainedSequence)) {
+            skipGap();
         }
-        gapRecovery = new GapRecovery(resources.feedLinks(), subscription, resources.gatewayId());
+    }
+
+    @Override
+    public void onRegenerationRejected() {
+        skipGap();
+    }
+
+    /** The sessions resume as after a restart of the gateway. Only those that have missed a report then need a feed. */
+    private void skipGap() {
+        gapRecovery.endRecovery();
+        subscription.skipMissingOutcomes();
+        // A skipped outcome of the registry may have superseded any login.
+        abandonCommands("the gateway cannot catch up with the outcomes", pairId == Records.SESSION_REGISTRY_PAIR_ID);
     }
 
     @Override
     public void onOutcomes(int partitionId, long epoch, DirectBuffer buffer, int offset, int outcomeCount) {
+        if (subscription.isActive()) {
+            gapRecovery.endRecovery();
+        }
         receivedOutcomes.wrap(buffer);
         for (int index = 0; index < outcomeCount; index++) {
             outcome.wrap(buffer, offset + index * OUTCOME_LENGTH);

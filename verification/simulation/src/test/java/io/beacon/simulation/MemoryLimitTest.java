@@ -107,18 +107,29 @@ class MemoryLimitTest {
 
     @Test
     void shouldRegenerateOutcomesWithoutAFeedIfASecondBookFits() {
-        assertThat(measureLaggingGatewayLatencyMillis(16 * LIMIT_BYTES)).isLessThan(5_000);
+        assertThat(measureLaggingGatewayLatencyMillis(16 * LIMIT_BYTES, false)).isLessThan(5_000);
+    }
+
+    @Test
+    void shouldRegenerateOutcomesWithoutAFeedOnAFullPartition() {
+        long latencyMillis = measureLaggingGatewayLatencyMillis(LIMIT_BYTES, false);
+        checkPromise(latencyMillis < 5_000, "latencyMillis=" + latencyMillis);
+    }
+
+    @Test
+    void shouldDeliverAMissedAckWithoutAFeedIfASecondBookFits() {
+        assertThat(measureLaggingGatewayLatencyMillis(16 * LIMIT_BYTES, true)).isLessThan(5_000);
     }
 
     @Test
     @ExpectedToFail(value = "the second book exceeds the page budget", withExceptions = BrokenPromiseException.class)
-    void shouldRegenerateOutcomesWithoutAFeedOnAFullPartition() {
-        long latencyMillis = measureLaggingGatewayLatencyMillis(LIMIT_BYTES);
+    void shouldDeliverAMissedAckWithoutAFeedOnAFullPartition() {
+        long latencyMillis = measureLaggingGatewayLatencyMillis(LIMIT_BYTES, true);
         checkPromise(latencyMillis < 5_000, "latencyMillis=" + latencyMillis);
     }
 
     /** Fills both books, stops the feed, and cuts a gateway off for longer than the owner retains outcomes. */
-    private long measureLaggingGatewayLatencyMillis(long limitBytes) {
+    private long measureLaggingGatewayLatencyMillis(long limitBytes, boolean ackMissed) {
         restartWithLimit(run.cluster.catalog.getMembers(Role.PARTITION), limitBytes);
         run.cluster.callAdmin(admin -> admin.setPolicyEnabled(false));
         Member owner = run.cluster.findOwner(PAIR_ID);
@@ -132,7 +143,14 @@ class MemoryLimitTest {
         CommandFlow laggingFlow = new CommandFlow(run, 1);
         busyFlow.sendPeriodically(CommandFlow.UNKNOWN_ORDER_CANCEL, 2, 20 * MILLISECOND);
         run.injectFault(run.cluster.getMember(Role.FEED, 0), NodeFault.KILL, 100 * SECOND);
-        run.injectFault(run.cluster.getMember(Role.GATEWAY, 1), NodeFault.CUT, 5 * SECOND, List.of(owner));
+        run.injectFault(
+                run.cluster.getMember(Role.GATEWAY, 1),
+                ackMissed ? NodeFault.CUT_INCOMING : NodeFault.CUT,
+                (ackMissed ? 3_500 : 5_000) * MILLISECOND,
+                List.of(owner));
+        if (ackMissed) {
+            laggingFlow.sendPeriodically(CommandFlow.UNKNOWN_ORDER_CANCEL, 1, 100 * SECOND);
+        }
         run.world.runFor(7 * SECOND);
 
         laggingFlow.sendPeriodically(CommandFlow.UNKNOWN_ORDER_CANCEL, 1, 50 * MILLISECOND);

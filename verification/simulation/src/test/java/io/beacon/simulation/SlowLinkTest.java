@@ -11,14 +11,12 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.TakeOverPairDecoder;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Trading and takeovers while some links have a constant delay. Each case also runs with a harmless delay. */
 class SlowLinkTest {
@@ -30,9 +28,6 @@ class SlowLinkTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the nearer gateway refills the queue before each resend",
-            withExceptions = BrokenPromiseException.class)
     void shouldServeDistantGatewayWithASlowQuorum() {
         long latencyMillis = measureLatencyWithSlowQuorum(60);
         checkPromise(latencyMillis < MAX_LATENCY_MILLIS, "latencyMillis=" + latencyMillis);
@@ -44,12 +39,15 @@ class SlowLinkTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the owner drops outcomes before the feed delivers their predecessors",
-            withExceptions = BrokenPromiseException.class)
     void shouldCatchUpWhileTheFeedIsSlowerThanTheRetention() {
         long latencyMillis = measureLatencyAfterGatewayCut(300);
         checkPromise(latencyMillis < MAX_LATENCY_MILLIS, "latencyMillis=" + latencyMillis);
+    }
+
+    @Test
+    void shouldTradeWhileTheFeedTrailsByMoreThanTheRetainedOutcomeCount() {
+        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlan("partition: {max_retained_outcome_count: 128}"));
+        assertThat(measureLatencyAfterGatewayCut(run, 300)).isLessThan(5_000);
     }
 
     @Test
@@ -80,7 +78,10 @@ class SlowLinkTest {
     }
 
     private static long measureLatencyAfterGatewayCut(int feedDelayMillis) {
-        ScriptedRun run = new ScriptedRun(1);
+        return measureLatencyAfterGatewayCut(new ScriptedRun(1), feedDelayMillis);
+    }
+
+    private static long measureLatencyAfterGatewayCut(ScriptedRun run, int feedDelayMillis) {
         CommandFlow busyFlow = new CommandFlow(run, 0);
         CommandFlow laggingFlow = new CommandFlow(run, 1);
         Member feed = run.cluster.getMember(Role.FEED, 0);

@@ -16,6 +16,7 @@ import io.beacon.protocol.codec.SubscriptionRejection;
 import io.beacon.runtime.Connection;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ public final class Ingress {
     private final @Nullable AccessReconciler access;
 
     private final long epochStartSequence;
+    private final Long2LongHashMap lastSequencesByGatewayId = new Long2LongHashMap(-1);
     private long queuedStatusRevision;
     private boolean open;
 
@@ -95,7 +97,7 @@ public final class Ingress {
         if (subscription == null || subscription.getSubscriptionId() != batch.subscriptionId()) {
             return;
         }
-        if (batch.firstCommandNumber() != subscription.getNextCommandNumber() || !sequencer.hasCapacity()) {
+        if (batch.firstCommandNumber() != subscription.getNextCommandNumber() || !canQueueBatch(subscription, length)) {
             publisher.rejectSubscription(subscription, SubscriptionRejection.COMMAND_GAP);
             return;
         }
@@ -105,12 +107,25 @@ public final class Ingress {
             access.checkCommands(buffer, offset, entryCount);
         }
         sequencer.enqueueEntries(buffer, offset, entryCount);
+        if (entryCount > 0) {
+            lastSequencesByGatewayId.put(
+                    subscription.getGatewayId(), replica.getEntries().getNextSequence() - 1);
+        }
         admission.recordDemand(
                 context.getNanos(),
                 subscription.getDemand(),
                 batch.orderCount(),
                 batch.cancelCount(),
                 batch.offeredCount());
+    }
+
+    /** A full queue still takes one batch from each shard. Otherwise the nearest shards would refill it before the others resend. */
+    private boolean canQueueBatch(Subscription subscription, int length) {
+        return length == 0
+                || sequencer.hasCapacity()
+                || (lastSequencesByGatewayId.get(subscription.getGatewayId()) <= replica.getAppliedSequence()
+                        && context.getEntryPool().getUsedRecordCount()
+                                < context.getBudget().entryCount());
     }
 
     /**

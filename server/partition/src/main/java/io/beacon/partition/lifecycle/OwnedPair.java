@@ -299,7 +299,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     }
 
     void releaseTransientMemory() {
-        regeneration.close();
+        regeneration.rejectRequests();
 
         if (replica.hasOpenSnapshot()) {
             migration.abortMigration(migration.getMigrationId(), AbortReason.SOURCE_REFUSED);

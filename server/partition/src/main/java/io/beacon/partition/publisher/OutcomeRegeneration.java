@@ -4,6 +4,7 @@ import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
+import io.beacon.protocol.codec.SubscriptionRejection;
 import io.beacon.replay.CheckpointReplay;
 import io.beacon.replay.JournalReplayer;
 import io.beacon.runtime.Connection;
@@ -98,6 +99,19 @@ public final class OutcomeRegeneration {
         if (idleTickCount > MAX_IDLE_TICK_COUNT) {
             dropState();
         }
+    }
+
+    /** Ends the regeneration for lack of memory, and tells the gateways not to wait for it. */
+    public void rejectRequests() {
+        requests.forEach((connection, request) -> resources
+                .getRoutes()
+                .rejectSubscription(
+                        connection,
+                        owner.getPairId(),
+                        request.requestId(),
+                        SubscriptionRejection.CURSOR_NOT_RETAINED,
+                        0));
+        close();
     }
 
     public void close() {

@@ -9,8 +9,10 @@ import io.beacon.protocol.codec.SubscriptionRejection;
 import io.beacon.runtime.Connection;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,9 @@ public final class Publisher {
 
     /** The subscriptions in no group: new ones, and those whose connection's queue is full. */
     private final List<Subscription> waitingSubscriptions = new ArrayList<>();
+
+    /** The gateways that were sent to a feed, and have not subscribed again. */
+    private final Set<Connection> recoveringConnections = new HashSet<>();
 
     private final Runnable feedFlush = this::onFeedFlushDue;
     private boolean feedFlushScheduled;
@@ -90,6 +95,7 @@ public final class Publisher {
     }
 
     public void removeSubscription(Connection connection) {
+        recoveringConnections.remove(connection);
         Subscription subscription = findSubscription(connection);
         if (subscription != null) {
             detachSubscription(subscription);
@@ -133,6 +139,11 @@ public final class Publisher {
 
     public boolean isSubscribed(int gatewayId) {
         return findGatewaySubscription(gatewayId) != null;
+    }
+
+    /** Such a gateway reads only up to the first retained outcome, so the retention time must not release that one. */
+    boolean hasRecoveringGateways() {
+        return !recoveringConnections.isEmpty();
     }
 
     /** Sends every subscriber the current credits, also if it has no outcome. */
@@ -312,6 +323,9 @@ public final class Publisher {
         boolean retained = subscription.scannedCursor + 1 >= outcomes.getFirstSequence();
         if (!retained) {
             rejectSubscription(subscription, SubscriptionRejection.CURSOR_NOT_RETAINED);
+            if (!subscription.isFeed()) {
+                recoveringConnections.add(subscription.connection);
+            }
         }
         return retained;
     }

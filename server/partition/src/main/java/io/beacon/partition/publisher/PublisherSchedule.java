@@ -45,7 +45,9 @@ public final class PublisherSchedule {
             publisher.sendFeedHeartbeats();
         }
         regeneration.onTick();
-        if (context.getNanos() - startNanos > RESUBSCRIPTION_NANOS && !regeneration.isRunning()) {
+        if (context.getNanos() - startNanos > RESUBSCRIPTION_NANOS
+                && !regeneration.isRunning()
+                && !publisher.hasRecoveringGateways()) {
             replica.trimOutcomes(publisher.getRequiredSequence());
         }
     }

@@ -52,6 +52,10 @@ public final class Subscription {
         return demand;
     }
 
+    public int getGatewayId() {
+        return gatewayId;
+    }
+
     public int getSubscriptionId() {
         return subscriptionId;
     }
