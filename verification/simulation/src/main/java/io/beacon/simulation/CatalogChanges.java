@@ -31,6 +31,7 @@ final class CatalogChanges {
     private final List<PairDefinition> changedPairs = new ArrayList<>();
     private int requestedPairCount;
     private boolean partitionRequested;
+    private boolean addedPartitionSpare;
 
     CatalogChanges(Simulation simulation) {
         this.simulation = simulation;
@@ -67,8 +68,11 @@ final class CatalogChanges {
     /** Adds at most one partition, because a repeated request has the same address. */
     void addPartition() {
         int index = simulation.cluster.catalog.getMembers(Role.PARTITION).size();
+        if (!partitionRequested) {
+            addedPartitionSpare = simulation.choices.drawPercent(50);
+        }
         AddPartitionRequest request =
-                new AddPartitionRequest("partition-" + index, ClusterPlan.PORT, simulation.choices.drawPercent(50));
+                new AddPartitionRequest("partition-" + index, ClusterPlan.PORT, addedPartitionSpare);
         sendRequest(admin -> admin.addPartition(request), addedMembers::add);
         if (!partitionRequested) {
             partitionRequested = true;

@@ -22,11 +22,13 @@ import org.agrona.DirectBuffer;
 /** Counts the protocol paths that frames reveal. */
 final class CoverageObserver implements FrameObserver {
     private final Coverage coverage;
+    private final FaultInjector injector;
     private final MigrationStatusDecoder status = new MigrationStatusDecoder();
     private final Set<List<Long>> endedMigrations = new HashSet<>();
     private final Set<List<Integer>> formerSources = new HashSet<>();
 
-    CoverageObserver(Coverage coverage) {
+    CoverageObserver(Coverage coverage, FaultInjector injector) {
+        this.injector = injector;
         this.coverage = coverage;
     }
 
@@ -74,7 +76,8 @@ final class CoverageObserver implements FrameObserver {
         }
         coverage.countEvent("migration completed");
         if (report.throttled() == BooleanType.TRUE) {
-            coverage.countEvent("migration completed: throttled");
+            coverage.countEvent(
+                    "migration completed: throttled, " + (injector.isStopped() ? "after the faults" : "among faults"));
         }
         if (formerSources.contains(List.of(report.pairId(), report.targetPartitionId()))) {
             coverage.countEvent("migration completed: to an earlier owner");

@@ -3,29 +3,23 @@ package io.beacon.simulation;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 
-import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
-import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.AdminService;
 import io.beacon.partition.PartitionSettings;
 import io.beacon.protocol.Messages;
-import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.JournalFenceDecoder;
-import io.beacon.protocol.codec.OrderType;
-import io.beacon.protocol.codec.SelfTradePrevention;
-import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Requires that every pair trades, and keeps its owner, while a set of faults persists. */
+/** Requires that every pair trades on each gateway that meets the {@link Requirements}, and keeps its owner, while faults persist. */
 final class LivenessCheck {
     private static final Logger LOG = LoggerFactory.getLogger(LivenessCheck.class);
-    private static final ApiKeys.Identity IDENTITY = new ApiKeys.Identity(499, 499, false);
+    private static final long PROBE_INTERVAL_NANOS = 250 * MILLISECOND;
     private static final long SETTLING_NANOS = 4 * SECOND;
     private static final long STABILITY_NANOS = 4 * SECOND;
     private static final long MAX_ROUND_DELAY_NANOS = 60 * MILLISECOND;
@@ -41,26 +35,12 @@ final class LivenessCheck {
             this(firstSide, secondSide, false, pausedMembers, List.of());
         }
 
-        /** Returns whether some partition reaches the gateways, a journal quorum and a majority of the coordinators. */
-        boolean canServePair(Catalog catalog, PairDefinition pair) {
-            return catalog.getMembers(Role.PARTITION).stream()
-                    .anyMatch(partition -> reachesMajority(partition, catalog.getMembers(Role.GATEWAY))
-                            && reachesMajority(partition, catalog.getJournalGroup(pair.journalGroup()))
-                            && reachesMajority(partition, catalog.getMembers(Role.COORDINATOR)));
-        }
-
-        private boolean reachesMajority(Member member, List<Member> peers) {
-            return 2
-                            * peers.stream()
-                                    .filter(peer -> canSend(member, peer) && canSend(peer, member))
-                                    .count()
-                    > peers.size();
+        boolean areConnected(Member first, Member second) {
+            return canSend(first, second) && canSend(second, first);
         }
 
         private boolean canSend(Member sender, Member receiver) {
-            return !pausedMembers.contains(sender)
-                    && !slowMembers.contains(sender)
-                    && !(firstSide.contains(sender) && secondSide.contains(receiver));
+            return !pausedMembers.contains(sender) && !(firstSide.contains(sender) && secondSide.contains(receiver));
         }
 
         @Override
@@ -76,17 +56,27 @@ final class LivenessCheck {
 
     private final Simulation simulation;
     private final SimulatedCluster cluster;
-    private final Trader trader;
-    private long lastClientOrderId;
+    private final Catalog catalog;
+    private final List<Probe> probes = new ArrayList<>();
     private long fenceCount;
 
-    /** Waits for a ready cluster, and logs a trader in. */
+    /** Waits for a ready cluster, and logs the probes in. */
     LivenessCheck(Simulation simulation) {
         this.simulation = simulation;
         cluster = simulation.cluster;
         simulation.waitUntilReady();
-        trader = simulation.workload.startReservedTrader(IDENTITY);
-        simulation.waitUntil("the login of the liveness check", () -> trader.canSend() ? null : "it is pending");
+        catalog = Objects.requireNonNull(cluster.callAdmin(AdminService::getCatalog));
+        for (Member gateway : catalog.getMembers(Role.GATEWAY)) {
+            simulation
+                    .workload
+                    .getPairIds()
+                    .forEach(pairId -> probes.add(new Probe(simulation.workload, gateway, pairId)));
+        }
+        simulation.waitUntil("the logins of the liveness check", () -> probes.stream()
+                .filter(probe -> !probe.isLoggedIn())
+                .map(Probe::toString)
+                .findFirst()
+                .orElse(null));
         cluster.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
             if (Messages.getTemplateId(buffer, offset) == JournalFenceDecoder.TEMPLATE_ID
                     && sender.getHost().getName().startsWith(Role.PARTITION.getLabel())) {
@@ -95,30 +85,25 @@ final class LivenessCheck {
         });
     }
 
-    /** Draws faults that leave every pair a partition that can serve it. All gateways are on one side, and feeds on none. */
+    /** Draws faults that leave every pair a partition that can serve it. */
     Faults drawFaults() {
         simulation.waitUntilReady();
-        List<PairDefinition> pairs = Objects.requireNonNull(cluster.callAdmin(AdminService::getCatalog))
-                .pairs();
         while (true) {
             List<List<Member>> groups =
                     List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-            groups.get(simulation.choices.drawInt(0, 2)).addAll(cluster.catalog.getMembers(Role.GATEWAY));
-            for (Member member : cluster.catalog.members()) {
-                if (member.role() != Role.GATEWAY && member.role() != Role.FEED) {
-                    groups.get(simulation.choices.drawPercent(10) ? 3 : simulation.choices.drawInt(0, 2))
-                            .add(member);
-                }
+            for (Member member : catalog.members()) {
+                groups.get(simulation.choices.drawPercent(10) ? 3 : simulation.choices.drawInt(0, 2))
+                        .add(member);
             }
             Faults faults = new Faults(
                     groups.get(0),
                     groups.get(1),
                     simulation.choices.drawPercent(40),
                     groups.get(3),
-                    cluster.catalog.members().stream()
+                    catalog.members().stream()
                             .filter(member -> simulation.choices.drawPercent(10))
                             .toList());
-            if (pairs.stream().allMatch(pair -> faults.canServePair(cluster.catalog, pair))) {
+            if (new Requirements(simulation, catalog, faults).canServeAllPairs()) {
                 return faults;
             }
         }
@@ -140,9 +125,15 @@ final class LivenessCheck {
         long maxWaitNanos = 0;
         long startNanos = cluster.world.getMonotonicNanos();
         long lastFenceNanos = startNanos;
+        Requirements requirements = new Requirements(simulation, catalog, faults);
         while (cluster.world.getMonotonicNanos() - lastFenceNanos < STABILITY_NANOS) {
+            if (!requirements.canServeAllPairs()) {
+                simulation.coverage.countEvent("persistent faults ended early: a restarted replica lacks a peer");
+                break;
+            }
             long previousFenceCount = fenceCount;
-            maxWaitNanos = Math.max(maxWaitNanos, measureAckNanos(faults));
+            maxWaitNanos = Math.max(maxWaitNanos, measureAckNanos(faults, requirements));
+            cluster.world.runFor(PROBE_INTERVAL_NANOS);
             if (fenceCount != previousFenceCount) {
                 lastFenceNanos = cluster.world.getMonotonicNanos();
             }
@@ -158,17 +149,18 @@ final class LivenessCheck {
     }
 
     /**
-     * A slow node must leave the plan's smallest limits the capacity for the load: a partition may match one unit of work
-     * per round, and retain outcomes for less than a slow feed or replica needs to deliver them.
+     * Limits the delay only where the load would exceed the plan's capacity. A partition matches roundWorkUnits per round. A pair
+     * commits at most maxUnappliedEntryCount entries in two rounds of its owner, or of a replica.
      */
     private long drawRoundDelayNanos(Member member) {
         PartitionSettings settings = cluster.plan.partition();
+        long commandsPerSecond =
+                simulation.workload.getBaseCommandsPerSecond() + 2 * SECOND * probes.size() / PROBE_INTERVAL_NANOS;
+        long commitDelayMillis = settings.maxUnappliedEntryCount() * 1000L / (2 * commandsPerSecond);
         long maxDelayMillis =
                 switch (member.role()) {
-                    case PARTITION -> settings.roundWorkUnits();
-                    case JOURNAL, FEED ->
-                        Math.max(
-                                1, Math.min(settings.outcomeRetentionMillis(), settings.maxRetainedOutcomeCount()) / 4);
+                    case PARTITION -> Math.min(settings.roundWorkUnits(), commitDelayMillis);
+                    case JOURNAL -> commitDelayMillis;
                     default -> Integer.MAX_VALUE;
                 };
         return Math.min(simulation.choices.drawNanos(MILLISECOND, MAX_ROUND_DELAY_NANOS), maxDelayMillis * MILLISECOND);
@@ -179,45 +171,27 @@ final class LivenessCheck {
         return fenceCount;
     }
 
-    /** An earlier fault may still restart a replica. It stays a learner until it reaches both peers, so its group may lack a quorum. */
-    private void repairGroupsWithLearner() {
-        for (int group = 0; group < cluster.catalog.getJournalGroupCount(); group++) {
-            List<Member> replicas = cluster.catalog.getJournalGroup(group);
-            if (replicas.stream()
-                    .anyMatch(replica -> !cluster.getProcess(replica).isPaused() && !cluster.isJournalReady(replica))) {
-                for (Member replica : replicas) {
-                    cluster.getProcess(replica).resume();
-                    replicas.forEach(peer -> cluster.world.getNetwork().heal(replica.host(), peer.host()));
+    private long measureAckNanos(Faults faults, Requirements requirements) {
+        long startNanos = cluster.world.getMonotonicNanos();
+        probes.forEach(Probe::startRound);
+        simulation.waitUntil("acks under " + faults, () -> {
+            String problem = null;
+            for (Probe probe : probes) {
+                probe.sendNextCommand();
+                if (!probe.isRoundComplete()
+                        && requirements.canTrade(probe.gateway, probe.pairId)
+                        && (probe.isLoggedIn() || requirements.canLogIn(probe.gateway))) {
+                    if (probe.isResuming() && !requirements.canResume(probe.gateway, probe.pairId)) {
+                        probe.restartWithNewKey();
+                    }
+                    problem = probe + ", owner="
+                            + requirements.getOwner(probe.pairId).getName();
                 }
             }
-        }
-    }
-
-    /** Cancels an unknown order on each pair, which is sequenced in any trading status and changes no book. */
-    private long measureAckNanos(Faults faults) {
-        long startNanos = cluster.world.getMonotonicNanos();
-        for (int pairId : simulation.workload.getPairIds()) {
-            long previousAckCount = trader.getAckCount();
-            simulation.waitUntil("an ack of pair " + pairId + " under " + faults, 50 * MILLISECOND, () -> {
-                if (trader.getAckCount() > previousAckCount) {
-                    return null;
-                }
-                repairGroupsWithLearner();
-                if (trader.canSend() && trader.getAckCount() + trader.getRefusalCount() == lastClientOrderId) {
-                    trader.sendCommand(new Trader.Command(
-                            pairId,
-                            EntryType.CANCEL,
-                            Side.NONE,
-                            OrderType.NONE,
-                            SelfTradePrevention.CANCEL_TAKER,
-                            ++lastClientOrderId,
-                            0,
-                            0,
-                            0));
-                }
-                return String.valueOf(simulation.findClusterProblem());
-            });
-        }
+            return problem != null && requirements.canServeAllPairs()
+                    ? problem + ", " + simulation.findClusterProblem()
+                    : null;
+        });
         return cluster.world.getMonotonicNanos() - startNanos;
     }
 }

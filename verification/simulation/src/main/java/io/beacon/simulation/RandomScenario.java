@@ -84,6 +84,9 @@ final class RandomScenario {
         runPeriodically(300 * MILLISECOND, faultKinds::copyOldState);
         world.runFor(choices.drawNanos(500 * MILLISECOND, 5 * SECOND));
 
+        if (choices.drawPercent(12)) {
+            migrateUntilThrottled();
+        }
         injector.stopFaults();
         network.setLatencySpikes(0, 0);
         if (choices.drawPercent(1)) {
@@ -98,6 +101,7 @@ final class RandomScenario {
                 new ReplicaReplacements(simulation).replaceRandomReplicas(group);
             }
         } else if (choices.drawPercent(5)) {
+            simulation.waitUntilReady();
             migrateUntilThrottled();
         }
     }
@@ -118,11 +122,13 @@ final class RandomScenario {
         }
     }
 
-    /** The target is slow until the source throttles. Among other faults, few migrations last that long and then complete. */
+    /** The target is slow until the source throttles. The half second after it leaves time for the cutover. */
     private void migrateUntilThrottled() {
-        simulation.waitUntilReady();
         int pairId = targets.pickTradingPairId();
-        MigrationRecord started = cluster.callAdmin(admin -> admin.migratePair(pairId, null));
+        List<Member> candidates = new ArrayList<>(cluster.catalog.getMembers(Role.PARTITION));
+        candidates.remove(cluster.findOwner(pairId));
+        int targetId = choices.pickElement(candidates).index();
+        MigrationRecord started = cluster.callAdmin(admin -> admin.migratePair(pairId, targetId));
         if (started == null) {
             return;
         }
@@ -143,6 +149,7 @@ final class RandomScenario {
             migration = cluster.callAdmin(admin -> admin.getMigration(started.migrationId()));
         }
         target.setRoundDelayNanos(0);
+        world.runFor(500 * MILLISECOND);
     }
 
     /** The owner wakes with commands in its sockets, long after its pairs have been taken over. */

@@ -16,9 +16,11 @@ import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
 import io.beacon.protocol.codec.Side;
+import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.TransportTimeouts;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.ArrayDeque;
@@ -30,6 +32,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,6 +77,7 @@ final class RecoveryCheck {
         simulation.waitUntil("one owner per pair", this::findOwnershipProblem);
         verifyMigrations();
         verifyTrading();
+        verifyNewOrders();
         verifyReplay();
         simulation.waitUntil("one owner per pair", this::findOwnershipProblem);
         VerificationResult result = verifyHistory();
@@ -85,7 +89,7 @@ final class RecoveryCheck {
         return result;
     }
 
-    /** Each key has one client left, which gets an ack from every pair. */
+    /** Each key has one client left, whose query every pair executes. */
     private void verifyTrading() {
         Map<Trader, Long> expectedAckCounts = new HashMap<>();
         Set<Trader> acknowledged = new HashSet<>();
@@ -103,11 +107,11 @@ final class RecoveryCheck {
                 }
                 for (Trader trader : traders) {
                     boolean idle = trader.canSend() && trader.session.getUnresolvedCount() == 0;
-                    if (idle && trader.getAckCount() >= expectedAckCounts.getOrDefault(trader, Long.MAX_VALUE)) {
+                    if (idle && countListResults(trader) >= expectedAckCounts.getOrDefault(trader, Long.MAX_VALUE)) {
                         acknowledged.add(trader);
                     }
                     if (idle && (!acknowledged.contains(trader) || traders.size() > 1)) {
-                        expectedAckCounts.put(trader, trader.getAckCount() + listOrders(trader, 1));
+                        expectedAckCounts.put(trader, countListResults(trader) + listOrders(trader, 1));
                     }
                     if (!idle || !acknowledged.contains(trader)) {
                         problem = describeTrader(trader);
@@ -116,6 +120,36 @@ final class RecoveryCheck {
             }
             return problem;
         });
+    }
+
+    /** UNKNOWN_ORDER is the result of a query. Any other rejection means that the pair did not execute it. */
+    private static long countListResults(Trader trader) {
+        return trader.getAcceptedCount() + trader.getRejectionCounts().getOrDefault(OutcomeReason.UNKNOWN_ORDER, 0L);
+    }
+
+    /** Each pair that the operator has left open accepts a new order. */
+    private void verifyNewOrders() {
+        Trader trader = workload.startProbeTrader(cluster.catalog.getMembers(Role.GATEWAY));
+        for (int pairId : workload.getPairIds()) {
+            long acceptedCount = trader.getAcceptedCount();
+            simulation.waitUntil("an accepted order on pair " + pairId, () -> {
+                if (trader.getAcceptedCount() > acceptedCount || isRestricted(pairId)) {
+                    return null;
+                }
+                if (trader.canSend() && trader.session.getUnresolvedCount() == 0) {
+                    trader.sendCommand(Probe.createOrder(pairId));
+                }
+                return describeTrader(trader);
+            });
+        }
+    }
+
+    private boolean isRestricted(int pairId) {
+        ClusterStatus status = cluster.callAdmin(AdminService::getStatus);
+        ClusterStatus.PairStatus pair = status == null ? null : status.findPair(pairId);
+        return pair != null
+                && Stream.of(TradingStatus.HALTED, TradingStatus.CANCEL_ONLY, TradingStatus.DELISTED)
+                        .anyMatch(restriction -> restriction.name().equals(pair.tradingStatus()));
     }
 
     /** Sends a command to every pair, and returns their number. */
@@ -343,7 +377,8 @@ final class RecoveryCheck {
 
     private static String describeTrader(Trader trader) {
         return trader.getName() + " has loggedIn=" + trader.session.isLoggedIn() + ", unresolvedCount="
-                + trader.session.getUnresolvedCount() + ", gateway="
+                + trader.session.getUnresolvedCount() + ", refusalCount=" + trader.getRefusalCount()
+                + ", rejectionCounts=" + trader.getRejectionCounts() + ", gateway="
                 + trader.session.getGatewayAddress().host();
     }
 }

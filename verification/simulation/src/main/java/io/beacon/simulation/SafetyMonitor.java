@@ -24,6 +24,7 @@ import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -42,6 +43,7 @@ final class SafetyMonitor implements FrameObserver {
         final Long2LongHashMap chainEndsBySessionId = new Long2LongHashMap(0);
         long lastOutcomeSequence;
         long highestAppliedSequence;
+        long highestPublishedEpoch;
     }
 
     final DurabilityOracle durability = new DurabilityOracle();
@@ -86,6 +88,14 @@ final class SafetyMonitor implements FrameObserver {
     /** Returns the highest outcome sequence that any node has sent of those that a session's client receives. */
     long getChainEnd(int pairId, int sessionId) {
         return getPair(pairId).chainEndsBySessionId.get(sessionId);
+    }
+
+    /** Returns the host that has published outcomes in the highest epoch. Some host must have. */
+    String getOwnerHost(int pairId) {
+        PairRecord pair = getPair(pairId);
+        return Objects.requireNonNull(pair.ownersByEpoch.get(pair.highestPublishedEpoch))
+                .getHost()
+                .getName();
     }
 
     /** Returns, by pairId, the highest entry that any partition has reported as applied. */
@@ -152,6 +162,8 @@ final class SafetyMonitor implements FrameObserver {
         int pairId = Messages.wrapMessage(batch, buffer, offset).pairId();
         boolean sentByOwner = sender.getHost().getName().startsWith(Role.PARTITION.getLabel());
         if (sentByOwner) {
+            PairRecord pair = getPair(pairId);
+            pair.highestPublishedEpoch = Math.max(pair.highestPublishedEpoch, batch.epoch());
             checkOwner(sender, pairId, batch.epoch());
         }
         int outcomeCount = batchPayload.decodeFrame(buffer, offset, length);

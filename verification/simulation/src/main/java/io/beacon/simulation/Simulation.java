@@ -64,7 +64,7 @@ public final class Simulation {
         workload = new Workload(cluster, choices);
         injector = new FaultInjector(cluster, choices);
         world.getNetwork().addSendObserver(monitor);
-        world.getNetwork().addSendObserver(new CoverageObserver(coverage));
+        world.getNetwork().addSendObserver(new CoverageObserver(coverage, injector));
         world.expectFailures(Simulation::isSyncFailure);
     }
 

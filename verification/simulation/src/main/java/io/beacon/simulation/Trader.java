@@ -20,6 +20,7 @@ import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.Address;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +62,9 @@ final class Trader implements SessionListener {
 
     private boolean keyShared;
     private boolean keyRevoked;
+    private final Map<OutcomeReason, Long> rejectionCounts = new EnumMap<>(OutcomeReason.class);
     private long ackCount;
+    private long acceptedCount;
     private long refusalCount;
     private long openOrderReportCount;
     private long longestResultNanos;
@@ -139,6 +142,14 @@ final class Trader implements SessionListener {
         return ackCount;
     }
 
+    long getAcceptedCount() {
+        return acceptedCount;
+    }
+
+    Map<OutcomeReason, Long> getRejectionCounts() {
+        return rejectionCounts;
+    }
+
     long getRefusalCount() {
         return refusalCount;
     }
@@ -165,6 +176,11 @@ final class Trader implements SessionListener {
     @Override
     public void onAck(long sentNanos, ExecutionReportDecoder report) {
         ackCount++;
+        if (report.outcome().outcomeType() == OutcomeType.ACCEPTED) {
+            acceptedCount++;
+        } else {
+            rejectionCounts.merge(report.outcome().reason(), 1L, Long::sum);
+        }
         firstEntrySequencesByPairId.putIfAbsent(
                 report.pairId(), report.outcome().entrySequence());
         longestResultNanos = Math.max(longestResultNanos, getNanos() - sentNanos);

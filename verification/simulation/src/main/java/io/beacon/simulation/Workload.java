@@ -4,6 +4,7 @@ import io.beacon.client.ClientContext;
 import io.beacon.client.ClientSettings;
 import io.beacon.client.OutcomeSubscriber;
 import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.history.HistoryWriter;
@@ -25,6 +26,8 @@ import org.slf4j.LoggerFactory;
 /** The traders and outcome subscribers of one simulation, and the history of what they saw. */
 final class Workload {
     private static final Logger LOG = LoggerFactory.getLogger(Workload.class);
+    private static final int FIRST_PROBE_SESSION_ID = 10_000;
+    private static final int PROBE_ACCOUNT_ID = 499;
     private static final int FIRST_SUBSCRIBER_ID = 1_000_000;
     private static final ApiKeys.Identity PRIVILEGED_IDENTITY = new ApiKeys.Identity(999, 999, true);
 
@@ -43,6 +46,7 @@ final class Workload {
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final Set<Integer> cancelOnDisconnectAccountIds = new TreeSet<>();
     private int clientCount;
+    private int baseCommandsPerSecond;
     private boolean sending;
 
     private record Subscriber(int pairId, OutcomeSubscriber client) {}
@@ -72,8 +76,12 @@ final class Workload {
 
     /** Starts a client without state. It supersedes any other client with the key. */
     Trader startTrader(ApiKeys.Identity identity) {
+        return startTrader(identity, cluster.catalog.getMembers(Role.GATEWAY));
+    }
+
+    private Trader startTrader(ApiKeys.Identity identity, List<Member> gatewayMembers) {
         List<Address> gateways = new ArrayList<>();
-        cluster.catalog.getMembers(Role.GATEWAY).forEach(member -> gateways.add(member.getClientAddress()));
+        gatewayMembers.forEach(member -> gateways.add(member.getClientAddress()));
         Collections.rotate(gateways, choices.drawInt(0, gateways.size() - 1));
         Trader started = new Trader(
                 cluster,
@@ -100,6 +108,14 @@ final class Workload {
         return trader;
     }
 
+    /** Starts a reserved client with a new key. */
+    Trader startProbeTrader(List<Member> gateways) {
+        Trader trader = startTrader(
+                new ApiKeys.Identity(FIRST_PROBE_SESSION_ID + clientCount, PROBE_ACCOUNT_ID, false), gateways);
+        reservedTraders.add(trader);
+        return trader;
+    }
+
     /** Subscribes to a pair's outcomes from the first, on a new host. */
     void startSubscriber(int pairId) {
         int subscriberId = FIRST_SUBSCRIBER_ID + subscribers.size();
@@ -122,7 +138,12 @@ final class Workload {
     /** Sends bursts of commands at random times until {@link #stopSending}. */
     void startSending(int commandsPerSecond) {
         sending = true;
+        baseCommandsPerSecond = commandsPerSecond;
         sendPeriodically(pairIds, commandsPerSecond, Long.MAX_VALUE);
+    }
+
+    int getBaseCommandsPerSecond() {
+        return baseCommandsPerSecond;
     }
 
     /** Adds load on one pair. */

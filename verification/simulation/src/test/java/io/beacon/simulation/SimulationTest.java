@@ -28,7 +28,8 @@ class SimulationTest {
         assertThat(summary.seedCount()).isEqualTo(SEED_COUNT);
         assertThat(summary.coverage().countMissingPhaseFaults()).isZero();
         assertThat(List.of(
-                        "migration completed: throttled",
+                        "migration completed: throttled, among faults",
+                        "migration completed: throttled, after the faults",
                         "migration completed: to an earlier owner",
                         "migration onto a standby",
                         "migration aborted: HANDOFF_UNCONFIRMED",

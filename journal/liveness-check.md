@@ -1,0 +1,21 @@
+# The liveness check without its exclusions
+
+`LivenessCheck` had been narrowed after failing seeds. Each narrowing hid a bug, or could have.
+
+| Before | Now | Bug |
+|---|---|---|
+| It healed a journal group's links and resumed its replicas while one was a learner | It repairs nothing. It ends early, and counts that, only if a learner has no path to a peer and the quorum needs it | bug-restarted-replica-needs-both-peers.md |
+| A feed's or replica's delay was at most a quarter of the outcome retention | No limit for feeds. Replicas and partitions are limited by the load and `max_unapplied_entry_count` | bug-slow-feeds-stop-gateway.md |
+| A slow node counted as failed | It counts as working | bug-slow-quorum-starves-gateway.md |
+| All gateways were on one side and never paused; feeds and added partitions had no cut or pause | Any node has any fault | bug-no-owner-for-a-minority-of-gateways.md |
+| One session on any gateway sent a cancel | One session per gateway and pair sends a cancel and a new order | |
+
+The new limit follows from capacity. With `max_unapplied_entry_count` 4 and 60 ms per round, a pair commits at most 33 entries/s, while
+the cancels of the load alone can be 50/s. Two seeds failed in that way before the limit existed.
+
+`RecoveryCheck` took any ack of a query as proof of trading, so a pair that rejected everything passed. It now counts only executed
+queries, and requires an accepted order on each open pair.
+
+`SimulationTest` required one throttled migration to complete, and a step after the faults supplied it: none completed among the faults in
+1,500 seeds. The two cases now have separate counts, and both are required. The step also runs before the faults stop, in 12% of the
+seeds, which gave 24 such completions in 3,000.
