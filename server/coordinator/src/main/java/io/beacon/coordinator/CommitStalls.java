@@ -58,7 +58,8 @@ final class CommitStalls {
 
     /** Returns whether partition reaches no quorum of the pair's group, while another partition could serve the pair. */
     private boolean isCutOffAlone(PartitionView partition, PairView pair) {
-        return !partition.reachesJournal(pair.definition.journalGroup()) && context.failures.hasPossibleOwner(pair);
+        return !partition.reachesJournal(pair.definition.journalGroup())
+                && (context.failures.hasPossibleOwner(pair) || context.failures.hasLastResortOwner(pair));
     }
 
     /**

@@ -159,6 +159,18 @@ final class FailureDetector {
         return view.partitions.stream().anyMatch(partition -> isReady(partition) && partition.canServePair(pair));
     }
 
+    /** Returns whether the partition would be ready, except that only a minority of the gateways reach it. */
+    boolean isLastResort(PartitionView partition) {
+        return partition.verdict == Verdict.CUT_OFF_FROM_GATEWAYS
+                && partition.hearsGateway()
+                && partition.notReadyReason == null
+                && isRunning(partition);
+    }
+
+    boolean hasLastResortOwner(PairView pair) {
+        return view.partitions.stream().anyMatch(partition -> isLastResort(partition) && partition.canServePair(pair));
+    }
+
     boolean hasJournalQuorum(int group) {
         int readyCount = 0;
         for (int replica = 0; replica < Catalog.JOURNAL_GROUP_SIZE; replica++) {

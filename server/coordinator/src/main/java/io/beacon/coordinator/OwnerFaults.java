@@ -25,7 +25,8 @@ final class OwnerFaults {
     /** Returns why a running owner should be replaced, or null. */
     @Nullable
     String findFault(PairCopy owner) {
-        if (owner.partition.verdict == Verdict.CUT_OFF_FROM_GATEWAYS) {
+        if (owner.partition.verdict == Verdict.CUT_OFF_FROM_GATEWAYS
+                && (!context.failures.isLastResort(owner.partition) || context.failures.hasPossibleOwner(owner.pair))) {
             return "most gateways cannot reach it";
         }
         if (isReplaceable(owner.partition, owner.pair)) {

@@ -64,6 +64,8 @@ final class OwnershipReconciler {
     /** Created for the first takeover of a round. */
     private @Nullable PlacementPlan plan;
 
+    private @Nullable PlacementPlan lastResortPlan;
+
     OwnershipReconciler(CoordinatorContext context, ControlState control, Placements placements) {
         this.context = context;
 
@@ -84,6 +86,7 @@ final class OwnershipReconciler {
         stalls.updateQuorums();
         clusterStart.updateProgress();
         plan = null;
+        lastResortPlan = null;
         if (failures.isViewReliable()) {
             dutyCycle.runIfDue(() -> context.view.pairs.stream().filter(filter).forEach(this::reconcilePair));
         }
@@ -236,10 +239,17 @@ final class OwnershipReconciler {
         sendOrder(pair, recovery, target);
     }
 
-    private @Nullable PartitionView chooseSuccessor(PairView pair, @Nullable PairCopy stalledOwner) {
-        if (plan == null) {
-            plan = placementInputs.createTakeoverPlan();
+    private PlacementPlan selectPlan(PairView pair) {
+        if (!failures.hasPossibleOwner(pair) && failures.hasLastResortOwner(pair)) {
+            lastResortPlan = Objects.requireNonNullElseGet(lastResortPlan, placementInputs::createLastResortPlan);
+            return lastResortPlan;
         }
+        plan = Objects.requireNonNullElseGet(plan, placementInputs::createTakeoverPlan);
+        return plan;
+    }
+
+    private @Nullable PartitionView chooseSuccessor(PairView pair, @Nullable PairCopy stalledOwner) {
+        PlacementPlan selectedPlan = selectPlan(pair);
         boolean suspect = pair.quarantine.isSuspect();
         IntPredicate filter = partitionId -> {
             PartitionView successor = Objects.requireNonNull(context.view.findPartition(partitionId));
@@ -248,10 +258,10 @@ final class OwnershipReconciler {
                     && (stalledOwner == null || faults.canSucceed(successor, stalledOwner.partition, pair))
                     && !(suspect && isLoadingSuspect(partitionId));
         };
-        int successorId = plan.assignSuccessor(
+        int successorId = selectedPlan.assignSuccessor(
                 pair.getId(), suspect, filter.and(partitionId -> !pair.quarantine.hasThrownOn(partitionId)));
         if (successorId < 0) {
-            successorId = plan.assignSuccessor(pair.getId(), suspect, filter);
+            successorId = selectedPlan.assignSuccessor(pair.getId(), suspect, filter);
         }
         return context.view.findPartition(successorId);
     }
@@ -269,6 +279,7 @@ final class OwnershipReconciler {
     private void suspectPartition(PartitionView partition) {
         partition.recordSuspicion(clock.getNanos());
         plan = null;
+        lastResortPlan = null;
     }
 
     private void repeatOrder(PairView pair, Recovery recovery, PartitionView target) {

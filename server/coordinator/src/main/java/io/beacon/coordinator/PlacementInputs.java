@@ -43,6 +43,10 @@ final class PlacementInputs {
         return createPlan(context.failures::isReady);
     }
 
+    PlacementPlan createLastResortPlan() {
+        return createPlan(context.failures::isLastResort);
+    }
+
     PlacementPlan createPlan() {
         return createPlan(partition -> context.failures.isReady(partition)
                 && partition.verdict == Verdict.HEALTHY

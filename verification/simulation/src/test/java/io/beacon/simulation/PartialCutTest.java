@@ -3,8 +3,10 @@ package io.beacon.simulation;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -65,6 +67,23 @@ class PartialCutTest {
                 new LivenessCheck.Faults(parseSide(run, "C1 C2"), parseSide(run, "J1 J2"), parseSide(run, "L P0")));
 
         assertThat(maxWaitNanos).isLessThan(3 * SECOND);
+    }
+
+    @Test
+    void shouldTradeOnAMinorityOfTheGatewaysIfOnlyTheirPartitionReachesAQuorum() {
+        Catalog catalog = ClusterPlan.createFixed().catalog();
+        List<Member> members = new ArrayList<>(catalog.members());
+        members.add(new Member(Role.GATEWAY, 2, "gateway-2", ClusterPlan.PORT, false));
+        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlan(catalog.withMembers(members), "{}"));
+        LivenessCheck check = new LivenessCheck(run.simulation);
+        run.injectFault(parseSide(run, "P1").get(0), NodeFault.CUT, 60 * SECOND, parseSide(run, "G0 G1"));
+        run.world.runFor(5 * SECOND);
+
+        long maxWaitNanos = check.verifyLiveness(
+                new LivenessCheck.Faults(parseSide(run, "J1 J2 P1 G2"), parseSide(run, "P0 P2 G0 G1"), List.of()));
+
+        assertThat(maxWaitNanos).isLessThan(3 * SECOND);
+        run.verifyRecovery();
     }
 
     private static List<Member> parseSide(ScriptedRun run, String names) {
