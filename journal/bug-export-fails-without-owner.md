@@ -8,11 +8,14 @@
 committed.
 
 **Fix:** Comparisons between replicas carry the end of the log. A voter commits the entries that it loaded at startup if a voting
-peer holds them too, and both still promise their epoch (`LoadedEntries`). After an interrupted append or takeover, only a new
-owner can decide; the error now says so.
+peer holds them too, and both still promise their epoch (`LoadedEntries`). Each promise also stores the committed
+sequence, so an interrupted takeover forgets no commit.
 
 **Tests:** `ReplicationTest.shouldServeLastEntriesFromRestartedReplicasWithoutWriter` and
 `shouldNotCommitEntriesOfOneRestartedReplica`.
 
-**Open:** `ReplicationTest.shouldServeLastEntriesFromRestartedReplicasAfterInterruptedTakeover` is expected to fail. After 60 s, a
-reader has 21 of 26 committed entries. The interrupted append has no test.
+`shouldServeLastEntriesFromRestartedReplicasAfterInterruptedTakeover` covers the stored commit.
+
+**Open:** if the owner fails before it announces a commit, and a takeover is then interrupted, only a new owner can decide, and the error says so
+(`shouldServeUnannouncedCommitAfterInterruptedTakeover`, expected to fail). Committing an entry that all three replicas hold is unsafe: two of them
+may have copied it in their recoveries, after they granted a shorter log to a writer that has yet to append.

@@ -11,4 +11,8 @@
 - **Tests:** `TransportSecurityTest`, `LiveCatalogTest.shouldRefuseAReplicaWithAPartOfAnotherCluster`, `ClusterIdentityIT`.
 - **Cost:** restarted replicas wait for a foreign peer as for a stopped one, until it is emptied. An empty member that a foreign one answers first
   must be restarted, and emptied again if it has stored that catalog.
-- **Limit:** the journal of a cluster that never ran this release names no cluster, and is adopted.
+- **A journal from before 0.3.0** names no cluster. The leader now compares the identifier that it derives from the log with its own
+  (`RestoredCatalogTest.shouldRefuseAReleasedJournalOfAnotherCluster`).
+- **Open:** one such replica is adopted (`DiscardedHistoryTest.shouldNotAdoptForeignDiskThatNamesNoCluster`). Its files are like those of an interrupted upgrade,
+  and the secret's fingerprint in `.catalog` also differs after a permitted replacement of the secret. An empty member cannot tell which of two
+  clusters with its secret is its own (`TransportSecurityTest.shouldJoinItsClusterAfterAForeignMemberAnswersFirst`); the cluster file would have to name it.

@@ -5,7 +5,10 @@
   levels that did not exist.
 - **Cause:** Only the lower bound of the cursor was checked.
 - **Fix:** A cursor above the book waits until the journal has confirmed the book as of the request, because the feed may trail
-  another. If it is still above, the answer is `resumed: false`. Open: a cursor that the new history has already passed is
-  resumed. Telling the histories apart needs an identifier in `subscribed` and `subscribe`, which released clients do not send.
-- **Test:** `MarketDataLossTest.shouldNotResumeBeyondTheEndOfTheLog`; `shouldNotResumeAtALostSequenceThatWasReused` is expected to
-  fail.
+  another. If it is still above, the answer is `resumed: false`. So it is for a cursor up to the last lost outcome that the
+  feed's book or store held (`LostSequences`).
+- **Test:** `MarketDataLossTest.shouldNotResumeBeyondTheEndOfTheLog` and `shouldNotResumeAtALostSequenceThatWasReused`. The latter now also has a
+  subscriber during the new bids, because a feed without one retains nothing to resume from.
+- **Open:** `shouldNotResumeAtAReusedSequenceOnAnEmptiedFeed` is expected to fail. A lost cursor and a valid one are the same number, and without
+  the lost data nothing bounds the lost ones. An outcome stream, drop copy or session has no snapshot to fall back on, so refusing the ambiguous range
+  would refuse its valid cursors for ever. A fix needs a history identifier in each request, which released clients do not send.

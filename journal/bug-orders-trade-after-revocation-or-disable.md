@@ -25,6 +25,7 @@ responds once every pair has applied it. Rules version 3 rejects a disabled sess
 ## Tests
 
 `ConfirmedRestrictionTest`, `RevisionOrderTest` and `AdminServiceTest`. Every simulation seed checks the property (`TradingRestrictions`).
+`shouldCancelOrdersOfSecondDisabledAccountAfterLeaderChange` has the steps of admin-5, and `shouldCancelOrdersOfDisabledAccountAgainAfterAcceptedLoss` those of restore-12.
 
 `RevocationTest.shouldCancelOrdersOfKeyRevokedWhileNoPartitionRuns` required success without any owner, and now forbids it. The
 coordinator's test of the repeated cancellation is replaced by `shouldRejectForwardedOrderOfDisabledAccountUntilItIsEnabled`, and its

@@ -7,4 +7,5 @@
 - **Fix:** A repeat skips each replica that was restored from the same backup and has not voted. The catalog's log records one entry of every
   other group, which the leader looks up at a start.
 - **Test:** `JournalBackupTest.shouldSkipOnlyReplicaThatWasRestoredFromSameBackup` and `OmittedGroupTest`.
-- **Limit:** a backup of 0.2.0 has no such record.
+- **A backup of 0.2.0** has no such record, so the leader requires any entry in the log of each group's first pair
+  (`RestoredCatalogTest.shouldReportOnlyAnEmptyGroupAfterRestoringAReleasedBackup`). If that pair never had an owner, this needs an `accept-loss`.

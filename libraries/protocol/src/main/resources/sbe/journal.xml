@@ -119,7 +119,8 @@
   <!-- Replica to reader or peer; the payload is compact entries. failed means that the target is absent or a file is
        unreadable. previousEpoch is the epoch of entry firstSequence - 1. Also in a failed result, the entries from
        firstSequence to epochCommittedSequence, if any, are committed and have firstEpoch. lastSequence is the end of
-         the log, committed or not, or -1 from a learner. -->
+         the log, committed or not, or -1 from a learner. isolated means that no peer has recently confirmed
+       diskGenerations. -->
   <sbe:message name="JournalReadResult" id="211">
     <field name="requestId" id="1" type="int64"/>
     <field name="firstSequence" id="2" type="int64"/>
@@ -128,8 +129,9 @@
     <field name="failed" id="5" type="BooleanType"/>
     <field name="firstEpoch" id="6" type="int64"/>
     <field name="epochCommittedSequence" id="7" type="int64"/>
-        <field name="lastSequence" id="8" type="int64"/>
+    <field name="lastSequence" id="8" type="int64"/>
     <field name="diskGenerations" id="20" type="GenerationArray"/>
+    <field name="isolated" id="21" type="BooleanType"/>
   </sbe:message>
 
   <!-- Learner to peer: merge incarnationVector, sync, and answer with a page of logs from firstPairId on. -->

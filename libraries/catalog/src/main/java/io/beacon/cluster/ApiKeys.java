@@ -75,6 +75,11 @@ public final class ApiKeys {
         return state.secretFingerprint().isEmpty() || fingerprints.contains(state.secretFingerprint());
     }
 
+    /** Returns whether the leader signs with a staged secret that this machine lacks, so that a refused key may be valid. */
+    public boolean lacksSigningSecret() {
+        return !matchesSecret(stateSource.get());
+    }
+
     /** Returns whether state results from {@link #applySecrets} with the secrets that are now accepted. */
     public synchronized boolean isStateCurrent(KeyState state) {
         return state.secretFingerprint().equals(computeClusterFingerprint())

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param feedIndexesByPairId the feeds that store each pair, the preferred one first
  * @param tradingStatusesByPairId what the owners have reported, for pair lists; an absent pair is open
  * @param clusterId never changes once the leader has committed it; until then {@link ClusterIdentity#NONE}
+ * @param statusRevisionsByPairId the revision of the entry that set each of tradingStatusesByPairId
  */
 public record Catalog(
         long version,
@@ -32,7 +33,8 @@ public record Catalog(
         MemberChanges memberChanges,
         Map<Integer, TradingStatus> tradingStatusesByPairId,
         String clusterId,
-        SkippedVersions skippedVersions) {
+        SkippedVersions skippedVersions,
+        Map<Integer, Long> statusRevisionsByPairId) {
     public static final int JOURNAL_GROUP_SIZE = 3;
     public static final int MAX_PAIR_COUNT = 10_000;
     public static final int MAX_MEMBER_COUNT = 1_000;
@@ -43,12 +45,13 @@ public record Catalog(
     public static final long MIN_COMMITTED_VERSION = 2;
     public static final Catalog EMPTY = new Catalog(0, List.of(), List.of(), 0, List.of(), List.of());
 
-    /** A stored document may lack the last four components. */
+    /** A stored document may lack the last five components. */
     public Catalog {
         tradingStatusesByPairId = Objects.requireNonNullElse(tradingStatusesByPairId, Map.of());
         memberChanges = Objects.requireNonNullElse(memberChanges, MemberChanges.EMPTY);
         clusterId = Objects.requireNonNullElse(clusterId, ClusterIdentity.NONE);
         skippedVersions = Objects.requireNonNullElse(skippedVersions, SkippedVersions.EMPTY);
+        statusRevisionsByPairId = Objects.requireNonNullElse(statusRevisionsByPairId, Map.of());
     }
 
     /** Creates the catalog of a cluster that has created no key. */
@@ -71,7 +74,8 @@ public record Catalog(
                 MemberChanges.EMPTY,
                 Map.of(),
                 ClusterIdentity.NONE,
-                SkippedVersions.EMPTY);
+                SkippedVersions.EMPTY,
+                Map.of());
     }
 
     public boolean hasClusterId() {
@@ -106,7 +110,8 @@ public record Catalog(
                 memberChanges,
                 tradingStatusesByPairId,
                 clusterId,
-                newSkippedVersions);
+                newSkippedVersions,
+                statusRevisionsByPairId);
     }
 
     public Catalog withClusterId(String newClusterId) {
@@ -122,7 +127,8 @@ public record Catalog(
                 memberChanges,
                 tradingStatusesByPairId,
                 newClusterId,
-                skippedVersions);
+                skippedVersions,
+                statusRevisionsByPairId);
     }
 
     public boolean isCommitted() {
@@ -142,7 +148,8 @@ public record Catalog(
                 memberChanges,
                 tradingStatusesByPairId,
                 clusterId,
-                skippedVersions);
+                skippedVersions,
+                statusRevisionsByPairId);
     }
 
     /** Sorts newMembers by role and index. */
@@ -162,7 +169,8 @@ public record Catalog(
                 memberChanges,
                 tradingStatusesByPairId,
                 clusterId,
-                skippedVersions);
+                skippedVersions,
+                statusRevisionsByPairId);
     }
 
     /** Adds the members that file proposes. It cannot undo a command, or move a journal replica that stores a log. */
@@ -190,7 +198,8 @@ public record Catalog(
                 changes,
                 tradingStatusesByPairId,
                 clusterId,
-                skippedVersions);
+                skippedVersions,
+                statusRevisionsByPairId);
     }
 
     public Catalog withPairs(List<PairDefinition> newPairs) {
@@ -206,7 +215,8 @@ public record Catalog(
                 memberChanges,
                 tradingStatusesByPairId,
                 clusterId,
-                skippedVersions);
+                skippedVersions,
+                statusRevisionsByPairId);
     }
 
     public Catalog withFeeds(int copyCount, Map<Integer, List<Integer>> assignments) {
@@ -222,7 +232,8 @@ public record Catalog(
                 memberChanges,
                 tradingStatusesByPairId,
                 clusterId,
-                skippedVersions);
+                skippedVersions,
+                statusRevisionsByPairId);
     }
 
     public Catalog withRevokedSessions(List<Integer> sessionIds) {
@@ -238,7 +249,8 @@ public record Catalog(
                 memberChanges,
                 tradingStatusesByPairId,
                 clusterId,
-                skippedVersions);
+                skippedVersions,
+                statusRevisionsByPairId);
     }
 
     public Catalog withDisabledAccounts(List<Integer> accountIds) {
@@ -254,7 +266,8 @@ public record Catalog(
                 memberChanges,
                 tradingStatusesByPairId,
                 clusterId,
-                skippedVersions);
+                skippedVersions,
+                statusRevisionsByPairId);
     }
 
     public Catalog withKeys(KeyState newKeys) {
@@ -270,10 +283,11 @@ public record Catalog(
                 memberChanges,
                 tradingStatusesByPairId,
                 clusterId,
-                skippedVersions);
+                skippedVersions,
+                statusRevisionsByPairId);
     }
 
-    public Catalog withTradingStatuses(Map<Integer, TradingStatus> statuses) {
+    public Catalog withTradingStatuses(Map<Integer, TradingStatus> statuses, Map<Integer, Long> revisions) {
         return new Catalog(
                 version,
                 members,
@@ -286,7 +300,12 @@ public record Catalog(
                 memberChanges,
                 statuses,
                 clusterId,
-                skippedVersions);
+                skippedVersions,
+                revisions);
+    }
+
+    public long getStatusRevision(int pairId) {
+        return statusRevisionsByPairId.getOrDefault(pairId, 0L);
     }
 
     public TradingStatus getTradingStatus(int pairId) {

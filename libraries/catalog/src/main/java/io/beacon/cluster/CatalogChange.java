@@ -36,7 +36,8 @@ public record CatalogChange(
         @Nullable MemberChanges memberChanges,
         @Nullable Map<Integer, TradingStatus> tradingStatusesByPairId,
         @Nullable String clusterId,
-        @Nullable SkippedVersions skippedVersions) {
+        @Nullable SkippedVersions skippedVersions,
+        @Nullable Map<Integer, Long> statusRevisionsByPairId) {
 
     public static CatalogChange computeChange(Catalog base, Catalog target) {
         Map<Integer, List<Integer>> assignments = new TreeMap<>(target.feedIndexesByPairId());
@@ -66,7 +67,10 @@ public record CatalogChange(
                         ? null
                         : target.tradingStatusesByPairId(),
                 base.clusterId().equals(target.clusterId()) ? null : target.clusterId(),
-                base.skippedVersions().equals(target.skippedVersions()) ? null : target.skippedVersions());
+                base.skippedVersions().equals(target.skippedVersions()) ? null : target.skippedVersions(),
+                base.statusRevisionsByPairId().equals(target.statusRevisionsByPairId())
+                        ? null
+                        : target.statusRevisionsByPairId());
     }
 
     public Catalog applyTo(Catalog base) {
@@ -92,7 +96,8 @@ public record CatalogChange(
                 requireNonNullElse(memberChanges, base.memberChanges()),
                 requireNonNullElse(tradingStatusesByPairId, base.tradingStatusesByPairId()),
                 requireNonNullElse(clusterId, base.clusterId()),
-                requireNonNullElse(skippedVersions, base.skippedVersions()));
+                requireNonNullElse(skippedVersions, base.skippedVersions()),
+                requireNonNullElse(statusRevisionsByPairId, base.statusRevisionsByPairId()));
     }
 
     private static <T> List<T> subtractList(List<T> elements, List<T> excluded) {

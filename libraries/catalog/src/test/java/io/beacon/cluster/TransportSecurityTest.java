@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** TLS and link authentication between two environments, over loopback sockets. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -171,6 +172,22 @@ class TransportSecurityTest {
                 .join();
 
         server.setSecurity(createSecurity(createIdentity("journal-1", OTHER_CLUSTER_ID)));
+
+        assertForeignServerRefused(connector);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the first answer is an empty member's only evidence",
+            withExceptions = IllegalStateException.class)
+    void shouldJoinItsClusterAfterAForeignMemberAnswersFirst() {
+        ClusterIdentity connector = createIdentity("journal-0", ClusterIdentity.NONE);
+        startEchoServer(ConnectionKind.INTERNAL, createSecurity(createIdentity("journal-1", OTHER_CLUSTER_ID)));
+        connectClient(address, ConnectionKind.INTERNAL, createSecurity(connector))
+                .opened
+                .join();
+
+        connector.adoptClusterId(CLUSTER_ID);
 
         assertForeignServerRefused(connector);
     }

@@ -14,6 +14,13 @@ public record EntryMark(long sequence, long timestampNanos) {
     /** Precedes the first entry of every log. */
     public static final EntryMark NONE = new EntryMark(0, 0);
 
+    /** The first entry of any log that is not empty. */
+    public static final EntryMark ANY_FIRST = new EntryMark(1, -1);
+
+    public boolean matchesTimestamp(long entryTimestampNanos) {
+        return timestampNanos == entryTimestampNanos || equals(ANY_FIRST);
+    }
+
     /** Returns the timestamp of the entry or outcome at offset; both have it at the same position. */
     public static long readTimestampNanos(DirectBuffer records, int offset) {
         return records.getLong(offset + EntryDecoder.timestampNanosEncodingOffset(), LITTLE_ENDIAN);

@@ -16,6 +16,7 @@ public final class CheckpointReplay {
     final @Nullable Worker worker;
     private @Nullable JournalReplayer replayer;
     private Environment.Cancellable lossReport = () -> {};
+    private boolean entriesLost;
     private @Nullable String failure;
 
     CheckpointReplay(
@@ -36,6 +37,11 @@ public final class CheckpointReplay {
     /** Returns why the replay has closed itself, or null. Its replayer then yields nothing, and has no state. */
     public @Nullable String getFailure() {
         return failure;
+    }
+
+    /** Returns whether the journal has lost an entry that the state includes. */
+    public boolean hasLostEntries() {
+        return entriesLost;
     }
 
     public void close() {
@@ -62,6 +68,7 @@ public final class CheckpointReplay {
     }
 
     private void reportLoss(EntryMark entry) {
+        entriesLost = true;
         lossReport = resources.losses.reportLoss(pair.pairId(), entry, "a book or checkpoint", () -> {
             resources.checkpoints.deleteCheckpoint(pair, entry.sequence());
             closeWithFailure("the journal has lost entries of this book");

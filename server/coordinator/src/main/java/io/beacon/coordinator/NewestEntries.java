@@ -2,6 +2,7 @@ package io.beacon.coordinator;
 
 import io.beacon.coordinator.JournalLosses.LogEntry;
 import io.beacon.coordinator.catalog.CatalogLog;
+import io.beacon.protocol.EntryMark;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.RecordStore;
 import io.beacon.runtime.RunClock;
@@ -42,8 +43,15 @@ final class NewestEntries {
         Document known = StoredRecord.parseRecord(log.getRecords(), KNOWN_KEY, Document.class);
         if (known != null) {
             knownEntriesByGroup.putAll(known.entriesByGroup());
-            entriesByGroup.putAll(knownEntriesByGroup);
+        } else if (!log.getCatalog().hasClusterId() && log.getDiskGeneration() > 0) {
+            // A backup of release 0.2.0 has no such record, but a group's first pair has had an owner.
+            log.getCatalog().pairs().stream()
+                    .filter(pair -> pair.journalGroup() != CatalogLog.JOURNAL_GROUP)
+                    .forEach(pair -> knownEntriesByGroup.putIfAbsent(
+                            pair.journalGroup(), new LogEntry(pair.pairId(), EntryMark.ANY_FIRST)));
+            knownRecord.writeDocument();
         }
+        entriesByGroup.putAll(knownEntriesByGroup);
         Document stored = StoredRecord.parseRecord(records, KEY, Document.class);
         if (stored != null) {
             entriesByGroup.putAll(stored.entriesByGroup());

@@ -12,8 +12,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Repeats each requested TRADING_STATUS entry until the owner reports its revision. The revision is a newly committed
- * catalog version, which orders the requests of all leaders, and an owner discards an entry with an older one. The
- * pair's log is the only durable record of a status, so that a restored catalog cannot reopen a halted pair.
+ * catalog version, which orders the requests of all leaders, and an owner discards an entry with an older one. So
+ * a restored catalog cannot reopen a halted pair.
  */
 final class TradingStatusChanges {
     private static final class Change {

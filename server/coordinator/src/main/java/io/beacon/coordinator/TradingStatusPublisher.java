@@ -5,24 +5,34 @@ import io.beacon.protocol.codec.TradingStatus;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Copies the trading statuses that the owners report into the catalog, for pair lists. No pair takes its status from there. */
+/** Copies the trading statuses that the owners report into the catalog, for pair lists and for a log that loses the entry. */
 final class TradingStatusPublisher {
     private TradingStatusPublisher() {}
 
     static void publishStatuses(CoordinatorContext context, CatalogKeeper catalogs) {
         Catalog catalog = catalogs.getLatest();
         Map<Integer, TradingStatus> statuses = new TreeMap<>(catalog.tradingStatusesByPairId());
+        Map<Integer, Long> revisions = new TreeMap<>(catalog.statusRevisionsByPairId());
         for (PairView pair : context.view.pairs) {
             PairCopy owner = context.failures.findOwner(pair);
             TradingStatus status = owner == null ? TradingStatus.NULL_VAL : TradingStatus.get(owner.tradingStatus);
-            if (status == TradingStatus.OPEN) {
+            long revision = catalog.getStatusRevision(pair.getId());
+            if (owner == null || status == TradingStatus.NULL_VAL) {
+                continue;
+            }
+            if (owner.statusRevision < revision) {
+                context.instructions.sendTradingStatus(owner, catalog.getTradingStatus(pair.getId()), revision);
+            } else if (status == TradingStatus.OPEN) {
+                revisions.remove(pair.getId());
                 statuses.remove(pair.getId());
-            } else if (status != TradingStatus.NULL_VAL) {
+            } else {
+                revisions.put(pair.getId(), owner.statusRevision);
                 statuses.put(pair.getId(), status);
             }
         }
-        if (!statuses.equals(catalog.tradingStatusesByPairId())) {
-            catalogs.storeCatalog(catalog.withTradingStatuses(statuses), () -> {});
+        if (!statuses.equals(catalog.tradingStatusesByPairId())
+                || !revisions.equals(catalog.statusRevisionsByPairId())) {
+            catalogs.storeCatalog(catalog.withTradingStatuses(statuses, revisions), () -> {});
         }
     }
 }

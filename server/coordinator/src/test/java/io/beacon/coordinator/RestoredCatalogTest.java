@@ -1,21 +1,27 @@
 package io.beacon.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.catalog.ReleasedCatalogLog;
 import io.beacon.journal.JournalClient;
+import io.beacon.journal.LogWriter;
 import io.beacon.runtime.ClusterIdentity;
 import io.beacon.runtime.Environment;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedProcess;
+import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +80,57 @@ class RestoredCatalogTest {
                 .hasSize(changesRestoredCatalog ? 2 : 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldReportOnlyAnEmptyGroupAfterRestoringAReleasedBackup(boolean omitsGroup) throws IOException {
+        List<Member> secondGroup = IntStream.range(3, 6)
+                .mapToObj(index -> ScriptedCluster.createMember(Role.JOURNAL, index, false))
+                .toList();
+        PairDefinition pair = PairDefinition.createDefault(ScriptedCluster.PAIR_COUNT + 1, "OTHER", 1, 0);
+        cluster.fileCatalog = cluster.fileCatalog.withMembers(
+                Stream.concat(cluster.fileCatalog.members().stream(), secondGroup.stream())
+                        .toList());
+        writeReleasedCatalog(
+                CatalogAdditions.addPair(cluster.fileCatalog, pair).withVersion(Catalog.MIN_COMMITTED_VERSION));
+        if (!omitsGroup) {
+            cluster.world.startProcess("owner", environment -> new JournalClient(environment, cluster.fileCatalog, 1)
+                    .takeOver(pair.pairId(), 0, 0, 1, new IdleOwner()));
+        }
+        secondGroup.forEach(cluster::startMember);
+        cluster.runMillis(3_000);
+        for (Member replica : replicas) {
+            cluster.getProcess(replica.getName()).kill();
+            getDisk(replica).openDisk().openFile("journal/wal/restored").close();
+        }
+
+        cluster.fileCatalog.members().stream()
+                .filter(member -> !secondGroup.contains(member))
+                .forEach(cluster::startMember);
+        cluster.runMillis(10_000);
+
+        String problems = cluster.callAdmin(AdminService::getStatus).problems().toString();
+        assertThat(problems).contains(omitsGroup ? "OTHER: journal group 1 has lost committed entries" : "[]");
+    }
+
+    @Test
+    void shouldRefuseAReleasedJournalOfAnotherCluster() {
+        Catalog own = createCatalog();
+        writeReleasedCatalog(own.withClusterId(ClusterIdentity.NONE));
+        replicas.forEach(replica -> cluster.getProcess(replica.getName()).kill());
+        cluster.fileCatalog.getMembers(Role.COORDINATOR).forEach(cluster::startMember);
+        Member gateway = cluster.fileCatalog.getMembers(Role.GATEWAY).get(0);
+        cluster.world.startProcess(gateway.host(), environment -> {
+            var unused = new CoordinatorClient(
+                    environment, own.withVersion(1_000), gateway, 0, new CoordinatorClient.Listener() {});
+        });
+        cluster.runMillis(1_000);
+
+        replicas.forEach(cluster::startMember);
+
+        assertThatThrownBy(() -> cluster.runMillis(10_000))
+                .hasStackTraceContaining("another cluster than the journal's");
+    }
+
     /** Returns a catalog that agrees with the cluster file and the secret. */
     private static Catalog createCatalog() {
         return ScriptedCluster.startCluster(2)
@@ -128,6 +185,17 @@ class RestoredCatalogTest {
             getDisk(replica).restoreImage(images.get(replica.index()));
             cluster.startMember(replica);
         }
+    }
+
+    private static final class IdleOwner implements LogWriter.Listener {
+        @Override
+        public void onStart(long epoch, long epochStartSequence, DirectBuffer entry, int offset) {}
+
+        @Override
+        public void onCommit(long committedSequence) {}
+
+        @Override
+        public void onFenced(long higherEpoch, int ownerPartitionId) {}
     }
 
     private SimulatedDisk getDisk(Member replica) {

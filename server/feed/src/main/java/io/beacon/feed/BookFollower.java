@@ -103,6 +103,10 @@ public final class BookFollower {
         return checkpointReplay.getFailure();
     }
 
+    public boolean hasLostEntries() {
+        return checkpointReplay.hasLostEntries();
+    }
+
     public boolean isBetweenEntries() {
         return replay == null || replay.state.isBetweenEntries();
     }

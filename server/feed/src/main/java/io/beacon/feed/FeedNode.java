@@ -36,6 +36,7 @@ public final class FeedNode {
     private final Member member;
     private final ApiKeys apiKeys;
     private final FeedSettings settings;
+    private LostSequences lostSequences = new LostSequences();
     private Consumer<Catalog> catalogListener = catalog -> {};
     private final CatalogFreshness catalogFreshness = new CatalogFreshness();
     private @Nullable Services services;
@@ -78,6 +79,11 @@ public final class FeedNode {
         return catalogFreshness.isCurrent();
     }
 
+    /** Shares the record with the market data server of this process. Call it before start. */
+    public void setLostSequences(LostSequences shared) {
+        lostSequences = shared;
+    }
+
     public int getRecoveryReadCount() {
         return services == null ? 0 : services.gateways.getReadCount();
     }
@@ -101,6 +107,7 @@ public final class FeedNode {
             RunClock clock = new RunClock(environment, 2 * RelaySender.HEARTBEAT_NANOS);
             environment.scheduleRepeating(RelaySender.HEARTBEAT_NANOS, clock::getNanos);
             StreamServices shared = new StreamServices(
+                    lostSequences,
                     environment,
                     clock,
                     store,

@@ -200,6 +200,7 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
     public void onContradicted() {
         previousEpochEnd = new Arrival(0, 0);
         appender.flushBlock();
+        services.lostSequences().recordLoss(pair.pairId(), index.getLastSequence());
         services.regenerator().cancelRegenerations(pair.pairId());
         services.chainRegenerator().discardOutcomes(pair.pairId());
         if (source != null) {

@@ -291,6 +291,10 @@ final class SubscriberConnection implements ConnectionHandler {
         }
         ApiKeys.Identity claimed =
                 server.apiKeys.authenticateKey(buffer.getStringWithoutLengthUtf8(keyOffset, keyLength));
+        if (claimed == null && server.apiKeys.lacksSigningSecret()) {
+            disconnect(DisconnectReason.UNAVAILABLE, true, "the feed lacks the staged secret");
+            return;
+        }
         if (claimed == null || !(claimed.privileged() || claimed.readOnly())) {
             disconnect(
                     DisconnectReason.AUTHENTICATION_FAILED,

@@ -120,6 +120,9 @@ public final class FixGateway {
         @Override
         public int authenticateLogon(InboundMessage logon) throws LogonException {
             ApiKeys.Identity identity = context.apiKeys().authenticateKey(logon.getValue(Password.FIELD));
+            if (identity == null && context.apiKeys().lacksSigningSecret()) {
+                throw new LogonException("UNAVAILABLE retryable=true: the gateway lacks the staged secret", false);
+            }
             if (identity == null || identity.readOnly()) {
                 throw new LogonException(
                         "AUTHENTICATION_FAILED retryable=false: Password (554) is "

@@ -25,6 +25,10 @@ final class AccessControl {
         return apiKeys.authenticateKey(apiKey);
     }
 
+    boolean lacksSigningSecret() {
+        return apiKeys.lacksSigningSecret();
+    }
+
     boolean isSessionRevoked(int sessionId) {
         return revoked.test(sessionId);
     }

@@ -133,6 +133,10 @@ public final class Session {
             return;
         }
         ApiKeys.Identity identity = manager.getAccessControl().authenticateKey(request.apiKey());
+        if (identity == null && manager.getAccessControl().lacksSigningSecret()) {
+            disconnect(DisconnectReason.UNAVAILABLE, "the gateway lacks the staged secret");
+            return;
+        }
         if (identity == null || identity.readOnly()) {
             disconnect(
                     DisconnectReason.AUTHENTICATION_FAILED,

@@ -10,6 +10,7 @@ import io.beacon.protocol.codec.ListPairsEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +39,17 @@ class LoginTest {
 
         assertThat(client.takeEvents()).containsExactly("DISCONNECT AUTHENTICATION_FAILED");
         assertThat(cluster.getPair(0).countEntries(EntryType.SESSION_LOGIN)).isZero();
+    }
+
+    @Test
+    void shouldNotRejectKeyOfAStagedSecretThatTheGatewayLacks() {
+        ApiKeys leaderKeys = new ApiKeys(new byte[] {1});
+        cluster.keyState = leaderKeys.applySecrets(cluster.keyState, Stream.empty());
+        client.apiKey = leaderKeys.createKey(new ApiKeys.Identity(1, 1, false));
+
+        client.logIn(0);
+
+        assertThat(client.takeEvents()).containsExactly("DISCONNECT UNAVAILABLE retryable");
     }
 
     @Test

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Json;
+import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
@@ -15,6 +16,7 @@ import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.CatalogUpdateEncoder;
 import io.beacon.runtime.Address;
+import io.beacon.runtime.ClusterSecrets;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
@@ -38,7 +40,8 @@ final class ScriptedCluster {
     static final int SPARE_PARTITION_ID = 3;
 
     final SimulatedWorld world;
-    final ApiKeys apiKeys = new ApiKeys("test cluster secret".getBytes(UTF_8));
+    KeyState keyState = KeyState.EMPTY;
+    final ApiKeys apiKeys = new ApiKeys(new ClusterSecrets("test cluster secret".getBytes(UTF_8)), () -> keyState);
     final List<ScriptedPartition> partitions = new ArrayList<>();
     final List<ScriptedFeed> feeds = new ArrayList<>();
     final GatewayShard[] gateways = new GatewayShard[GATEWAY_COUNT];

@@ -68,13 +68,14 @@ public final class ArchiveDirectories {
         }
     }
 
-    /** Omits the names that start with a dot. */
+    /** Omits the names that start with a dot, and the directory that an empty ext4 volume has. */
     static List<Path> listEntries(Path directory) throws IOException {
         if (!Files.exists(directory)) {
             return List.of();
         }
         try (Stream<Path> entries = Files.list(directory)) {
-            return entries.filter(entry -> !entry.getFileName().toString().startsWith("."))
+            return entries.filter(
+                            entry -> !entry.getFileName().toString().startsWith(".") && !entry.endsWith("lost+found"))
                     .toList();
         }
     }

@@ -184,7 +184,7 @@ final class CommittedLogReader implements LogReader {
         long predecessorIndex = predecessor.sequence() - firstSequence;
         boolean hasPredecessor = predecessorIndex >= 0 && predecessorIndex < entryCount;
         if (hasPredecessor
-                && readTimestampNanos(entries, offset, (int) predecessorIndex) != predecessor.timestampNanos()) {
+                && !predecessor.matchesTimestamp(readTimestampNanos(entries, offset, (int) predecessorIndex))) {
             reportLoss();
         }
         if (closed) {

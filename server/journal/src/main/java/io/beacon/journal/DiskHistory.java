@@ -2,30 +2,36 @@ package io.beacon.journal;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.runtime.Environment;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Decides from the peers' {@link DiskGenerations} whether this replica's disk belongs to the history that the group continues. */
 final class DiskHistory {
+    /** How long a report of the generations is taken as current. */
+    static final long REPORT_VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private static final Logger LOG = LoggerFactory.getLogger(DiskHistory.class);
 
     private final Member self;
     private final JournalStorage storage;
     private final DurableReplies replies;
-    private final LongSupplier epochNanosSource;
+    private final Environment environment;
     private final long initialMaxGeneration;
     private DiskGenerations durableGenerations;
     private boolean confirmed;
+    private long reportNanos;
     private @Nullable String discardReason;
 
-    DiskHistory(Member self, JournalStorage storage, DurableReplies replies, LongSupplier epochNanosSource) {
+    DiskHistory(Member self, JournalStorage storage, DurableReplies replies, Environment environment) {
         this.self = self;
         this.storage = storage;
         this.replies = replies;
-        this.epochNanosSource = epochNanosSource;
+        this.environment = environment;
+        reportNanos = environment.getMonotonicNanos();
         durableGenerations = getGenerations();
         initialMaxGeneration = durableGenerations.getMaxGeneration();
     }
@@ -49,6 +55,11 @@ final class DiskHistory {
         return confirmed && discardReason == null;
     }
 
+    /** Returns whether the peers may have discarded this disk without its knowledge. A pause of this process counts. */
+    boolean isIsolated() {
+        return environment.getMonotonicNanos() - reportNanos > REPORT_VALIDITY_NANOS;
+    }
+
     /** Sets whether a peer that would know of a higher generation has answered in the current recovery. */
     void setConfirmed(boolean confirmed) {
         this.confirmed = confirmed;
@@ -56,6 +67,7 @@ final class DiskHistory {
 
     /** Merges a peer's generations, and returns false if the disk is discarded. A disk without entries never is. */
     boolean admitGenerations(DiskGenerations received) {
+        reportNanos = environment.getMonotonicNanos();
         long ownGeneration = getGeneration(getGenerations(), self);
         long requiredGeneration = getGeneration(received, self);
         if (discardReason == null
@@ -79,7 +91,7 @@ final class DiskHistory {
 
     /** Generations follow the wall clock, so that two restores of one backup do not get the same one. */
     long createGeneration() {
-        return Math.max(getGenerations().getMaxGeneration() + 1, epochNanosSource.getAsLong());
+        return Math.max(getGenerations().getMaxGeneration() + 1, environment.getEpochNanos());
     }
 
     /** Returns the generation that a restored peer has already created, if any, so that a leader sees one restore. */

@@ -259,6 +259,10 @@ final class JournalStorage {
     void storePromise(PairLog log, Promise promise) {
         log.setPromise(promise);
         openBatch.putPromise(log);
+        // After a restart, LoadedEntries finds no commit below the promised epoch.
+        if (log.getCommittedSequence() > 0) {
+            openBatch.putCommit(log);
+        }
     }
 
     /**

@@ -210,6 +210,7 @@ final class ReadServer {
                 .lastSequence(serving && isRecovered.getAsBoolean() ? read.log().getLastSequence() : -1)
                 .firstEpoch(history.getEpoch(read.firstSequence()))
                 .epochCommittedSequence(history.getEpochEnd(read.firstSequence(), committedSequence))
+                .isolated(diskHistory.isIsolated() ? BooleanType.TRUE : BooleanType.FALSE)
                 .putDiskGenerations(generations.first(), generations.second(), generations.third());
         int length = codec.encodeEntries(entries, 0, serving ? entryCount : 0);
         read.connection().send(message.getBuffer(), message.getLength(), codec.getPayload(), 0, length);

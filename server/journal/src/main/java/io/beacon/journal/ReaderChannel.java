@@ -160,14 +160,21 @@ final class ReaderChannel implements ReplicaLinks.Listener {
         }
     }
 
-    /** Returns false if another replica knows that this one's disk is discarded, which it may not have learned itself. */
+    /**
+     * Returns false if another replica knows that this one's disk is discarded, which it may not have learned itself, or if
+     * neither it nor this reader hears another replica.
+     */
     private boolean recordGenerations(int replicaIndex, JournalReadResultDecoder result) {
         boolean current = true;
+        boolean confirmed = result.isolated() != BooleanType.TRUE;
         for (int index = 0; index < JOURNAL_GROUP_SIZE; index++) {
             reportedGenerations[replicaIndex][index] = result.diskGenerations(index);
             current &= reportedGenerations[index][replicaIndex] <= result.diskGenerations(replicaIndex);
+            confirmed = confirmed
+                    || (index != replicaIndex
+                            && polls.get(index).getSilenceNanos() <= DiskHistory.REPORT_VALIDITY_NANOS);
         }
-        return current;
+        return current && confirmed;
     }
 
     private List<CommittedLogReader> copyReaders() {

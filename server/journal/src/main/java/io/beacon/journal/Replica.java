@@ -77,7 +77,7 @@ final class Replica {
         routes = new PeerRoutes(self, peerMembers, peers, environment.getRandom());
         relay = new ReplicaRelay(peerMembers, peers);
         catchUp = new CatchUp(environment, storage, routes, settings);
-        history = new DiskHistory(self, storage, replies, environment::getEpochNanos);
+        history = new DiskHistory(self, storage, replies, environment);
         recovery = new Recovery(group, storage, replies, peers, routes, catchUp, history, settings.readEntryCount());
         acceptor = new Acceptor(storage, replies, catchUp, recovery::isRecovered);
         readServer = new ReadServer(

@@ -21,6 +21,7 @@ final class StateRecords {
     private static final byte PROMISE = 2;
     private static final byte COMPACT_ENTRIES = 5;
     private static final byte DISK_GENERATIONS = 6;
+    private static final byte COMMIT = 7;
 
     // Only files of version 1 have the next two.
     private static final byte ENTRIES = 3;
@@ -76,6 +77,7 @@ final class StateRecords {
                 case DISK_GENERATIONS ->
                     state.setDiskGenerations(
                             new DiskGenerations(records.getLong(), records.getLong(), records.getLong()));
+                case COMMIT -> state.getLog(records.getInt()).advanceCommit(records.getLong());
                 case PROMISE ->
                     state.getLog(records.getInt())
                             .setPromise(new Promise(records.getLong(), records.getLong(), records.getInt()));
@@ -111,6 +113,10 @@ final class StateRecords {
                 .putLong(generations.first())
                 .putLong(generations.second())
                 .putLong(generations.third());
+    }
+
+    void putCommit(PairLog log) {
+        beginRecord(COMMIT, 0).putInt(log.getPairId()).putLong(log.getCommittedSequence());
     }
 
     void putPromise(PairLog log) {

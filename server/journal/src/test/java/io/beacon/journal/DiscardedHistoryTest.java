@@ -86,9 +86,6 @@ class DiscardedHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a running replica serves reads without contact with a peer",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotServeDiscardedEntriesFromReplicaThatKeptRunning() {
         commitEntriesWithoutReplica2();
         group.world.getNetwork().isolate("journal-1");
@@ -102,6 +99,37 @@ class DiscardedHistoryTest {
         Reader reader = client.startReader(PAIR_ID, 1);
         group.world.runFor(SECOND);
         checkPromise(reader.nextSequence == 1, "nextSequence=" + reader.nextSequence);
+    }
+
+    @Test
+    void shouldReadFromReplicasWithoutPeerContactIfReaderReachesTwo() {
+        commitEpochs();
+        group.killReplica(2);
+        group.world.getNetwork().cut("journal-0", "journal-1");
+        group.world.runFor(10 * SECOND);
+
+        Reader reader = new SimulatedClient(group, 5).startReader(PAIR_ID, 1);
+        group.world.runFor(SECOND);
+
+        assertThat(reader.nextSequence).isEqualTo(group.oracle.getLastSequence(PAIR_ID) + 1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the files of release 0.2.0 name no cluster", withExceptions = BrokenPromiseException.class)
+    void shouldNotAdoptForeignDiskThatNamesNoCluster() {
+        SimulatedGroup foreignGroup = SimulatedGroup.startGroup(2);
+        new SimulatedClient(foreignGroup, 0).takeOver(PAIR_ID).commitEntries(50);
+        group.killReplica(1);
+        group.getDisk(1).restoreImage(foreignGroup.getDisk(1).copyImage());
+        group.startReplica(1);
+        group.world.runFor(5 * SECOND);
+        group.restartReplica(0);
+        group.world.runFor(5 * SECOND);
+
+        SimulatedClient.Writer writer = new SimulatedClient(group, 0).startTakeover(PAIR_ID);
+        group.world.runFor(5 * SECOND);
+
+        checkPromise(writer.committedSequence <= 1, "committedSequence=" + writer.committedSequence);
     }
 
     @Test

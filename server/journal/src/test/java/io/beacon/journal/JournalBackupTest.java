@@ -134,6 +134,7 @@ class JournalBackupTest {
             updateBackup();
         }
         Path archive = Files.createDirectories(getRestoredDirectory("journal-1").resolve("journal/archive"));
+        Files.createDirectories(directory.resolve("large/journal-1/lost+found"));
 
         restoreReplica("journal-1", new JournalRestore.Offload(directory.resolve("large"), 2));
 

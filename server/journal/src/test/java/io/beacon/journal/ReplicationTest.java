@@ -78,12 +78,28 @@ class ReplicationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a new writer commits loaded entries below the promised epoch",
-            withExceptions = BrokenPromiseException.class)
     void shouldServeLastEntriesFromRestartedReplicasAfterInterruptedTakeover() {
         writer.commitEntries(25);
         group.world.runFor(SECOND);
+
+        checkReadAfterInterruptedTakeover();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a new writer can decide entries whose commit no replica has learned",
+            withExceptions = BrokenPromiseException.class)
+    void shouldServeUnannouncedCommitAfterInterruptedTakeover() {
+        long lastSequence = writer.committedSequence + 25;
+        writer.appendEntries(25);
+        while (writer.committedSequence < lastSequence) {
+            group.world.runFor(SimulatedGroup.MILLISECOND / 100);
+        }
+
+        checkReadAfterInterruptedTakeover();
+    }
+
+    private void checkReadAfterInterruptedTakeover() {
         source.process.kill();
         AtomicInteger appendCount = new AtomicInteger();
         group.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {

@@ -4,6 +4,7 @@ import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Role;
 import io.beacon.feed.FeedNode;
 import io.beacon.feed.FeedSettings;
+import io.beacon.feed.LostSequences;
 import io.beacon.websocket.MarketDataServer;
 import io.beacon.websocket.MarketDataSettings;
 import java.util.concurrent.CompletableFuture;
@@ -26,17 +27,20 @@ final class FeedRole implements NodeRole {
     private void startThreads(NodeContext context) {
 
         CompletableFuture<FeedNode> startedNode = new CompletableFuture<>();
+        LostSequences lostSequences = new LostSequences();
         context.startRestartingEnvironment("market-data", environment -> {
             MarketDataServer server =
                     new MarketDataServer(environment, context::getCatalog, context.getMember(), marketDataSettings);
             server.setCatalogCheck(
                     () -> startedNode.isDone() && startedNode.join().isCatalogCurrent());
+            server.setLostSequences(lostSequences);
             server.start();
         });
         context.startEnvironment("feed", environment -> {
             FeedNode node = new FeedNode(
                     environment, context.getCatalog(), context.getMember(), context.createApiKeys(), settings);
             node.setCatalogListener(context.getLiveCatalog().createWriter(environment));
+            node.setLostSequences(lostSequences);
             node.start();
             startedNode.complete(node);
         });

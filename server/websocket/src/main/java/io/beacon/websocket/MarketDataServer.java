@@ -8,6 +8,7 @@ import io.beacon.cluster.PairIndex;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.feed.FeedResources;
 import io.beacon.protocol.Records;
+import io.beacon.feed.LostSequences;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.websocketprotocol.ErrorCode;
@@ -41,6 +42,7 @@ public final class MarketDataServer {
     final JsonOutput output = new JsonOutput();
     final PairIndex pairs;
     int subscriptionCount;
+    LostSequences lostSequences = new LostSequences();
     final MessageLog.Retention retention;
     final FeedResources followerResources;
 
@@ -71,6 +73,11 @@ public final class MarketDataServer {
     /** Sets the source of {@link io.beacon.feed.FeedNode#isCatalogCurrent}. */
     public void setCatalogCheck(BooleanSupplier check) {
         catalogCheck = check;
+    }
+
+    /** Shares the record with the {@link io.beacon.feed.FeedNode} of this process. */
+    public void setLostSequences(LostSequences shared) {
+        lostSequences = shared;
     }
 
     boolean isCatalogCurrent() {
@@ -154,6 +161,9 @@ public final class MarketDataServer {
             levelCount += book.getLevelCount();
             String failure = book.getFailure();
             if (failure != null) {
+                if (book.hasLostEntries()) {
+                    lostSequences.recordLoss(book.pair.getPairId(), book.getSequence());
+                }
                 levelCount -= book.getLevelCount();
                 book.close();
                 books.remove(index--);

@@ -94,6 +94,15 @@ final class PublishedBook implements BookFollower.Listener {
         return follower.getFailure();
     }
 
+    boolean hasLostEntries() {
+        return follower.hasLostEntries();
+    }
+
+    /** Returns whether a subscriber may have sequence from lost entries. */
+    boolean mayBeLost(long sequence) {
+        return server.lostSequences.isAmbiguous(pair.getPairId(), sequence);
+    }
+
     boolean isClosed() {
         return closed;
     }

@@ -77,7 +77,7 @@ final class Subscription {
     }
 
     private byte[] confirmSubscription() {
-        nextIndex = afterSequence == NO_SEQUENCE || afterSequence > book.getSequence()
+        nextIndex = afterSequence == NO_SEQUENCE || afterSequence > book.getSequence() || book.mayBeLost(afterSequence)
                 ? -1
                 : log.findIndexAfter(afterSequence);
         boolean resumed = nextIndex >= 0;

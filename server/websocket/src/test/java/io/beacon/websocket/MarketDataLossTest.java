@@ -9,6 +9,7 @@ import io.beacon.coordinator.AdminService;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,7 +19,7 @@ class MarketDataLossTest {
     @Test
     void shouldNotServeBookOfEntriesThatTheJournalLost() {
         SimulatedVenue venue = new SimulatedVenue(1);
-        loseSecondBid(venue);
+        loseSecondBid(venue, feed -> {});
         placeBid(venue, 3, "300.00");
 
         MarketView laterView = new MarketView(venue, 1);
@@ -35,16 +36,48 @@ class MarketDataLossTest {
         assertThat(isResumed(venue, channel, 1_000)).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldNotResumeAtALostSequenceThatWasReused(boolean restartsFeeds) {
+        SimulatedVenue venue = new SimulatedVenue(1);
+        long lostSequence = loseSecondBid(venue, feed -> {
+                    if (restartsFeeds) {
+                        venue.getProcess(Role.FEED, feed.index()).kill();
+                        venue.startMember(feed);
+                    }
+                })
+                .getBookSequence();
+        long newSequence = placeLaterBids(venue);
+
+        assertThat(isResumed(venue, "book", lostSequence)).isFalse();
+        assertThat(isResumed(venue, "book", newSequence)).isTrue();
+    }
+
     @Test
     @ExpectedToFail(value = "a cursor does not name its history", withExceptions = BrokenPromiseException.class)
-    void shouldNotResumeAtALostSequenceThatWasReused() {
+    void shouldNotResumeAtAReusedSequenceOnAnEmptiedFeed() {
         SimulatedVenue venue = new SimulatedVenue(1);
-        long lostSequence = loseSecondBid(venue).getBookSequence();
+        long lostSequence = loseSecondBid(venue, feed -> {
+                    venue.getProcess(Role.FEED, feed.index()).kill();
+                    venue.world.getHost(feed.host()).getDisk().wipe();
+                    venue.startMember(feed);
+                })
+                .getBookSequence();
+        placeLaterBids(venue);
+
+        checkPromise(!isResumed(venue, "book", lostSequence), "resumed after lostSequence=" + lostSequence);
+    }
+
+    /** Returns the book's sequence afterwards. The feed retains the updates, because it has a subscriber. */
+    private static long placeLaterBids(SimulatedVenue venue) {
+        MarketView view = new MarketView(venue, 1);
+        view.waitUntilComplete();
         for (int sessionId = 3; sessionId < 10; sessionId++) {
             placeBid(venue, sessionId, "300.00");
         }
-
-        checkPromise(!isResumed(venue, "book", lostSequence), "resumed after lostSequence=" + lostSequence);
+        venue.runForMillis(100);
+        assertThat(view.updateLevels()).containsKey("buy 300.00");
+        return view.getBookSequence();
     }
 
     private static boolean isResumed(SimulatedVenue venue, String channel, long afterSequence) {
@@ -54,8 +87,8 @@ class MarketDataLossTest {
         return client.expectMessage("{'type':'subscribed'}").required("resumed").booleanValue();
     }
 
-    /** Returns the view of a subscriber that saw the lost bid. */
-    private static MarketView loseSecondBid(SimulatedVenue venue) {
+    /** Returns the view of a subscriber that saw the lost bid. feedFault runs for each feed before the loss is accepted. */
+    private static MarketView loseSecondBid(SimulatedVenue venue, Consumer<Member> feedFault) {
         List<Member> journals = venue.catalog.getMembers(Role.JOURNAL);
         placeBid(venue, 1, "100.00");
         List<SimulatedDisk.Image> images = journals.stream()
@@ -72,6 +105,8 @@ class MarketDataLossTest {
         }
         journals.forEach(venue::startMember);
         view.client.expectMessage("{'code':'unavailable'}");
+        venue.runForMillis(3000);
+        venue.catalog.getMembers(Role.FEED).forEach(feedFault);
         venue.runForMillis(3000);
         var unused = venue.callAdmin(AdminService::acceptJournalLoss);
         venue.waitUntil(() -> venue.callAdmin(admin -> admin.getStatus().ready()));

@@ -139,7 +139,7 @@ final class ClusterCommand {
         }
     }
 
-    /** Lost entries need an operator's decision, and the command for it needs the running cluster. */
+    /** Lost entries and two lost disks need an operator's decision, and the command for it needs the running cluster. */
     private static @Nullable String findStartProblem(AdminClient admin, LocalCluster cluster) {
         ClusterStatus status;
         try {
@@ -148,7 +148,7 @@ final class ClusterCommand {
             return e.getMessage();
         }
         String reason = String.join("; ", status.problems());
-        if (hasUnacceptedLoss(status)) {
+        if (hasUnacceptedLoss(status) || reason.contains("declare-lost --accept-data-loss")) {
             cluster.detach();
             throw new IllegalStateException("the cluster keeps running, but is not ready: " + reason);
         }

@@ -3,6 +3,7 @@ package io.beacon.cli;
 import io.beacon.cluster.CertificateAuthority;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.ClusterTls;
+import io.beacon.node.MemberLookup;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -62,8 +64,11 @@ final class TlsCommand {
                     throw new IllegalStateException(output + " exists; use --replace to replace it");
                 }
             }
-            List<String> hosts = new ArrayList<>(file.listHosts());
-            hosts.addAll(extraHosts);
+            List<String> hosts = Stream.of(
+                            file.listHosts(), resolveMembers(file).listHosts(), extraHosts)
+                    .flatMap(List::stream)
+                    .distinct()
+                    .toList();
             Path caFile = tls.createCertificate(hosts, Duration.ofDays(validityDays));
 
             PrintWriter out = spec.commandLine().getOut();
@@ -77,6 +82,14 @@ final class TlsCommand {
             }
             out.flush();
             return ExitCode.OK;
+        }
+
+        /** Adds the members of `member add` and `member replace`. Only an existing cluster's credentials reach a coordinator. */
+        private static ClusterFile resolveMembers(ClusterFile file) {
+            Path caFile = file.getTls().getCaFile();
+            return caFile != null && Files.isReadable(caFile) && Files.isReadable(file.getSecretFile())
+                    ? MemberLookup.resolveAllMembers(file)
+                    : MemberLookup.resolveMembers(file, List.of());
         }
     }
 }

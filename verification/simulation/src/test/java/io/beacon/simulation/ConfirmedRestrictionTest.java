@@ -16,16 +16,20 @@ import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Side;
 import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulation.TradingRestrictions.Response;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing trades after a confirmed revocation, disable or halt, which {@link TradingRestrictions} checks throughout. */
@@ -38,7 +42,7 @@ class ConfirmedRestrictionTest {
     private final ScriptedRun run = new ScriptedRun(1);
     private final List<Member> coordinators = run.cluster.catalog.getMembers(Role.COORDINATOR);
     private final List<Member> partitions = run.cluster.catalog.getMembers(Role.PARTITION);
-    private final UncheckedShard shard = new UncheckedShard();
+    private UncheckedShard shard = new UncheckedShard();
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -145,6 +149,61 @@ class ConfirmedRestrictionTest {
         assertThat(shard.links.getAccessLists().disabledAccountIds()).containsExactly(MAKER_ID);
     }
 
+    @Test
+    void shouldCancelOrdersOfSecondDisabledAccountAfterLeaderChange() {
+        placeMakerOrder();
+        run.journals.stream().skip(1).forEach(replica -> run.injectFault(replica, NodeFault.PAUSE, 8 * SECOND));
+        run.simulation.restrictions.setAccountDisabled(MAKER_ID + 1, true);
+        Response response = run.simulation.restrictions.setAccountDisabled(MAKER_ID, true);
+
+        run.world.runFor(20 * SECOND);
+
+        assertThat(response.isSuccess()).isFalse();
+        assertThat(run.cluster.listGatewayCatalogs().get(0).disabledAccountIds())
+                .contains(MAKER_ID);
+        assertThat(shard.makerOutcomes).containsExactly("ACCEPTED NONE", "CANCELLED OPERATOR");
+    }
+
+    @Test
+    void shouldCancelOrdersOfDisabledAccountAgainAfterAcceptedLoss() {
+        placeMakerOrder();
+
+        loseEntriesOf(() -> run.simulation.restrictions.setAccountDisabled(MAKER_ID, true));
+        sendTakerOrders(200 * MILLISECOND);
+
+        assertThat(shard.takerOutcomeTypes).contains(OutcomeType.CANCELLED).doesNotContain(OutcomeType.FILL);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"HALTED", "DELISTED"})
+    void shouldKeepTradingStatusAfterAcceptedLoss(TradingStatus status) {
+        loseEntriesOf(() -> run.simulation.restrictions.setTradingStatus(PAIR_ID, status));
+
+        assertThat(placeMakerOrder()).isEqualTo("REJECTED PAIR_" + status);
+    }
+
+    /** Only the coordinators keep their state. A new shard is subscribed afterwards. */
+    private void loseEntriesOf(Supplier<Response> request) {
+        stopTraders();
+        run.world.runFor(SECOND);
+        List<SimulatedDisk.Image> images = run.journals.stream()
+                .map(replica -> run.cluster.getDisk(replica).copyImage())
+                .toList();
+        waitForSuccess(request.get());
+        run.world.runFor(SECOND);
+
+        run.simulation.monitor.recordEntryLoss();
+        shard.process.kill();
+        run.cluster.catalog.members().stream()
+                .filter(member -> member.role() != Role.COORDINATOR)
+                .forEach(member -> run.injectFault(member, NodeFault.KILL, SECOND));
+        run.journals.forEach(replica -> run.cluster.getDisk(replica).restoreImage(images.get(replica.index())));
+        run.world.runFor(10 * SECOND);
+        shard = new UncheckedShard();
+        waitForSuccess(new Response(run.cluster.callAdmin(AdminService::acceptJournalLoss)));
+        run.simulation.waitUntil("the subscription", () -> shard.subscription.isActive() ? null : "it is inactive");
+    }
+
     private void stopTraders() {
         run.simulation.workload.getLiveTraders().forEach(trader -> trader.stopProcess(false));
     }
@@ -191,6 +250,7 @@ class ConfirmedRestrictionTest {
         private static final int GATEWAY_ID = Integer.MAX_VALUE;
 
         final List<String> makerOutcomes = new ArrayList<>();
+        final List<OutcomeType> takerOutcomeTypes = new ArrayList<>();
         final SimulatedProcess process;
         PartitionLinks links;
         PairSubscription subscription;
@@ -215,6 +275,8 @@ class ConfirmedRestrictionTest {
                 OutcomeDecoder outcome = new OutcomeDecoder().wrap(buffer, offset + index * Records.OUTCOME_LENGTH);
                 if (outcome.sessionId() == MAKER_ID) {
                     makerOutcomes.add(outcome.outcomeType() + " " + outcome.reason());
+                } else if (outcome.sessionId() == TAKER_ID && outcome.price() == 1) {
+                    takerOutcomeTypes.add(outcome.outcomeType());
                 }
             }
         }

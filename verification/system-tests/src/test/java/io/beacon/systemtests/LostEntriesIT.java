@@ -87,6 +87,24 @@ class LostEntriesIT {
         }
     }
 
+    @Test
+    void shouldKeepRunningForDeclarationAfterStartWithTwoLostDisks() throws Exception {
+        try (TestCluster cluster = new TestCluster(CLUSTER, directory)) {
+            cluster.start();
+            cluster.processes.stop();
+            for (Member journal : cluster.getMembers(Role.JOURNAL).subList(0, 2)) {
+                Files.move(cluster.file.getDataDirectory(journal), directory.resolve(journal.getName() + ".lost"));
+            }
+
+            assertThat(TestCommands.runCommand(cluster.file, "cluster", "start").output())
+                    .contains("keeps running", "--accept-data-loss");
+            TestCommands.CommandResult declaration =
+                    TestCommands.runCommand(cluster.file, "journal", "declare-lost", "journal-1", "--accept-data-loss");
+
+            assertThat(declaration.exitCode()).as(declaration.output()).isZero();
+        }
+    }
+
     private static void placeOrders(TestCluster cluster, String apiKey, long... clientOrderIds) {
         try (BeaconClient client =
                 BeaconClient.connect(cluster.getClientAddresses(Role.GATEWAY), apiKey, report -> {})) {

@@ -48,7 +48,8 @@ public record DivergedCatalogs(Catalog ancestor, Catalog stored, Catalog copy) {
                                         .toList()),
                         mergeMaps(Catalog::tradingStatusesByPairId),
                         copy.clusterId(),
-                        SkippedVersions.computeIntersection(stored, copy))
+                        SkippedVersions.computeIntersection(stored, copy),
+                        mergeMaps(Catalog::statusRevisionsByPairId))
                 .withMembers(members);
     }
 

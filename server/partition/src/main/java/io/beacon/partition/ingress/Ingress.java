@@ -1,5 +1,6 @@
 package io.beacon.partition.ingress;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
@@ -64,6 +65,7 @@ public final class Ingress {
     public void open(Runnable onOpen) {
         Runnable task = () -> {
             open = true;
+            submitLostStatus();
             onOpen.run();
         };
         if (access == null) {
@@ -71,6 +73,17 @@ public final class Ingress {
         } else {
             access.runWhenReady(task);
         }
+    }
+
+    /** The catalog's status has a higher revision than the log's only if the log has lost that entry. */
+    private void submitLostStatus() {
+        int pairId = replica.getDefinition().pairId();
+        Catalog catalog = context.getCatalog();
+        submitEntry(
+                sequencer
+                        .getControlEntries()
+                        .encodeTradingStatus(catalog.getTradingStatus(pairId), catalog.getStatusRevision(pairId)),
+                0);
     }
 
     public boolean isOpen() {

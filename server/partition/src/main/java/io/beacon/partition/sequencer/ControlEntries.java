@@ -9,6 +9,8 @@ import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryEncoder;
 import io.beacon.protocol.codec.RulesEntryEncoder;
+import io.beacon.protocol.codec.StatusEntryEncoder;
+import io.beacon.protocol.codec.TradingStatus;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -76,6 +78,15 @@ public final class ControlEntries {
         new AccessEntryEncoder()
                 .wrap(clearBuffer(), 0)
                 .entryType(EntryType.ACCESS_REVISION)
+                .revision(revision);
+        return buffer;
+    }
+
+    public DirectBuffer encodeTradingStatus(TradingStatus status, long revision) {
+        new StatusEntryEncoder()
+                .wrap(clearBuffer(), 0)
+                .entryType(EntryType.TRADING_STATUS)
+                .tradingStatus(status)
                 .revision(revision);
         return buffer;
     }
