@@ -8,4 +8,4 @@
   changes back to the newer disks.
 - **Test:** `LostEntriesTest.shouldAppendToNoLogOfGroupUntilNewerDisksReturn`.
 - **Cost:** a loss in group 0 stops the session registry, and so every login.
-- **Limit:** if the disks are exchanged under running coordinators, an idle pair trades until the first node reports its evidence.
+- **Limit:** if the disks are exchanged under running partitions, an idle pair trades until the first node reports its evidence.

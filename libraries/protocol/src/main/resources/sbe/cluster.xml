@@ -431,6 +431,10 @@
     <!-- On the clock of the partition's PartitionLoad. After it, the partition ignores the order, and abandons its
          takeover if it reaches no journal quorum. -->
     <field name="expiryMonotonicNanos" id="5" type="int64"/>
+    <!-- The newest reported entry of any log of the pair's journal group. No takeover appends to disks that lack it. -->
+    <field name="requiredLogId" id="6" type="int32"/>
+    <field name="requiredSequence" id="7" type="int64"/>
+    <field name="requiredTimestampNanos" id="8" type="int64"/>
   </sbe:message>
 
   <!-- Coordinator to partition: keep a standby. A migration's source keeps its book after the handoff.

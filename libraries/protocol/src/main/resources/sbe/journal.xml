@@ -37,6 +37,8 @@
     <field name="partitionId" id="2" type="int32"/>
     <field name="epoch" id="3" type="int64"/>
     <field name="ownerId" id="4" type="int64"/>
+    <!-- The grant has the last sequence of this log too. -->
+    <field name="requiredLogId" id="5" type="int32"/>
   </sbe:message>
 
   <!-- Replica to writer, once the promise and the log are durable. incarnationVector holds 21 bits per replica. -->
@@ -46,6 +48,7 @@
     <field name="lastEpoch" id="3" type="int64"/>
     <field name="incarnationVector" id="4" type="int64"/>
     <field name="maxDiskGeneration" id="5" type="int64"/>
+    <field name="requiredLogSequence" id="6" type="int64"/>
   </sbe:message>
 
   <!-- Writer to replica; the payload is the compact entries after previousSequence. An append without entries is a probe: a

@@ -29,9 +29,12 @@ final class Instructions {
 
     private final MessageBuffer message = new MessageBuffer();
 
-    void sendTakeOver(PartitionView partition, PairView pair, long validityNanos) {
+    void sendTakeOver(PartitionView partition, PairView pair, JournalLosses.LogEntry required, long validityNanos) {
         message.beginMessage(new TakeOverPairEncoder())
                 .pairId(pair.getId())
+                .requiredLogId(required.logId())
+                .requiredSequence(required.entry().sequence())
+                .requiredTimestampNanos(required.entry().timestampNanos())
                 .observedEpoch(pair.highestEpoch)
                 .observedSequence(pair.newestEntry.sequence())
                 .observedTimestampNanos(pair.newestEntry.timestampNanos())

@@ -69,6 +69,7 @@ final class JournalLosses {
     /** Each pair's highest epoch at its group's last acceptance. */
     private final Map<Integer, Long> acceptedEpochsByPairId = new HashMap<>();
 
+    private final Map<Integer, PairView> newestPairsByGroup = new HashMap<>();
     private final MessageBuffer message = new MessageBuffer();
 
     JournalLosses(ClusterView view) {
@@ -141,8 +142,18 @@ final class JournalLosses {
             EntryMark entry = new EntryMark(sequence, timestampNanos);
             if (!isAccepted(new LogEntry(pairId, entry))) {
                 pair.newestEntry = entry;
+                PairView newest = newestPairsByGroup.get(pair.definition.journalGroup());
+                if (newest == null || timestampNanos > newest.newestEntry.timestampNanos()) {
+                    newestPairsByGroup.put(pair.definition.journalGroup(), pair);
+                }
             }
         }
+    }
+
+    /** Returns the newest reported entry of any log in the journal group of pair. */
+    LogEntry getNewestGroupEntry(PairView pair) {
+        PairView newest = newestPairsByGroup.getOrDefault(pair.definition.journalGroup(), pair);
+        return new LogEntry(newest.getId(), newest.newestEntry);
     }
 
     boolean hasEvidence(int group) {

@@ -296,7 +296,7 @@ final class OwnershipReconciler {
         }
         // The validity counts from the target's last report, which may be one timeout old.
         long maxDelayNanos = context.failures.getTimeoutNanos() + target.pingResponses.getMeanResponseTimeNanos();
-        context.instructions.sendTakeOver(target, pair, 2 * maxDelayNanos);
+        context.instructions.sendTakeOver(target, pair, context.losses.getNewestGroupEntry(pair), 2 * maxDelayNanos);
     }
 
     private String describeCause(PairView pair, @Nullable PairCopy stalledOwner) {

@@ -53,6 +53,9 @@ final class Acceptor {
         } else if (canVote()) {
             promiseEpoch(log, fence.epoch(), ownerId, fence.partitionId(), connection);
             LogPosition end = log.getEnd();
+            long requiredLogSequence = storage.getState().hasLog(fence.requiredLogId())
+                    ? storage.getState().getLog(fence.requiredLogId()).getLastSequence()
+                    : 0;
             long generation = storage.getState().getDiskGenerations().getMaxGeneration();
             long vector = storage.getState().getIncarnationVector();
             replies.runWhenDurable(() -> {
@@ -61,7 +64,8 @@ final class Acceptor {
                         .lastSequence(end.sequence())
                         .lastEpoch(end.epoch())
                         .incarnationVector(vector)
-                        .maxDiskGeneration(generation);
+                        .maxDiskGeneration(generation)
+                        .requiredLogSequence(requiredLogSequence);
                 connection.send(message.getBuffer(), message.getLength());
             });
         }

@@ -144,6 +144,11 @@ public final class JournalClient implements EntrySource {
         return readers.openReader(pairId, predecessor.sequence() + 1, predecessor, Integer.MAX_VALUE, listener);
     }
 
+    /** No takeover of this client appends to disks that lack entry. It replaces the previous one from each takeover's next term on. */
+    public void setRequiredEntry(RequiredEntry entry) {
+        writers.requiredEntry = entry;
+    }
+
     /** Passes whether the log still holds entry, which was committed. It waits for the journal without a timeout. */
     public Environment.Cancellable verifyEntry(int pairId, EntryMark entry, Consumer<Boolean> onResult) {
         List<LogReader> opened = new ArrayList<>();

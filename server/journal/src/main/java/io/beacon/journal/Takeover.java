@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * committed. Until then any setback, such as the loss of the only replica with the adopted log, starts a higher term.
  */
 final class Takeover implements LogWriter, WriterChannel.Endpoint {
-    private record Grant(LogPosition end, long incarnationVector) {}
+    private record Grant(LogPosition end, long incarnationVector, long requiredLogSequence) {}
 
     private static final int MIN_COMMIT_TIMEOUT_TICKS = 10;
     private static final int MAX_COMMIT_TIMEOUT_TICKS = 320;
@@ -27,6 +27,7 @@ final class Takeover implements LogWriter, WriterChannel.Endpoint {
     private final Listener listener;
     private final @Nullable Grant[] grants = new Grant[Catalog.JOURNAL_GROUP_SIZE];
     private Promise promise = Promise.NONE;
+    private RequiredEntry requiredEntry = RequiredEntry.NONE;
     private long highestEpoch;
     private @Nullable EpochWriter writer;
     private int conflictCount;
@@ -56,6 +57,7 @@ final class Takeover implements LogWriter, WriterChannel.Endpoint {
         highestEpoch = Epochs.getNextTermEpoch(highestEpoch);
         promise = channel.createPromise(highestEpoch, partitionId, incarnation);
         Arrays.fill(grants, null);
+        requiredEntry = channel.requiredEntry;
         channel.addEndpoint(promise.ownerId(), this);
         preVoted = false;
         channel.requestPreVote();
@@ -133,15 +135,22 @@ final class Takeover implements LogWriter, WriterChannel.Endpoint {
     }
 
     @Override
-    public void onFenceGranted(int replicaIndex, LogPosition end, long incarnationVector, long maxDiskGeneration) {
+    public void onFenceGranted(
+            int replicaIndex,
+            LogPosition end,
+            long incarnationVector,
+            long maxDiskGeneration,
+            long requiredLogSequence) {
         listener.onDiskGeneration(maxDiskGeneration);
-        grants[replicaIndex] = new Grant(end, incarnationVector);
+        grants[replicaIndex] = new Grant(end, incarnationVector, requiredLogSequence);
         for (int index = 0; index < grants.length; index++) {
             Grant other = grants[index];
             if (index != replicaIndex
                     && other != null
                     && IncarnationVectors.canFormQuorum(incarnationVector, other.incarnationVector())) {
-                adoptLog(other.end().isAfter(end) ? other.end() : end);
+                adoptLog(
+                        other.end().isAfter(end) ? other.end() : end,
+                        Math.max(requiredLogSequence, other.requiredLogSequence()));
                 return;
             }
         }
@@ -153,16 +162,22 @@ final class Takeover implements LogWriter, WriterChannel.Endpoint {
                 .pairId(pairId)
                 .partitionId(partitionId)
                 .epoch(promise.epoch())
-                .ownerId(promise.ownerId());
+                .ownerId(promise.ownerId())
+                .requiredLogId(requiredEntry.logId());
         channel.getLinks().broadcastMessage(channel.getMessage());
     }
 
     /** The writer replaces this object as the endpoint of the ownerId. */
-    private void adoptLog(LogPosition end) {
-        if (end.sequence() < listener.getRequiredSequence()) {
+    private void adoptLog(LogPosition end, long requiredLogSequence) {
+        boolean ownEntriesLost = end.sequence() < listener.getRequiredSequence();
+        if (ownEntriesLost || requiredLogSequence < requiredEntry.sequence()) {
             stopTerm();
             scheduleNextTerm(MAX_COMMIT_TIMEOUT_TICKS);
-            listener.onEntriesLost(end.sequence());
+            if (ownEntriesLost) {
+                listener.onEntriesLost(end.sequence());
+            } else {
+                requiredEntry.onLost().run();
+            }
             return;
         }
         scheduleNextTerm(commitTimeoutTicks);

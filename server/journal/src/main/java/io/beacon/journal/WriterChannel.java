@@ -46,7 +46,11 @@ final class WriterChannel implements ReplicaLinks.Listener {
         void onConflict(int replicaIndex, long promisedEpoch, int promisedPartitionId);
 
         default void onFenceGranted(
-                int replicaIndex, LogPosition end, long incarnationVector, long maxDiskGeneration) {}
+                int replicaIndex,
+                LogPosition end,
+                long incarnationVector,
+                long maxDiskGeneration,
+                long requiredLogSequence) {}
 
         default void onAck(int replicaIndex, int streamId, long matchSequence, long incarnationVector) {}
 
@@ -89,6 +93,8 @@ final class WriterChannel implements ReplicaLinks.Listener {
     private long encodedSequence;
     private int encodedEntryCount;
     private int encodedLength;
+
+    RequiredEntry requiredEntry = RequiredEntry.NONE;
 
     WriterChannel(Environment environment, Supplier<List<Member>> replicas, JournalClientSettings settings) {
         this.environment = environment;
@@ -279,7 +285,12 @@ final class WriterChannel implements ReplicaLinks.Listener {
                 Endpoint endpoint = endpointsByOwnerId.get(grant.ownerId());
                 if (endpoint != null) {
                     LogPosition end = new LogPosition(grant.lastSequence(), grant.lastEpoch());
-                    endpoint.onFenceGranted(replicaIndex, end, grant.incarnationVector(), grant.maxDiskGeneration());
+                    endpoint.onFenceGranted(
+                            replicaIndex,
+                            end,
+                            grant.incarnationVector(),
+                            grant.maxDiskGeneration(),
+                            grant.requiredLogSequence());
                 }
             }
             case JournalPromiseConflictDecoder.TEMPLATE_ID -> {

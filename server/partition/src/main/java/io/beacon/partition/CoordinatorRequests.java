@@ -2,6 +2,8 @@ package io.beacon.partition;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.journal.JournalClient;
+import io.beacon.journal.RequiredEntry;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.lifecycle.OwnedPair;
 import io.beacon.partition.lifecycle.PairLifecycle;
@@ -20,6 +22,7 @@ import io.beacon.protocol.codec.SubmitEntryDecoder;
 import io.beacon.protocol.codec.TakeOverPairDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntHashMap;
 
@@ -86,12 +89,23 @@ final class CoordinatorRequests {
         }
         PairLifecycle pair = pairs.findOrAddPair(request.pairId());
         if (pair != null) {
+            requireEntry(request);
             pair.requestTakeover(
                     request.observedEpoch(),
                     new EntryMark(request.observedSequence(), request.observedTimestampNanos()),
                     disconnectedMillis,
                     request.expiryMonotonicNanos());
         }
+    }
+
+    private void requireEntry(TakeOverPairDecoder request) {
+        JournalClient journal =
+                context.getJournal(Objects.requireNonNull(context.getCatalog().findPair(request.pairId())));
+        int logId = request.requiredLogId();
+        EntryMark entry = new EntryMark(request.requiredSequence(), request.requiredTimestampNanos());
+        Runnable onAccepted = () -> journal.setRequiredEntry(RequiredEntry.NONE);
+        journal.setRequiredEntry(new RequiredEntry(
+                logId, entry.sequence(), () -> context.getLosses().reportLoss(logId, entry, "a takeover", onAccepted)));
     }
 
     private void followPair(FollowPairDecoder request) {

@@ -13,6 +13,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.AdminService;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.JournalAppendDecoder;
 import io.beacon.protocol.codec.Side;
@@ -226,9 +227,6 @@ class LostEntriesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a new leader checks the journal before its takeovers",
-            withExceptions = BrokenPromiseException.class)
     void shouldAppendToNoLogIfDisksAreExchangedUnderRunningCoordinators() {
         run.world.runFor(3 * SECOND);
         oldImages = copyJournals();
@@ -250,6 +248,28 @@ class LostEntriesTest {
 
         assertStopped();
         checkPromise(appendCounts.stream().allMatch(count -> count.get() == 0), "appendCounts=" + appendCounts);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a running owner checks only its own log", withExceptions = BrokenPromiseException.class)
+    void shouldAppendToNoLogIfDisksAreExchangedUnderRunningPartitions() {
+        run.world.runFor(3 * SECOND);
+        oldImages = copyJournals();
+        run.sendOrders(4);
+        run.world.runFor(3 * SECOND);
+        Member registryOwner = run.cluster.findOwner(Records.SESSION_REGISTRY_PAIR_ID);
+
+        restoreJournal(member -> member.role() != Role.JOURNAL);
+        // The evidence reaches the registry's owner later than a login does.
+        run.cluster
+                .catalog
+                .getMembers(Role.COORDINATOR)
+                .forEach(member -> run.injectFault(member, NodeFault.PAUSE, 10 * SECOND));
+        run.world.runFor(3 * SECOND);
+        Trader trader = run.simulation.workload.startTrader(new ApiKeys.Identity(400, 400, false));
+        run.world.runFor(3 * SECOND);
+
+        checkPromise(!trader.canSend(), "a login was committed by " + registryOwner.getName());
     }
 
     @Test
