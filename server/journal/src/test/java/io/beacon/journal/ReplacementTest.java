@@ -134,8 +134,8 @@ class ReplacementTest {
     }
 
     private void verifyLastReplica() {
-        group.killReplica(0);
         group.killReplica(1);
+        group.replaceWithHiddenEmptyReplica(0);
         assertThat(group.checkFiles(2).problems()).isEmpty();
         group.verifyLog(PAIR_ID);
         group.verifyLog(IDLE_PAIR_ID);

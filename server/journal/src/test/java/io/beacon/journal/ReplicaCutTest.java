@@ -37,7 +37,7 @@ class ReplicaCutTest {
                         () -> writers.stream().allMatch(pairWriter -> pairWriter.getUncommittedCount() == 0), SECOND))
                 .isTrue();
         network.healAll();
-        group.killReplica(0);
+        group.replaceWithHiddenEmptyReplica(0);
         group.verifyLog(41);
     }
 

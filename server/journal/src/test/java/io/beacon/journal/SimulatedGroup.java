@@ -142,6 +142,14 @@ final class SimulatedGroup {
                         world.getHost("partition-" + VERIFIER_ID).getName());
     }
 
+    /** Replaces a replica by one that has no entries, and that only keeps its peers from being isolated for {@link #verifyLog}. */
+    void replaceWithHiddenEmptyReplica(int replicaIndex) {
+        killReplica(replicaIndex);
+        getDisk(replicaIndex).wipe();
+        startReplica(replicaIndex);
+        hideFromVerifier(replicaIndex);
+    }
+
     /** Reads a pair's log from its start to the oracle's last entry; the oracle compares each entry. */
     void verifyLog(int pairId) {
         SimulatedClient client = new SimulatedClient(this, VERIFIER_ID);
