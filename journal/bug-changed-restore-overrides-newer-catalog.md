@@ -1,6 +1,6 @@
 # A change on a restored cluster replaced the catalog of newer disks
 
-- **Found by:** independent model-run check, restore2-1.
+- **Found by:** independent model-run checks, restore2-1 and operator3-3. In the latter, a rotated secret caused the change.
 - **Symptom:** A restored cluster without a newer `.catalog` reported lost entries, and an account was disabled. With the newer journal disks back,
   a revoked key traded, a later key was refused, and a later pair was gone with its order. A partition's copy was never recovered.
 - **Cause:** Catalogs were ordered by a wall-clock version and never merged. A partition starts from the cluster file, and overwrote its copy.
