@@ -484,6 +484,11 @@
     <field name="pairId" id="1" type="int32"/>
   </sbe:message>
 
+  <!-- Partition to feed, repeated: a takeover is making progress with the entries that preceded it. -->
+  <sbe:message name="TakeoverReplay" id="148">
+    <field name="pairId" id="1" type="int32"/>
+  </sbe:message>
+
   <!-- Source to target: the first message on the connection of a migration. The target refuses by closing it. -->
   <sbe:message name="MigrationOffer" id="140">
     <field name="migrationId" id="1" type="int64"/>

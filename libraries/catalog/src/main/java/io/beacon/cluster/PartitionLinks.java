@@ -18,6 +18,7 @@ import io.beacon.protocol.codec.ReadGatewayOutcomesEncoder;
 import io.beacon.protocol.codec.RouteDecoder;
 import io.beacon.protocol.codec.SubscribeEncoder;
 import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
+import io.beacon.protocol.codec.TakeoverReplayDecoder;
 import io.beacon.protocol.codec.UnsubscribeEncoder;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,7 @@ public final class PartitionLinks {
     private final Int2ObjectHashMap<Route> routesByPairId = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<PairSubscription> subscriptionsByPairId = new Int2ObjectHashMap<>();
 
+    private final IntHashSet replayedPairIds = new IntHashSet();
     private final MessageBuffer message = new MessageBuffer();
     private final SubscribeEncoder subscribeEncoder = new SubscribeEncoder();
     private final CommandBatchEncoder commandBatchEncoder = new CommandBatchEncoder();
@@ -166,6 +169,11 @@ public final class PartitionLinks {
     /** Returns the partitions' gateway_loss_millis, which every Route carries. */
     public int getGatewayLossMillis() {
         return gatewayLossMillis;
+    }
+
+    /** Returns whether a partition has reported progress with the replay for the pair's takeover since the last call. */
+    public boolean takeTakeoverProgress(int pairId) {
+        return replayedPairIds.remove(pairId);
     }
 
     public void addFrameListener(FrameListener listener) {
@@ -306,6 +314,9 @@ public final class PartitionLinks {
                 case OwnerConfirmedDecoder.TEMPLATE_ID ->
                     onOwnerConfirmed(Messages.wrapMessage(new OwnerConfirmedDecoder(), buffer, offset));
                 case PingEncoder.TEMPLATE_ID -> pingOutstanding = false;
+                case TakeoverReplayDecoder.TEMPLATE_ID ->
+                    replayedPairIds.add(Messages.wrapMessage(new TakeoverReplayDecoder(), buffer, offset)
+                            .pairId());
                 case RouteDecoder.TEMPLATE_ID -> onRoute(Messages.wrapMessage(routeDecoder, buffer, offset));
                 case SubscriptionRejectedDecoder.TEMPLATE_ID ->
                     onRejection(Messages.wrapMessage(rejectionDecoder, buffer, offset));

@@ -10,6 +10,7 @@ import io.beacon.replay.JournalReplayer;
 import io.beacon.replay.LogReader;
 import io.beacon.replay.OutcomeSink;
 import io.beacon.runtime.Environment;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -24,26 +25,40 @@ final class JournalFollower implements OutcomeSink {
     private final FeedResources resources;
     private final long startSequence;
     private final Consumer<StreamBatch> listener;
+    private final BooleanSupplier isReplayDeferred;
     private final LogReader probe;
     private final Environment.Cancellable poller;
     private @Nullable CheckpointReplay replay;
     private @Nullable JournalReplayer replayer;
+    private boolean hasLaterEntry;
+    private long replayedSequence;
 
     /** The first batches for listener may repeat outcomes of the stream, or leave a gap after lastEntry. */
-    JournalFollower(PairDefinition pair, StreamServices services, EntryMark lastEntry, Consumer<StreamBatch> listener) {
+    JournalFollower(
+            PairDefinition pair,
+            StreamServices services,
+            EntryMark lastEntry,
+            BooleanSupplier isReplayDeferred,
+            Consumer<StreamBatch> listener) {
+        this.isReplayDeferred = isReplayDeferred;
         this.pair = pair;
         this.listener = listener;
         resources = services.resources();
         startSequence = lastEntry.sequence();
         probe = resources
                 .getJournal(pair)
-                .read(pair.pairId(), lastEntry, (sequence, entries, offset, count) -> startReplay());
+                .read(pair.pairId(), lastEntry, (sequence, entries, offset, count) -> recordLaterEntry());
         poller = services.environment().addPoller(this::poll);
     }
 
     /** Returns an age such that every outcome that was committed longer ago has been passed on, or Long.MAX_VALUE. */
     long computeStalenessNanos() {
         return replayer == null ? probe.computeStalenessNanos(startSequence) : replayer.computeStalenessNanos();
+    }
+
+    /** Returns whether a replay has started, and has not passed the stream's last entry yet. */
+    boolean isRepeatingOutcomes() {
+        return replay != null && replayedSequence <= startSequence;
     }
 
     boolean hasFailed() {
@@ -62,6 +77,7 @@ final class JournalFollower implements OutcomeSink {
     public void onOutcomes(
             int partitionId, long epoch, long firstSequence, DirectBuffer buffer, int offset, int outcomeCount) {
         EntryMark entry = EntryMark.readOutcomeMark(buffer, offset + (outcomeCount - 1) * OUTCOME_LENGTH);
+        replayedSequence = entry.sequence();
         listener.accept(new StreamBatch(
                 pair.pairId(),
                 partitionId,
@@ -74,8 +90,12 @@ final class JournalFollower implements OutcomeSink {
                 outcomeCount));
     }
 
-    private void startReplay() {
+    private void recordLaterEntry() {
         probe.close();
+        hasLaterEntry = true;
+    }
+
+    private void startReplay() {
         replay = resources.replays.startWorkerReplay(pair, Long.MAX_VALUE, loaded -> {
             replayer = loaded;
             PairState state = loaded.getState();
@@ -95,6 +115,9 @@ final class JournalFollower implements OutcomeSink {
 
     /** Returns true after new outcomes, so that their readers are polled. */
     private boolean poll() {
+        if (hasLaterEntry && replay == null && !isReplayDeferred.getAsBoolean()) {
+            startReplay();
+        }
         if (replayer == null || hasFailed()) {
             return false;
         }

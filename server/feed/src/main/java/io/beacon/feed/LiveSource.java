@@ -41,6 +41,8 @@ final class LiveSource implements PairSubscription.Listener {
     private final PartitionLinks links;
     private final Listener listener;
     private final PeerLiveness owner;
+    /** The progress reports of a partition that replays the journal to become the owner. */
+    private final PeerLiveness successor;
 
     /** null while the outcomes are relayed. */
     private @Nullable PairSubscription subscription;
@@ -67,6 +69,7 @@ final class LiveSource implements PairSubscription.Listener {
         this.cursor = cursor;
         this.lastEntry = lastEntry;
         this.listener = listener;
+        successor = new PeerLiveness(services.clock());
         owner = new PeerLiveness(services.clock());
         owner.recordResponse(); // The timeout starts now.
         subscription = subscribeToOwner(cursor);
@@ -103,12 +106,20 @@ final class LiveSource implements PairSubscription.Listener {
         }
         stalenessNanos = Math.min(
                 stalenessNanos + TICK_NANOS, follower == null ? Long.MAX_VALUE : follower.computeStalenessNanos());
-        if (follower != null && follower.hasFailed()) {
+        if (links.takeTakeoverProgress(pair.pairId())) {
+            successor.recordResponse();
+        }
+        if (follower != null && (follower.hasFailed() || (isSuccessorReplaying() && follower.isRepeatingOutcomes()))) {
             closeFollower();
         }
         if (follower == null && isOwnerSilent() && services.resources().canStartReplay(pair.pairId())) {
-            follower = new JournalFollower(pair, services, lastEntry, this::onJournalBatch);
+            follower = new JournalFollower(pair, services, lastEntry, this::isSuccessorReplaying, this::onJournalBatch);
         }
+    }
+
+    /** The successor will publish the missing outcomes, and a second replay would compete with it for the journal. */
+    private boolean isSuccessorReplaying() {
+        return successor.getSilenceNanos() <= OWNER_TIMEOUT_NANOS;
     }
 
     void close() {

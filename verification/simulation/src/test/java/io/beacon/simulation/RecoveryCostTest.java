@@ -13,12 +13,10 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
 import io.beacon.protocol.codec.Side;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The work that a new owner, a feed or a new leader must replay. */
 class RecoveryCostTest {
@@ -61,9 +59,6 @@ class RecoveryCostTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a feed treats an owner that still replays as unreachable",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotReplayOnTheFeedWhileASlowOwnerReplays() {
         int replayCount = countFeedReplaysAfterRestart(30);
         checkPromise(replayCount == 0, "replayCount=" + replayCount);

@@ -62,6 +62,10 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     private @Nullable WriterEvents writerEvents;
     private long takeoverMinimumEpoch = NO_TAKEOVER;
     private long orderExpiryNanos = Long.MIN_VALUE;
+    /** The end of the journal when the takeover first knew it, or -1. */
+    private long replayEndSequence = -1;
+
+    private long announcedSequence = -1;
     private Int2IntHashMap inheritedDisconnectedMillis = new Int2IntHashMap(0);
     private EntryMark observedEntry = EntryMark.NONE;
     private Environment.@Nullable Cancellable lossReport;
@@ -336,7 +340,20 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
         if (replica != null && getRole() == PairRole.STANDBY) {
             checkpoints.storeAsStandby(replica);
         } else if (getRole() == PairRole.TAKING_OVER && !takingBack) {
+            announceReplayProgress();
             checkOrderExpiry();
+        }
+    }
+
+    private void announceReplayProgress() {
+        if (replayEndSequence < 0) {
+            replayEndSequence = getKnownCommittedSequence();
+        }
+        if (replica != null
+                && replica.getAppliedSequence() != announcedSequence
+                && replica.getAppliedSequence() < replayEndSequence) {
+            announcedSequence = replica.getAppliedSequence();
+            services.publishing().getRoutes().announceTakeoverReplay(getPairId());
         }
     }
 
@@ -436,6 +453,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
         writerEvents = null;
         takeoverMinimumEpoch = NO_TAKEOVER;
         takingBack = false;
+        replayEndSequence = -1;
         inheritedDisconnectedMillis.clear();
         transitions.onRoleChange();
     }

@@ -9,6 +9,7 @@ import io.beacon.protocol.codec.CatalogVersionEncoder;
 import io.beacon.protocol.codec.RouteEncoder;
 import io.beacon.protocol.codec.SubscriptionRejectedEncoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
+import io.beacon.protocol.codec.TakeoverReplayEncoder;
 import io.beacon.runtime.Connection;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +105,16 @@ public final class RouteAnnouncer {
             Connection connection = consumers.get(index).connection();
             sendRoute(connection, pairId);
             connection.flush(); // Commands wait for this message, so it ignores the write budget.
+        }
+    }
+
+    /** Tells the feeds that they need not replay the pair's journal too. */
+    public void announceTakeoverReplay(int pairId) {
+        message.beginMessage(new TakeoverReplayEncoder()).pairId(pairId);
+        for (Consumer consumer : consumers) {
+            if (consumer.gatewayId() == 0) {
+                consumer.connection().send(message.getBuffer(), message.getLength());
+            }
         }
     }
 
