@@ -59,11 +59,15 @@ public final class FixFramer {
     /** Shrinks a large buffer that is mostly empty, and returns the size of the remaining one. */
     public int trimBuffer() {
         if (bytes.length > Math.max(MAX_IDLE_CAPACITY, 4 * (end - start))) {
-            bytes = Arrays.copyOfRange(bytes, start, end + INITIAL_CAPACITY);
-            end -= start;
-            start = 0;
+            releaseUnusedCapacity();
         }
         return bytes.length;
+    }
+
+    public void releaseUnusedCapacity() {
+        bytes = Arrays.copyOfRange(bytes, start, end + INITIAL_CAPACITY);
+        end -= start;
+        start = 0;
     }
 
     public int getUnreadBytes() {

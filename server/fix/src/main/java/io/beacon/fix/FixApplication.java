@@ -36,6 +36,11 @@ interface FixApplication {
         return false;
     }
 
+    /** Returns whether input or events wait for a read of the session's log. */
+    default boolean isReadingLog() {
+        return false;
+    }
+
     void onTick();
 
     /** May be called more than once. */

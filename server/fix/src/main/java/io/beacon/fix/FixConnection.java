@@ -30,6 +30,12 @@ final class FixConnection implements ConnectionHandler {
     /** How much is read behind a held message, so that heartbeats and the end of the connection are noticed. */
     private static final int READ_AHEAD_BYTES = 16 << 10;
 
+    /**
+     * The read-ahead and one read of the transport, which flow control may hold for any session. maxConnectionCount bounds the
+     * total, so it is not charged to the transport's budget for incomplete input, which closes connections.
+     */
+    private static final int SESSION_INPUT_BYTES = 66 << 10;
+
     /** The unsent output of a thread's connections, resent messages included. */
     private static final long OUTPUT_BUDGET_BYTES = 512 << 20;
 
@@ -83,7 +89,7 @@ final class FixConnection implements ConnectionHandler {
 
     @Override
     public long getBufferedBytes() {
-        return framer.trimBuffer();
+        return Math.max(0, framer.trimBuffer() - (session == null ? 0 : SESSION_INPUT_BYTES));
     }
 
     @Override
@@ -225,6 +231,7 @@ final class FixConnection implements ConnectionHandler {
         }
         if (readPaused != (heldMessage != null && framer.getUnreadBytes() >= READ_AHEAD_BYTES)) {
             readPaused = !readPaused;
+            framer.releaseUnusedCapacity();
             requireNonNull(connection).setReadPaused(readPaused);
         }
     }

@@ -51,6 +51,7 @@ final class FixSession {
     private final FixApplication application;
     private final HeartbeatTimer heartbeats;
     private final MessageInput input;
+    private final LogoutDelay logoutDelay;
 
     /** The log entry whose commit the next message of a memory-limited session awaits, or 0 until it is chosen. */
     private long awaitedSequence;
@@ -86,6 +87,7 @@ final class FixSession {
                 new ProtocolCallbacks(),
                 unusedId -> store);
         input = new MessageInput(this, protocol, store);
+        logoutDelay = new LogoutDelay(stored.state);
         heartbeats = new HeartbeatTimer(protocol, acceptor::getMonotonicNanos);
         stored.attachSession(this, acceptor.gatewayIndex, acceptor.incarnation);
     }
@@ -104,6 +106,15 @@ final class FixSession {
 
     TradingState getTradingState() {
         return stored.state;
+    }
+
+    /** While this is true, the trading state must not change, and no application message may be sent. */
+    boolean isWritingCheckpoint() {
+        return stored.isWritingCheckpoint();
+    }
+
+    void requestCheckpoint() {
+        stored.requestCheckpoint();
     }
 
     boolean isMemoryLimited() {
@@ -152,12 +163,12 @@ final class FixSession {
 
     /** Returns whether the session waits for the cluster or for its last output, and is subject to the logon timeout. */
     boolean isWaiting() {
-        return !stateLoaded || closing || output.isReadingLog();
+        return !stateLoaded || closing || output.isReadingLog() || application.isReadingLog();
     }
 
     /** Returns whether the session may have work once the connection's output has drained. */
     boolean needsPolling() {
-        return isWaiting() || output.isResendActive() || application.isSending();
+        return isWaiting() || output.isResendActive() || application.isSending() || isWritingCheckpoint();
     }
 
     void recordInput() {
@@ -172,9 +183,11 @@ final class FixSession {
         return stateLoaded
                 && !closing
                 && !output.isSuspended()
+                && !isWritingCheckpoint()
                 && !(isMemoryLimited() && !areAnswersCommitted())
                 && log.getUncommittedBytes() < MAX_BACKLOG_BYTES
                 && output.getQueuedBytes() + output.getHeldBytes() < MAX_BACKLOG_BYTES
+                && (!message.getType().equals(MsgType.LOGOUT) || logoutDelay.tryAdmitLogout())
                 && !(message.getType().equals(MsgType.LOGON) && output.isResendActive())
                 && (MessageUtils.isAdminMessage(message.getType()) || application.canAcceptMessage(message))
                 && (!isMassCancelOfAllPairs(message) || stored.tryAdmitLargeRequest());
@@ -211,13 +224,9 @@ final class FixSession {
         }
         boolean workCreated = application.poll();
         output.continueOutput();
-        store.commitChanges();
-        if (stateLoaded && log.isCheckpointDue() && stored.canWriteCheckpoint()) {
-            stored.state.encodeState(log.beginRecord(RecordType.TRADING_CHECKPOINT));
-            store.writeCheckpoint();
-            log.commitCheckpoint();
-        }
-        return workCreated;
+        boolean checkpointContinued = stored.isWritingCheckpoint();
+        stored.commitChanges();
+        return workCreated || checkpointContinued || stored.isWritingCheckpoint();
     }
 
     /** A client is not silent while this gateway resends or does not read its messages, unless the client does not read either. */
@@ -238,11 +247,16 @@ final class FixSession {
             heartbeats.recordInput();
         }
         if (closing) {
-            // Requests that precede a Logout are submitted once durable. Cancel-on-disconnect waits one tick for that.
+            // Requests that precede the gateway's Logout are submitted once durable. Cancel-on-disconnect waits one
+            // tick for that.
             closingMillis += FixAcceptor.TICK_MILLIS;
             if (application.hasCancelOnDisconnect() && closingMillis > FixAcceptor.TICK_MILLIS) {
                 application.close();
             }
+        } else if (logoutDelay.advanceWait()
+                >= (application.hasCancelOnDisconnect() ? JOURNAL_TIMEOUT_MILLIS : commitTimeoutMillis)) {
+            logOut("UNAVAILABLE retryable=true: the next logon has the results of unansweredCount="
+                    + stored.state.getUnansweredCount() + " requests");
         } else if (stateLoaded && heartbeats.advanceSilence()) {
             LOG.info(
                     "disconnecting sessionId={}: no message for timeoutMillis={}",

@@ -74,7 +74,8 @@ final class LogMessageStore implements MessageStore {
     /** Appends everything since the last call as one transaction. It must not be called inside a message's handling. */
     void commitChanges() {
         if (hasChanges()) {
-            writeNumbers();
+            writeNumbers(log.beginRecord(RecordType.SEQUENCE_NUMBERS));
+            numbersChanged = false;
             log.commitTransaction();
         }
     }
@@ -88,9 +89,9 @@ final class LogMessageStore implements MessageStore {
         return index.getHeapBytes();
     }
 
-    void writeCheckpoint() {
-        index.encodeIndex(log.beginRecord(RecordType.MESSAGE_INDEX_CHECKPOINT));
-        writeNumbers();
+    void encodeCheckpoint(RecordBuffer checkpoint) {
+        index.encodeIndex(checkpoint.beginRecord(RecordType.MESSAGE_INDEX_CHECKPOINT));
+        writeNumbers(checkpoint.beginRecord(RecordType.SEQUENCE_NUMBERS));
     }
 
     /** Returns the log entries that contain the stored messages of a range, or null if it has none. */
@@ -184,8 +185,7 @@ final class LogMessageStore implements MessageStore {
     @Override
     public void refresh() {}
 
-    private void writeNumbers() {
-        log.beginRecord(RecordType.SEQUENCE_NUMBERS).writeInt(nextSenderNumber).writeInt(nextTargetNumber);
-        numbersChanged = false;
+    private void writeNumbers(RecordBuffer record) {
+        record.writeInt(nextSenderNumber).writeInt(nextTargetNumber);
     }
 }

@@ -121,12 +121,15 @@ final class OrderTable {
         }
     }
 
-    void encodeTable(CheckpointOrders orders, RecordBuffer record) {
-        record.writeByte(retiredIds.hasForgottenIds() ? 1 : 0).writeInt(openOrders.size());
-        openOrders.values().forEach(order -> orders.encodeReference(order, record));
-        record.writeInt(activeIds.size());
-        activeIds.forEach((clOrdId, order) -> orders.encodeReference(order, record.writeString(clOrdId)));
-        retiredIds.encodeIds(record);
+    void encodeTable(CheckpointOrders orders, RecordBuffer record, StepQueue steps) {
+        steps.addStep(
+                () -> record.writeByte(retiredIds.hasForgottenIds() ? 1 : 0).writeInt(openOrders.size()));
+        steps.addSteps(openOrders.values(), order -> orders.encodeReference(order, record));
+        steps.addStep(() -> record.writeInt(activeIds.size()));
+        steps.addSteps(
+                activeIds.keySet(),
+                clOrdId -> orders.encodeReference(activeIds.get(clOrdId), record.writeString(clOrdId)));
+        retiredIds.encodeIds(record, steps);
     }
 
     void decodeTable(RecordType type, CheckpointOrders orders, RecordBuffer record) {

@@ -13,6 +13,7 @@ final class RecordBuffer {
 
     final ExpandableArrayBuffer bytes;
     int position;
+    private int recordFieldsStart;
 
     RecordBuffer() {
         this(1024);
@@ -20,6 +21,20 @@ final class RecordBuffer {
 
     private RecordBuffer(int capacity) {
         bytes = new ExpandableArrayBuffer(capacity);
+    }
+
+    /** Starts a record of a transaction, and finishes the previous one. */
+    RecordBuffer beginRecord(RecordType type) {
+        finishRecord();
+        recordFieldsStart = writeByte(type.code).writeInt(0).position;
+        return this;
+    }
+
+    /** Sets the length of the last record. */
+    void finishRecord() {
+        if (position > 0) {
+            bytes.putInt(recordFieldsStart - Integer.BYTES, position - recordFieldsStart, LITTLE_ENDIAN);
+        }
     }
 
     RecordBuffer writeByte(int value) {

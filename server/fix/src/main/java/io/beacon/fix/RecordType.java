@@ -15,13 +15,17 @@ enum RecordType {
     REFUSAL(8),
     /** Format version 1, which stored each retired ClOrdID like an active one. */
     TRADING_CHECKPOINT_V1(9),
-    /** Format versions 2 and 3, without the timestamps of cursors, the first ClOrdIDs of open orders and the mass cancels. */
+    /** Format versions 2 and 3, without the timestamps of cursors, the first ClOrdIDs of open orders, the log ranges of chunks and the mass cancels. */
     TRADING_CHECKPOINT_V2(10),
     TRADING_CHECKPOINT(11),
     /** The state of an order after its pair has lost entries. */
     ORDER_CORRECTION(12),
     /** Follows a pair's corrections: pairId, the sequence and timestamp of the last remaining outcome, and the last orderId. */
-    CURSOR_CORRECTION(13);
+    CURSOR_CORRECTION(13),
+    /** A full chunk of retired ClOrdIDs with their details, to which later checkpoints refer. */
+    RETIRED_ID_CHUNK(14),
+    /** A request, and the closed order that it names, which a replay may not have in memory. */
+    REQUEST_FOR_CLOSED_ORDER(15);
 
     private static final List<RecordType> TYPES = List.of(values());
 

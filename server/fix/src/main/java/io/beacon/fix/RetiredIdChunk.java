@@ -2,6 +2,7 @@ package io.beacon.fix;
 
 import static java.util.Objects.requireNonNull;
 
+import io.beacon.fix.LogMessageStore.EntryRange;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,6 +28,12 @@ final class RetiredIdChunk {
 
     /** Whether only references to open orders remain. */
     private boolean compacted;
+
+    /** The transaction that has the details, or null if checkpoints must include them. */
+    private @Nullable EntryRange storedRange;
+
+    /** Whether storedRange has not been read since the checkpoint was loaded. */
+    private boolean unloaded;
 
     RetiredIdChunk(int capacity) {
         fingerprints = new long[capacity];
@@ -62,6 +69,63 @@ final class RetiredIdChunk {
             }
             record.writeBytes(details.bytes, 0, detailLength);
         }
+    }
+
+    /** Returns what a checkpoint includes: of stored details, only the references to open orders. */
+    RetiredIdChunk createCheckpointChunk(Predicate<Order.Key> isOpen) {
+        if (storedRange == null || details == null) {
+            return this;
+        }
+        RetiredIdChunk copy = new RetiredIdChunk(idCount);
+        copy.idCount = idCount;
+        copy.details = details;
+        System.arraycopy(fingerprints, 0, copy.fingerprints, 0, idCount);
+        System.arraycopy(detailPositions, 0, copy.detailPositions, 0, idCount);
+        copy.compactDetails(isOpen);
+        return copy;
+    }
+
+    @Nullable
+    EntryRange getStoredRange() {
+        return storedRange;
+    }
+
+    /** With null, the details that are not in memory are discarded. */
+    void setStoredRange(@Nullable EntryRange range) {
+        storedRange = range;
+        unloaded = false;
+    }
+
+    void encodeStoredRange(RecordBuffer record) {
+        record.writeByte(storedRange == null ? 0 : 1);
+        if (storedRange != null) {
+            record.writeLong(storedRange.firstSequence()).writeLong(storedRange.lastSequence());
+        }
+    }
+
+    void decodeStoredRange(RecordBuffer record) {
+        if (record.readByte() != 0) {
+            storedRange = new EntryRange(record.readLong(), record.readLong());
+            unloaded = true;
+            compacted = true;
+        }
+    }
+
+    boolean isUnloaded() {
+        return unloaded;
+    }
+
+    /** record is this chunk in its stored range. */
+    void loadDetails(RecordBuffer record) {
+        RetiredIdChunk stored = decodeChunk(record);
+        if (!Arrays.equals(fingerprints, stored.fingerprints)) {
+            throw new IllegalStateException("session log has another chunk: storedRange=" + storedRange);
+        }
+        details = stored.details;
+        detailPositions = stored.detailPositions;
+        detailLength = stored.detailLength;
+        unloaded = false;
+        compacted = false;
     }
 
     /** Requires that the chunk is not full. Copies detail up to its position. */

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * uint8                         1 if the order's final state follows; otherwise it is open, or in a later record
  * </pre>
  *
- * <p>A reference to an open order is never discarded, and the first ClOrdID of an open order is never forgotten.
+ * <p>A reference to an open order is never discarded, and the first ClOrdID of an open order is never forgotten. The details of a
+ * full chunk are written to the log once. A checkpoint refers to them, and {@link DetailLoader} reads them on demand.
  */
 final class RetiredIds {
     private static final int CHUNK_COUNT = 32;
@@ -148,6 +149,40 @@ final class RetiredIds {
         return openOrder != null || key.orderId() == 0 ? openOrder : findFinalState(key, chunkIndex);
     }
 
+    /** Returns the next chunk to load before {@link #findOrder} is conclusive, or null. */
+    @Nullable
+    RetiredIdChunk findRequiredChunk(String clOrdId) {
+        long fingerprint = computeFingerprint(clOrdId);
+        int chunkIndex = findChunkIndex(fingerprint);
+        if (chunkIndex < 0 || findOrder(clOrdId) != null) {
+            return null;
+        }
+        RetiredIdChunk chunk = chunks.get(chunkIndex);
+        RecordBuffer detail = chunk.findDetail(fingerprint);
+        if (detail == null) {
+            return chunk.isUnloaded() ? chunk : null;
+        }
+        Order.Key key = new Order.Key(detail.readInt(), detail.readLong());
+        return key.orderId() == 0 ? null : findUnloadedChunkFrom(chunkIndex);
+    }
+
+    @Nullable
+    RetiredIdChunk findUnloadedChunk() {
+        return findUnloadedChunkFrom(0);
+    }
+
+    void loadDetails(RetiredIdChunk chunk, RecordBuffer record) {
+        chunk.loadDetails(record);
+        updateTotals();
+    }
+
+    /** Returns the full chunks whose details are only in memory. */
+    List<RetiredIdChunk> listUnstoredChunks() {
+        return chunks.stream()
+                .filter(chunk -> chunk.getStoredRange() == null && chunk.getDiscardableBytes() > 0)
+                .toList();
+    }
+
     /** Requires that {@link #getDiscardableBytes} is positive. */
     void discardOldestDetails() {
         chunks.stream()
@@ -169,9 +204,19 @@ final class RetiredIds {
                 + (openChunk == null ? 0 : openChunk.getHeapBytes());
     }
 
-    void encodeIds(RecordBuffer record) {
-        record.writeInt(chunks.size());
-        chunks.forEach(chunk -> chunk.encodeChunk(record));
+    void encodeIds(RecordBuffer record, StepQueue steps) {
+        steps.addStep(() -> record.writeInt(chunks.size()));
+        steps.addSteps(chunks, chunk -> chunk.createCheckpointChunk(key -> openOrders.apply(key) != null)
+                .encodeChunk(record));
+    }
+
+    void encodeStoredRanges(RecordBuffer record) {
+        chunks.forEach(chunk -> chunk.encodeStoredRange(record));
+    }
+
+    void decodeStoredRanges(RecordBuffer record) {
+        chunks.forEach(chunk -> chunk.decodeStoredRange(record));
+        updateTotals();
     }
 
     void clearIds(boolean earlierIdsForgotten) {
@@ -189,10 +234,11 @@ final class RetiredIds {
         updateTotals();
     }
 
-    void encodeFirstIds(CheckpointOrders orders, RecordBuffer record) {
-        record.writeInt(openOrdersByFirstId.size());
-        openOrdersByFirstId.forEachLong(
-                (fingerprint, order) -> orders.encodeReference(order, record.writeLong(fingerprint)));
+    void encodeFirstIds(CheckpointOrders orders, RecordBuffer record, StepQueue steps) {
+        steps.addStep(() -> record.writeInt(openOrdersByFirstId.size()));
+        steps.addSteps(
+                openOrdersByFirstId.entrySet(),
+                entry -> orders.encodeReference(entry.getValue(), record.writeLong(entry.getKey())));
     }
 
     void decodeFirstIds(CheckpointOrders orders, RecordBuffer record) {
@@ -214,6 +260,7 @@ final class RetiredIds {
 
     /** The pair has lost the orders above lastOrderId, whose orderIds it will reuse, and the end of those that are open again. */
     void removeLostDetails(int pairId, long lastOrderId) {
+        chunks.forEach(chunk -> chunk.setStoredRange(null));
         visitDetails(pairId, (key, detail) -> {
             if (key.orderId() > lastOrderId) {
                 detail.position -= Long.BYTES;
@@ -258,6 +305,15 @@ final class RetiredIds {
             index--;
         }
         return index;
+    }
+
+    private @Nullable RetiredIdChunk findUnloadedChunkFrom(int firstIndex) {
+        for (int index = firstIndex; index < chunks.size(); index++) {
+            if (chunks.get(index).isUnloaded()) {
+                return chunks.get(index);
+            }
+        }
+        return null;
     }
 
     private @Nullable RetiredIdChunk findOpenChunk() {

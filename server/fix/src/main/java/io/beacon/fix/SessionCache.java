@@ -40,6 +40,8 @@ final class SessionCache {
     private final Set<StoredSession> queuedLoads = new LinkedHashSet<>();
     private final Set<StoredSession> runningLoads = new LinkedHashSet<>();
     private @Nullable StoredSession largeRequestSession;
+    private boolean checkpointRunning;
+    private boolean loadAdvanced;
     private long usedBytes;
     private long discardableBytes;
     private long checkpointBytes;
@@ -83,7 +85,16 @@ final class SessionCache {
         startQueuedLoads();
     }
 
+    /** The progress of a running load is also that of the queued ones. */
+    void recordLoadProgress() {
+        loadAdvanced = true;
+    }
+
     void expireSessions(int elapsedMillis) {
+        if (loadAdvanced) {
+            loadAdvanced = false;
+            queuedLoads.forEach(StoredSession::recordProgress);
+        }
         for (StoredSession session : List.copyOf(sessionsById.values())) {
             if (session.advanceIdleTime(elapsedMillis) >= EXPIRY_MILLIS) {
                 session.discardState("");
@@ -125,8 +136,15 @@ final class SessionCache {
         return usedBytes - discardableBytes > settings.maxMemoryBytes();
     }
 
-    boolean canWriteCheckpoint() {
-        return checkpointBytes < MAX_CHECKPOINT_BYTES;
+    /** One checkpoint is written at a time, because its buffer is not charged. */
+    boolean tryStartCheckpoint() {
+        boolean started = !checkpointRunning && checkpointBytes < MAX_CHECKPOINT_BYTES;
+        checkpointRunning |= started;
+        return started;
+    }
+
+    void endCheckpoint() {
+        checkpointRunning = false;
     }
 
     String formatLimitText() {

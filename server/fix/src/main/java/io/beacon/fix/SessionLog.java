@@ -1,7 +1,6 @@
 package io.beacon.fix;
 
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.Objects.requireNonNull;
 
 import io.beacon.journal.JournalClient;
@@ -61,11 +60,12 @@ final class SessionLog implements LogWriter.Listener {
     private @Nullable LogWriter writer;
     private @Nullable LogReader reader;
     private long writerEpoch;
-    private int recordFieldsStart;
     private long checkpointSequence = 1;
     private long checkpointEntryCount;
 
-    /** The last entry of the last checkpoint that the current writer has appended, or 0. */
+    /** The entries that the current writer has appended for its last checkpoint, including its chunks. The end is 0 at first. */
+    private long checkpointStartSequence;
+
     private long checkpointEndSequence;
 
     private boolean closed = true;
@@ -88,15 +88,17 @@ final class SessionLog implements LogWriter.Listener {
     /** Returns the buffer to which the caller writes the record's fields before any other call. */
     RecordBuffer beginRecord(RecordType type) {
         notifyIfEmpty();
-        finishRecord();
-        recordFieldsStart = transaction.writeByte(type.code).writeInt(0).position;
-        return transaction;
+        return transaction.beginRecord(type);
     }
 
     /** Runs an action after the open transaction is durable. Actions run in the order in which they were added. */
     void runWhenDurable(Runnable action) {
         notifyIfEmpty();
         transactionActions.add(action);
+    }
+
+    boolean isWriterOpen() {
+        return !closed;
     }
 
     boolean hasOpenTransaction() {
@@ -124,7 +126,7 @@ final class SessionLog implements LogWriter.Listener {
     long getUncommittedCheckpointBytes() {
         return closed
                 ? 0
-                : Math.max(0, Math.min(checkpointEntryCount, checkpointEndSequence - getCommittedSequence()))
+                : Math.max(0, checkpointEndSequence - Math.max(checkpointStartSequence - 1, getCommittedSequence()))
                         * ENTRY_LENGTH;
     }
 
@@ -136,16 +138,8 @@ final class SessionLog implements LogWriter.Listener {
 
     /** Appends the open transaction, which has at least one record. */
     void commitTransaction() {
-        finishRecord();
-        int entryCount = LogEntries.countEntries(transaction.position);
-        UnsafeBuffer entries = new UnsafeBuffer(new byte[Math.min(entryCount, APPEND_ENTRY_COUNT) * ENTRY_LENGTH]);
-        for (int firstIndex = 0; firstIndex < entryCount && !closed; firstIndex += APPEND_ENTRY_COUNT) {
-            int count = Math.min(APPEND_ENTRY_COUNT, entryCount - firstIndex);
-            for (int index = 0; index < count; index++) {
-                LogEntries.encodeEntry(
-                        transaction, firstIndex + index, checkpointSequence, entries, index * ENTRY_LENGTH);
-            }
-            getWriter().appendEntries(entries, 0, count);
+        for (int index = 0; index < LogEntries.countEntries(transaction.position) && !closed; ) {
+            index = appendEntries(transaction, index);
         }
         if (!transactionActions.isEmpty()) {
             waitingActions.addLast(new DurableActions(getTransactionSequence() - 1, transactionActions));
@@ -167,30 +161,52 @@ final class SessionLog implements LogWriter.Listener {
                 > Math.max(minCheckpointEntryCount, (CHECKPOINT_INTERVAL_FACTOR + 1) * checkpointEntryCount);
     }
 
-    /** Appends the open transaction, whose records restore the whole state. */
-    void commitCheckpoint() {
-        long firstSequence = getTransactionSequence();
-        commitTransaction();
-        checkpointSequence = firstSequence;
+    /** Counts the entries from firstSequence on toward {@link #getUncommittedCheckpointBytes}. */
+    void markCheckpointEntries(long firstSequence) {
+        checkpointStartSequence = firstSequence;
         checkpointEndSequence = getTransactionSequence() - 1;
-        checkpointEntryCount = getTransactionSequence() - firstSequence;
+    }
+
+    /** Appends one batch of a transaction whose records restore the whole state. Returns the index of the next entry. */
+    int appendCheckpointEntries(RecordBuffer checkpoint, int firstIndex) {
+        int nextIndex = appendEntries(checkpoint, firstIndex);
+        checkpointEntryCount = nextIndex;
+        if (nextIndex == LogEntries.countEntries(checkpoint.position)) {
+            checkpointSequence = getTransactionSequence() - nextIndex;
+        }
+        return nextIndex;
     }
 
     /** Reads a non-empty range of committed entries. It ends the previous read. */
     void readEntries(long firstSequence, long lastSequence, EntryHandler handler, Runnable onComplete) {
         closeReader();
-        reader = journal.read(
-                logId,
-                firstSequence,
-                (batchSequence, batch, offset, entryCount) -> owner.runGuarded(() -> {
+        reader = openReader(firstSequence, lastSequence, handler, () -> {
+            closeReader();
+            onComplete.run();
+        });
+    }
+
+    /** As {@link #readEntries}, but independent of other reads. onComplete must close the returned reader. */
+    LogReader openReader(long firstSequence, long lastSequence, EntryHandler handler, Runnable onComplete) {
+        return journal.read(logId, firstSequence, new LogReader.Listener() {
+            @Override
+            public void onEntries(long batchSequence, DirectBuffer batch, int offset, int entryCount) {
+                owner.runGuarded(() -> {
                     for (int index = 0; index < entryCount && batchSequence + index <= lastSequence; index++) {
                         handler.onEntry(batchSequence + index, batch, offset + index * ENTRY_LENGTH);
                     }
                     if (batchSequence + entryCount > lastSequence) {
-                        closeReader();
                         onComplete.run();
                     }
-                }));
+                });
+            }
+
+            /** A request to another replica also includes the preceding entry. */
+            @Override
+            public long getMaxReadCount() {
+                return lastSequence - firstSequence + 2;
+            }
+        });
     }
 
     void setReadPaused(boolean paused) {
@@ -262,11 +278,16 @@ final class SessionLog implements LogWriter.Listener {
         }
     }
 
-    private void finishRecord() {
-        if (transaction.position > 0) {
-            transaction.bytes.putInt(
-                    recordFieldsStart - Integer.BYTES, transaction.position - recordFieldsStart, LITTLE_ENDIAN);
+    /** Appends one batch of a transaction's entries, and returns the index of the next entry. */
+    private int appendEntries(RecordBuffer records, int firstIndex) {
+        records.finishRecord();
+        int count = Math.min(APPEND_ENTRY_COUNT, LogEntries.countEntries(records.position) - firstIndex);
+        UnsafeBuffer entries = new UnsafeBuffer(new byte[count * ENTRY_LENGTH]);
+        for (int index = 0; index < count; index++) {
+            LogEntries.encodeEntry(records, firstIndex + index, checkpointSequence, entries, index * ENTRY_LENGTH);
         }
+        getWriter().appendEntries(entries, 0, count);
+        return firstIndex + count;
     }
 
     void closeReader() {

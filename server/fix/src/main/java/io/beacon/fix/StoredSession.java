@@ -45,6 +45,8 @@ final class StoredSession implements SessionLog.Owner {
     /** Whether lastSequence is the end of the log as the attached session's takeover found it. */
     private boolean takeoverComplete;
 
+    private @Nullable CheckpointWriter checkpointWriter;
+    private boolean checkpointRequested;
     private int idleMillis;
     private long chargedBytes;
     private long chargedDiscardableBytes;
@@ -88,6 +90,10 @@ final class StoredSession implements SessionLog.Owner {
         } else if (phase == Phase.WRITING) {
             log.closeReader();
             log.discardWaitingActions();
+            if (checkpointWriter != null) {
+                checkpointWriter.close();
+                endCheckpoint();
+            }
         } else {
             log.closeWriter(); // An unfinished takeover would fence the client's next Logon.
         }
@@ -98,6 +104,7 @@ final class StoredSession implements SessionLog.Owner {
     void discardState(String logoutText) {
         if (phase != Phase.DISCARDED) {
             phase = Phase.DISCARDED;
+            endCheckpoint();
             log.closeWriter();
             log.closeReader();
             updateCharge();
@@ -151,8 +158,36 @@ final class StoredSession implements SessionLog.Owner {
         return cache.tryAdmitLargeRequest(this);
     }
 
-    boolean canWriteCheckpoint() {
-        return cache.canWriteCheckpoint();
+    boolean isWritingCheckpoint() {
+        return checkpointWriter != null;
+    }
+
+    void requestCheckpoint() {
+        checkpointRequested = true;
+    }
+
+    /** Commits the open transaction, which waits while a checkpoint is written, and advances a checkpoint that is due. */
+    void commitChanges() {
+        if (checkpointWriter == null) {
+            store.commitChanges();
+            if (phase == Phase.WRITING
+                    && (checkpointRequested || log.isCheckpointDue())
+                    && cache.tryStartCheckpoint()) {
+                checkpointRequested = false;
+                checkpointWriter = new CheckpointWriter(log, store, state);
+            }
+        }
+        if (checkpointWriter != null && checkpointWriter.advanceCheckpoint()) {
+            endCheckpoint();
+            store.commitChanges();
+        }
+    }
+
+    void recordProgress() {
+        idleMillis = 0;
+        if (session != null) {
+            session.getConnection().recordProgress();
+        }
     }
 
     void updateCharge() {
@@ -181,10 +216,8 @@ final class StoredSession implements SessionLog.Owner {
         SessionLog.EntryHandler handler = (sequence, entries, offset) -> {
             decoder.onEntry(sequence, entries, offset);
             nextSequence = sequence + 1;
-            idleMillis = 0;
-            if (session != null) {
-                session.getConnection().recordProgress();
-            }
+            recordProgress();
+            cache.recordLoadProgress();
         };
         log.readEntries(nextSequence, lastSequence, handler, this::finishLoad);
     }
@@ -249,6 +282,13 @@ final class StoredSession implements SessionLog.Owner {
             discardState(logoutText); // The fence may have interrupted the append of a transaction.
         } else if (session != null) {
             session.getConnection().abortConnection(logoutText);
+        }
+    }
+
+    private void endCheckpoint() {
+        if (checkpointWriter != null) {
+            checkpointWriter = null;
+            cache.endCheckpoint();
         }
     }
 

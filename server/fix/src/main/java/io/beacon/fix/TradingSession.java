@@ -40,9 +40,6 @@ final class TradingSession implements FixApplication, SessionTransport {
     /** A waiting event with its copy of an outcome. */
     private static final int EVENT_BYTES = 256;
 
-    /** A feed that regenerates old outcomes delivers none meanwhile, but a gateway that reaches no feed never will. */
-    private static final int RESUME_TIMEOUT_MILLIS = 60_000;
-
     private final FixSession session;
     private final GatewayShard node;
     private final String apiKey;
@@ -56,6 +53,7 @@ final class TradingSession implements FixApplication, SessionTransport {
     private final OutcomeDecoder outcome = new OutcomeDecoder();
     private final ArrayDeque<NumberedCommand> durableCommands = new ArrayDeque<>();
     private final CursorCheck cursorCheck;
+    private final DetailLoader detailLoader;
 
     /** Events of the core that wait for the memory of their messages. They are charged to the core's buffer budget. */
     @SuppressWarnings("JdkObsolete") // An ArrayDeque would keep the capacity of the largest burst.
@@ -64,13 +62,15 @@ final class TradingSession implements FixApplication, SessionTransport {
     private @Nullable Session core;
     private boolean loginOrdered = true;
     private boolean resuming;
-    private int resumeSilenceMillis;
 
     /** 0 until the core has accepted the login. */
     private int maxUnresolvedCount;
 
     /** Commands of this login that the core has and has not answered. */
     private int submittedCount;
+
+    /** Rebuilds in waitingEvents. They need the details of every retired ClOrdID. */
+    private int waitingRebuildCount;
 
     TradingSession(
             FixSession session,
@@ -93,6 +93,8 @@ final class TradingSession implements FixApplication, SessionTransport {
                 settings,
                 state,
                 () -> core == null || (core.hasEveryPair() && !pairListCheck.isUnconfirmed()));
+        detailLoader =
+                new DetailLoader(session.getLog(), state.orders.retiredIds, session.getConnection()::recordProgress);
         lists = new ListResponses(session, pairs, state);
         reports = new ReportEncoder(
                 session,
@@ -111,7 +113,6 @@ final class TradingSession implements FixApplication, SessionTransport {
     public void start() {
         cursorCheck.startLogin();
         pairListCheck.cancelCheck();
-        waitingEvents.clear();
         resuming = false;
         core = node.openSession(this);
         core.startLogin(state.createLoginRequest(apiKey, cancelOnDisconnect));
@@ -122,13 +123,14 @@ final class TradingSession implements FixApplication, SessionTransport {
         return state.getUnansweredCount() < maxUnresolvedCount
                 && !state.isLastRequestAList()
                 && !lists.isSending()
+                && detailLoader.tryLoadDetails(message)
                 && pairListCheck.checkMessage(message, requireNonNull(core));
     }
 
     @Override
     public void onMessage(InboundMessage message) throws UnsupportedMessageType {
         for (Request request : parser.parseMessage(message)) {
-            request.encodeRequest(session.getLog().beginRecord(RecordType.REQUEST));
+            state.logRequest(request, session.getLog());
             if (request.isCommand()) {
                 NumberedCommand command = new NumberedCommand(state.getNextRequestSequence(), request);
                 session.getLog().runWhenDurable(() -> {
@@ -142,14 +144,14 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public boolean poll() {
-        if (cursorCheck.isLoginInvalid()) {
+        if (cursorCheck.isLoginInvalid() && waitingEvents.isEmpty()) {
             close();
             session.runUnlessClosing(this::start);
         }
-        while (!waitingEvents.isEmpty() && hasMemoryForEvent()) {
+        while (!waitingEvents.isEmpty() && canRunEvent()) {
             session.runUnlessClosing(waitingEvents.removeFirst());
         }
-        if (lists.isSending()) {
+        if (lists.isSending() && !session.isWritingCheckpoint()) {
             session.runUnlessClosing(lists::sendMessages);
         }
         return submitCommands();
@@ -160,7 +162,12 @@ final class TradingSession implements FixApplication, SessionTransport {
         return lists.isSending() || !waitingEvents.isEmpty() || resuming;
     }
 
-    /** FIX heartbeats detect a dead client, so the core's idle timeout does not apply. */
+    @Override
+    public boolean isReadingLog() {
+        return detailLoader.isReadingLog();
+    }
+
+    /** FIX heartbeats detect a dead client, so the core's timeouts apply neither to an idle session nor to a resume. */
     @Override
     public void onTick() {
         if (core != null) {
@@ -168,11 +175,6 @@ final class TradingSession implements FixApplication, SessionTransport {
         }
         if (resuming) {
             requireNonNull(core).recordLoginProgress();
-            resumeSilenceMillis += FixAcceptor.TICK_MILLIS;
-            if (resumeSilenceMillis > RESUME_TIMEOUT_MILLIS) {
-                core.disconnect(
-                        DisconnectReason.LOGIN_TIMEOUT, "no missed report for timeoutMillis=" + RESUME_TIMEOUT_MILLIS);
-            }
         }
     }
 
@@ -183,6 +185,7 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public void close() {
+        detailLoader.closeReader();
         if (core != null) {
             core.close();
         }
@@ -210,7 +213,6 @@ final class TradingSession implements FixApplication, SessionTransport {
     @Override
     public void onPairsFenced() {
         resuming = true;
-        resumeSilenceMillis = 0;
         session.runUnlessClosing(session::releaseLogonAnswer);
     }
 
@@ -229,13 +231,7 @@ final class TradingSession implements FixApplication, SessionTransport {
     }
 
     @Override
-    public void onReplayProgress() {
-        resumeSilenceMillis = 0;
-    }
-
-    @Override
     public void sendReport(int pairId, int partitionId, long epoch, DirectBuffer source, int offset) {
-        resumeSilenceMillis = 0;
         if (!cursorCheck.checkOutcome(pairId, outcome.wrap(source, offset))) {
             return;
         }
@@ -288,7 +284,7 @@ final class TradingSession implements FixApplication, SessionTransport {
         if (cursorCheck.isLoginInvalid()) {
             return;
         }
-        if (waitingEvents.isEmpty() && hasMemoryForEvent()) {
+        if (waitingEvents.isEmpty() && canRunEvent()) {
             session.runUnlessClosing(event);
         } else {
             waitingEvents.addLast(event);
@@ -296,20 +292,29 @@ final class TradingSession implements FixApplication, SessionTransport {
         }
     }
 
+    private boolean canRunEvent() {
+        return !session.isWritingCheckpoint()
+                && (waitingRebuildCount == 0 || detailLoader.tryLoadAllDetails())
+                && hasMemoryForEvent();
+    }
+
     private boolean hasMemoryForEvent() {
         return session.getLog().getUncommittedBytes() < LIMITED_WINDOW_BYTES || !session.isMemoryLimited();
     }
 
-    /** The cursor changes last, so the next logon repeats an interrupted correction. */
     private void applyRebuild(PairRebuild rebuild) {
-        for (Order order : rebuild.listCorrections()) {
+        if (!cursorCheck.isLoginInvalid()) {
+            waitingRebuildCount++;
             addEvent(() -> {
-                order.encodeOrder(session.getLog().beginRecord(RecordType.ORDER_CORRECTION));
-                state.correctOrder(order);
-                reports.sendCorrection(order);
+                waitingRebuildCount--;
+                prependCorrections(rebuild);
             });
         }
-        addEvent(() -> {
+    }
+
+    /** The cursor changes last, so the next logon repeats an interrupted correction. */
+    private void prependCorrections(PairRebuild rebuild) {
+        waitingEvents.addFirst(() -> {
             session.getLog()
                     .beginRecord(RecordType.CURSOR_CORRECTION)
                     .writeInt(rebuild.pairId)
@@ -318,7 +323,17 @@ final class TradingSession implements FixApplication, SessionTransport {
                     .writeLong(rebuild.lastEntrySequence);
             state.correctCursor(
                     rebuild.pairId, rebuild.lastSequence, rebuild.lastTimestampNanos, rebuild.lastEntrySequence);
+            session.requestCheckpoint(); // The stored details of retired ClOrdIDs are outdated.
         });
+        List<Order> corrections = rebuild.listCorrections();
+        for (int index = corrections.size() - 1; index >= 0; index--) {
+            Order order = corrections.get(index);
+            waitingEvents.addFirst(() -> {
+                order.encodeOrder(session.getLog().beginRecord(RecordType.ORDER_CORRECTION));
+                state.correctOrder(order);
+                reports.sendCorrection(order);
+            });
+        }
     }
 
     /** The results before the login is accepted answer commands of earlier logins. */

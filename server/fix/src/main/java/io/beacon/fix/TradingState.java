@@ -121,6 +121,12 @@ final class TradingState {
             case CURSOR_CORRECTION ->
                 correctCursor(record.readInt(), record.readLong(), record.readLong(), record.readLong());
             case REQUEST -> applyRequest(Request.decodeRequest(record), RECOVERY_LISTENER);
+            case REQUEST_FOR_CLOSED_ORDER -> {
+                Request request = Request.decodeRequest(record);
+                request.order = Order.decodeOrder(record);
+                applyRequest(request, RECOVERY_LISTENER);
+            }
+            case RETIRED_ID_CHUNK -> {} // The following checkpoint has its range.
             case OUTCOME ->
                 applyOutcome(
                         record.readInt(), new OutcomeDecoder().wrap(record.bytes, record.position), RECOVERY_LISTENER);
@@ -158,15 +164,25 @@ final class TradingState {
         cursors.forEach(cursor -> cursorsByPairId.putIfAbsent(cursor.pairId(), cursor.sequence()));
     }
 
+    /** Writes the record of a request, before {@link #applyRequest}. */
+    void logRequest(Request request, SessionLog log) {
+        Order order = request.isCommand() ? null : findNamedOrder(request);
+        if (order != null && order.isClosed()) {
+            RecordBuffer record = log.beginRecord(RecordType.REQUEST_FOR_CLOSED_ORDER);
+            request.encodeRequest(record);
+            order.encodeOrder(record);
+        } else {
+            request.encodeRequest(log.beginRecord(RecordType.REQUEST));
+        }
+    }
+
     /** A command takes the next request sequence. */
     void applyRequest(Request request, Listener listener) {
         if (createsOrder(request)) {
             request.order = createOrder(request);
             unacknowledgedOrderCount++;
-        } else if (request.type != Request.MASS_CANCEL
-                && !request.isListRequest()
-                && (request.type != Request.NEW_ORDER || request.statusRequested)) {
-            request.order = orders.findById(request.statusRequested ? request.clOrdId : request.origClOrdId);
+        } else if (request.order == null) {
+            request.order = findNamedOrder(request);
         }
         if (request.reservesClOrdId) {
             orders.activateId(request.clOrdId, request.order);
@@ -232,7 +248,8 @@ final class TradingState {
         massCancels.removeMassCancelsAfter(pairId, lastOrderId);
     }
 
-    void encodeState(RecordBuffer record) {
+    /** Writes the first fields, and adds steps for the others. The state must not change until those have run. */
+    void encodeState(RecordBuffer record, StepQueue steps) {
         record.writeInt(generation).writeLong(nextRequestSequence).writeInt(unresolvedCount);
         record.writeInt(unacknowledgedOrderCount)
                 .writeLong(orderCount)
@@ -240,15 +257,18 @@ final class TradingState {
                 .writeInt(cursorsByPairId.size());
         cursorsByPairId.forEach((pairId, sequence) -> record.writeInt(pairId).writeLong(sequence));
         CheckpointOrders references = new CheckpointOrders();
-        orders.encodeTable(references, record);
-        record.writeInt(requests.size());
-        for (Request request : requests) {
+        orders.encodeTable(references, record, steps);
+        steps.addStep(() -> record.writeInt(requests.size()));
+        steps.addSteps(requests, request -> {
             request.encodeRequest(record);
             references.encodeReference(request.order, record);
-        }
-        cursorsByPairId.keySet().forEach(pairId -> record.writeLong(getCursorTimestampNanos(pairId)));
-        orders.retiredIds.encodeFirstIds(references, record);
-        massCancels.encodeState(record);
+        });
+        steps.addSteps(cursorsByPairId.keySet(), pairId -> record.writeLong(getCursorTimestampNanos(pairId)));
+        orders.retiredIds.encodeFirstIds(references, record, steps);
+        steps.addStep(() -> {
+            orders.retiredIds.encodeStoredRanges(record);
+            massCancels.encodeState(record);
+        });
     }
 
     private void decodeState(RecordType type, RecordBuffer record) {
@@ -275,6 +295,7 @@ final class TradingState {
         if (type == RecordType.TRADING_CHECKPOINT) {
             cursorsByPairId.keySet().forEach(pairId -> setTimestamp(pairId, record.readLong()));
             orders.retiredIds.decodeFirstIds(references, record);
+            orders.retiredIds.decodeStoredRanges(record);
             massCancels.decodeState(record);
         }
     }
@@ -313,6 +334,13 @@ final class TradingState {
             case FILL, CANCELLED, RESTED, REPLACED -> true;
             default -> false;
         };
+    }
+
+    private @Nullable Order findNamedOrder(Request request) {
+        boolean namesOrder = request.type != Request.MASS_CANCEL
+                && !request.isListRequest()
+                && (request.type != Request.NEW_ORDER || request.statusRequested);
+        return namesOrder ? orders.findById(request.statusRequested ? request.clOrdId : request.origClOrdId) : null;
     }
 
     private Order createOrder(Request request) {

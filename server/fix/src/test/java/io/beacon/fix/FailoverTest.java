@@ -159,11 +159,13 @@ class FailoverTest extends VenueTest {
         second.sendMessage("A", "98=0|108=1|554=" + apiKey);
         second.expectMessage("35=A");
         second.sendMessage("D", "11=next|40=2|44=1|38=1|" + BUY);
+        Member owner = pauseOwnerAfterFence();
 
         for (int count = 0; count < 12; count++) {
             second.expectMessage("35=0");
             second.sendMessage("0", "");
         }
+        venue.getProcess(owner).resume();
         venue.getProcess(feed).resume();
 
         second.expectMessage("11=bid|150=F");
@@ -199,7 +201,7 @@ class FailoverTest extends VenueTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void shouldWaitOneMinuteForAFeed(boolean feedContinues) {
+    void shouldWaitForTheFeedOrTheOwnerWithoutATimeout(boolean feedContinues) {
         RawClient first = logOn(1);
         placeOrder(first, "bid", BUY + "|44=99|38=1");
         first.disconnect();
@@ -210,12 +212,20 @@ class FailoverTest extends VenueTest {
         second.nextNumber = 3;
         second.sendMessage("A", "98=0|108=300|554=" + apiKey);
         second.expectMessage("35=A");
-        venue.runForMillis(45_000);
+        Member owner = pauseOwnerAfterFence();
+        venue.runForMillis(200_000);
         second.expectNoMessage();
-        if (feedContinues) {
-            venue.getProcess(feed).resume();
-        }
-        second.expectMessage(feedContinues ? "150=F" : "35=5|58=LOGIN_TIMEOUT retryable=true...");
+        venue.getProcess(feedContinues ? feed : owner).resume();
+        second.expectMessage("150=F");
+    }
+
+    /** The owner would serve a resume after 3 s without a feed. No coordinator replaces it. */
+    private Member pauseOwnerAfterFence() {
+        venue.runForMillis(100);
+        venue.getProcess(venue.catalog.findMember(Role.COORDINATOR, 0)).kill();
+        Member owner = venue.catalog.findMember(Role.PARTITION, 0);
+        venue.getProcess(owner).pause();
+        return owner;
     }
 
     @Test

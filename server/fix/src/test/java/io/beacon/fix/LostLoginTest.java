@@ -33,11 +33,53 @@ class LostLoginTest extends VenueTest {
         venue.runForMillis(300);
         venue.catalog.getJournalGroup(0).forEach(replica -> venue.getProcess(replica)
                 .resume());
+        client.expectMessage("150=4|11=cancel");
         client.expectMessage("35=5");
         venue.runForMillis(500);
         RawClient seller = logOn(2);
         placeOrder(seller, "ask", SELL + "|44=1|38=1|59=3");
         seller.expectMessage("150=4|58=UNFILLED");
+    }
+
+    @Test
+    void shouldExecuteAMassCancelBeforeASlowLogoutWithCancelOnDisconnect() {
+        RawClient sibling = logOn(1);
+        placeOrder(sibling, "bid", BUY + "|44=1|38=1");
+        RawClient client = sendLogon(0, venue.createKey(2, 1), 1, "|8013=Y");
+        client.expectMessage("35=A");
+        placeOrder(client, "own", BUY + "|44=1|38=1");
+        venue.catalog.getJournalGroup(0).forEach(replica -> venue.getProcess(replica)
+                .pause());
+        client.sendMessage("q", "11=all|530=1|" + BUY);
+        client.sendMessage("5", "");
+        venue.runForMillis(400);
+        venue.catalog.getJournalGroup(0).forEach(replica -> venue.getProcess(replica)
+                .resume());
+        client.expectMessage("35=r|531=1");
+        client.expectMessage("150=4|11=own");
+        client.expectMessage("35=5");
+        sibling.expectMessage("150=4|58=MASS_CANCEL");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldNotConfirmALogoutBeforeACancelThatWaitsForAnOwner(boolean takenOver) {
+        String otherPair = "55=ETH-USD|54=1|60=<TIME>";
+        RawClient client = logOn(1);
+        placeOrder(client, "bid", otherPair + "|44=1|38=1");
+        if (!takenOver) {
+            venue.getProcess(venue.catalog.findMember(Role.COORDINATOR, 0)).kill();
+        }
+        venue.getProcess(venue.catalog.findMember(Role.PARTITION, 1)).kill();
+        client.sendText(client.formatMessage("F", "11=cancel|41=bid|" + otherPair) + client.formatMessage("5", ""));
+
+        if (takenOver) {
+            client.expectMessage("150=4|11=cancel");
+            assertThat(client.expectMessage("35=5")).doesNotContain("|58=");
+        } else {
+            client.expectMessage(
+                    "35=5|58=UNAVAILABLE retryable=true: the next logon has the results of unansweredCount=1...");
+        }
     }
 
     @Test

@@ -28,6 +28,13 @@ class SessionMemoryTest extends VenueTest {
             clients.add(logOnAgain(1, sessionId));
         }
 
+        for (RawClient client : clients) { // Statuses take memory only once a request has loaded them.
+            for (int index = 0; index < RETAINED_ID_COUNT; index += 50) {
+                client.sendMessage("H", "55=BTC-USD|54=1|11=" + formatUuid(index));
+                client.expectMessage("150=I");
+            }
+        }
+
         for (RawClient client : clients) {
             client.sendMessage("D", "97=Y|11=" + formatUuid(0) + "|40=1|38=1|" + BUY);
             client.expectMessage("150=8|58=DUPLICATE_CL_ORD_ID...");

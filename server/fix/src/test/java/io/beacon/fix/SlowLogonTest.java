@@ -4,13 +4,11 @@ import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client alternates between two gateways and abandons each Logon after 5 s, while the network is slow and resets links. */
 class SlowLogonTest extends VenueTest {
@@ -98,14 +96,12 @@ class SlowLogonTest extends VenueTest {
         sendLogon(0, venue.createKey(1, 1), 1, "").expectMessage("35=A|34=1");
     }
 
-    /** A checkpoint of this session has about 1 MB. After a gateway failure, all of its sessions load at once. */
-    @Test
-    @ExpectedToFail(
-            value = "input waits for a replay of up to nine times the checkpoint",
-            withExceptions = BrokenPromiseException.class)
-    void shouldAnswerTheFirstRequestWithoutReplayingALongLog() {
+    /** The retired ClOrdIDs of this session have about 1 MB. After a gateway failure, all of its sessions load at once. */
+    @ParameterizedTest
+    @ValueSource(ints = {17_200, 17_600, 18_000})
+    void shouldAnswerTheFirstRequestWithoutReplayingALongLog(int orderCount) {
         RawClient client = logOn(1);
-        sendClosedOrders(client, 0, 18_000);
+        sendClosedOrders(client, 0, orderCount);
         restartGateways();
         AtomicLong loadedBytes = new AtomicLong();
         venue.world.getNetwork().addDeliveryObserver((sender, receiver, buffer, offset, length) -> {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Role;
 import io.beacon.journal.JournalClient;
+import io.beacon.protocol.Records;
 import org.junit.jupiter.api.Test;
 
 class StoredSessionTest extends VenueTest {
@@ -30,6 +31,29 @@ class StoredSessionTest extends VenueTest {
             LogMessageStore.EntryRange range = session.store.findEntries(new LogMessageStore.Range(number, number));
             assertThat(number * 5000L).isBetween(range.firstSequence(), range.lastSequence());
         }
+    }
+
+    @Test
+    void shouldWriteALargeCheckpointInBoundedParts() {
+        venue.clientProcess.execute(() -> session.log.takeOver(0, 1));
+        venue.runForMillis(500);
+        for (int number = 1; number <= 50_000; number++) {
+            Order order = new Order(number, 1, formatUuid(number));
+            order.orderId = number;
+            session.state.orders.updateOrder(order);
+        }
+        venue.clientProcess.execute(() -> {
+            long firstSequence = session.log.getTransactionSequence();
+            CheckpointWriter writer = new CheckpointWriter(session.log, session.store, session.state);
+            int pollCount = 1;
+            while (!writer.advanceCheckpoint()) {
+                pollCount++;
+            }
+            long checkpointBytes = (session.log.getTransactionSequence() - firstSequence) * Records.ENTRY_LENGTH;
+            assertThat(checkpointBytes).isGreaterThan(5 << 20);
+            // Each byte is first encoded and then appended.
+            assertThat(2 * checkpointBytes / pollCount).isLessThan(320 << 10);
+        });
     }
 
     @Test

@@ -68,9 +68,7 @@ class TradingCheckpointTest {
             state.orders.updateOrder(order);
         }
         state.orders.activateId("1", state.orders.findOpenOrder(1, 1));
-        RecordBuffer record = new RecordBuffer();
-        state.encodeState(record);
-        record.position = 0;
+        RecordBuffer record = encodeState(state);
         TradingState copy = new TradingState(10, 5);
 
         copy.applyRecord(RecordType.TRADING_CHECKPOINT_V2, record);
@@ -79,10 +77,17 @@ class TradingCheckpointTest {
         assertThat(copy.orders.findOpenOrder(1, 1)).isSameAs(copy.orders.findById("1"));
     }
 
-    private static TradingState copyState(TradingState state, int retainedIdCount) {
+    private static RecordBuffer encodeState(TradingState state) {
         RecordBuffer record = new RecordBuffer();
-        state.encodeState(record);
+        StepQueue steps = new StepQueue();
+        state.encodeState(record, steps);
+        while (steps.tryRunStep()) {}
         record.position = 0;
+        return record;
+    }
+
+    private static TradingState copyState(TradingState state, int retainedIdCount) {
+        RecordBuffer record = encodeState(state);
         TradingState copy = new TradingState(retainedIdCount, 100);
         copy.applyRecord(RecordType.TRADING_CHECKPOINT, record);
         return copy;

@@ -122,8 +122,8 @@ class TranscriptTest {
                 .replaceAll("\\|(42|52|60|122)=(<TIME>|\\d{8}-\\d\\d:\\d\\d:\\d\\d(\\.\\d{3})?)", "|$1=TIME");
     }
 
-    private static final class EchoLogons implements LogonHandler {
-        private JournalClient journal;
+    static final class EchoLogons implements LogonHandler {
+        JournalClient journal;
         private int sessionId;
 
         @Override
