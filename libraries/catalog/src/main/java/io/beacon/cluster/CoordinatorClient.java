@@ -15,7 +15,9 @@ import io.beacon.runtime.Environment;
 import io.beacon.runtime.Link;
 import io.beacon.runtime.MetricSource;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
@@ -57,6 +59,7 @@ public final class CoordinatorClient {
 
     private static final byte[] NO_DETAIL = {};
 
+    private final Environment environment;
     private final Member self;
     private final byte[] ownAddress;
     private final long incarnation;
@@ -64,6 +67,7 @@ public final class CoordinatorClient {
     private final Catalog fileCatalog;
     private final CatalogFetcher fetcher;
     private final List<Link> links = new ArrayList<>();
+    private final Set<Address> linkedAddresses = new HashSet<>();
     private final MessageBuffer message = new MessageBuffer();
     private final NodeHeartbeatEncoder heartbeat = new NodeHeartbeatEncoder();
     private final PingEncoder ping = new PingEncoder();
@@ -72,6 +76,7 @@ public final class CoordinatorClient {
 
     public CoordinatorClient(
             Environment environment, Catalog catalog, Member self, long incarnation, Listener listener) {
+        this.environment = environment;
         this.self = self;
         ownAddress = self.getInternalAddress().toString().getBytes(UTF_8);
         this.incarnation = incarnation;
@@ -80,9 +85,7 @@ public final class CoordinatorClient {
         fileCatalog = catalog;
         fetcher = new CatalogFetcher(environment, this::onCatalogUpdate);
         environment.addMetricSource(listener);
-        for (Member coordinator : catalog.getMembers(Role.COORDINATOR)) {
-            links.add(new Link(environment, coordinator.getInternalAddress(), new Events()));
-        }
+        connectToCoordinators(catalog);
         environment.scheduleRepeating(
                 self.role() == Role.PARTITION ? PARTITION_HEARTBEAT_INTERVAL_NANOS : OTHER_HEARTBEAT_INTERVAL_NANOS,
                 this::sendHeartbeat);
@@ -132,12 +135,22 @@ public final class CoordinatorClient {
     private void onCatalogUpdate(Connection connection, Catalog received) {
         if (received.supersedes(catalog) && !received.lacksChangesOf(getOwnCopy())) {
             storedCatalog = Catalog.EMPTY;
-            catalog = received.withMembersOf(fileCatalog);
+            catalog = MemberNumbering.createNodeCatalog(fileCatalog, received, self);
+            connectToCoordinators(MemberNumbering.applyRelocation(fileCatalog, received));
             listener.onCatalog(catalog);
             sendHeartbeat();
         } else if (received.version() == 0) {
             // A coordinator whose catalog is older requests this one.
             new CatalogFrames(catalog).sendTo(connection);
+        }
+    }
+
+    /** Earlier addresses keep their links, because the node's file may be newer than the committed catalog. */
+    private void connectToCoordinators(Catalog source) {
+        for (Member coordinator : source.getMembers(Role.COORDINATOR)) {
+            if (linkedAddresses.add(coordinator.getInternalAddress())) {
+                links.add(new Link(environment, coordinator.getInternalAddress(), new Events()));
+            }
         }
     }
 

@@ -110,6 +110,22 @@ public final class MemberNumbering {
         return moved;
     }
 
+    /**
+     * Returns the catalog that the node self uses. Its file may be outdated, so only a coordinator's can add or move another feed,
+     * partition or gateway.
+     */
+    public static Catalog createNodeCatalog(Catalog file, Catalog stored, Member self) {
+        Catalog merged = stored.withMembersOf(file);
+        if (self.role() == Role.COORDINATOR || merged.members().equals(stored.members())) {
+            return merged;
+        }
+        List<Member> proposed = merged.members().stream()
+                .filter(member -> !isIdentifiedByAddress(member) || member.hasSameRoleAndAddress(self))
+                .toList();
+        return merged.withMembers(
+                combineMembers(List.of(applyRelocation(file, stored).members(), proposed)));
+    }
+
     /** See {@link Catalog#withMembersOf}. */
     static Catalog addFileMembers(Catalog file, Catalog unrelocated) {
         Catalog stored = applyRelocation(file, unrelocated);

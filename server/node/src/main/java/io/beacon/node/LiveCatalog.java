@@ -3,6 +3,7 @@ package io.beacon.node;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.MemberNumbering;
 import io.beacon.cluster.Role;
 import io.beacon.runtime.ClusterIdentity;
 import io.beacon.runtime.Disk;
@@ -49,15 +50,19 @@ public final class LiveCatalog {
      * @param checkMembership receives each later catalog once it is stored, or after a failing or stalled write
      */
     LiveCatalog(
-            Path directory, Catalog fileCatalog, Role role, ClusterIdentity identity, Consumer<Catalog> checkMembership)
+            Path directory,
+            Catalog fileCatalog,
+            Member self,
+            ClusterIdentity identity,
+            Consumer<Catalog> checkMembership)
             throws IOException {
         this.directory = directory;
         this.identity = identity;
-        markersPending = role == Role.JOURNAL;
+        markersPending = self.role() == Role.JOURNAL;
         this.checkMembership = checkMembership;
         Path file = directory.resolve(CatalogFile.FILE_NAME);
         catalog = Files.exists(file)
-                ? CatalogFile.readFile(file).withMembersOf(fileCatalog)
+                ? MemberNumbering.createNodeCatalog(fileCatalog, CatalogFile.readFile(file), self)
                 : DataLayout.applyRecordedPairs(directory, fileCatalog);
         identity.adoptClusterId(DataLayout.readClusterId(directory, catalog));
         storedCatalog = catalog;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Json;
+import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.runtime.ClusterIdentity;
 import io.beacon.runtime.FileDisk;
@@ -128,7 +129,12 @@ class LiveCatalogTest {
     }
 
     private static LiveCatalog openReplica(Path root, Consumer<Catalog> checkMembership) throws IOException {
-        return new LiveCatalog(root, Catalog.EMPTY, Role.JOURNAL, new ClusterIdentity("journal-0"), checkMembership);
+        return new LiveCatalog(
+                root,
+                Catalog.EMPTY,
+                new Member(Role.JOURNAL, 0, "journal-0", 1000, false),
+                new ClusterIdentity("journal-0"),
+                checkMembership);
     }
 
     private void receiveCatalog() throws IOException {
