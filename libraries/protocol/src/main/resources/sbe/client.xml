@@ -244,6 +244,8 @@
          A conditional login is refused unless the session's latest login has the same instanceId. -->
     <field name="instanceId" id="9" type="int32"/>
     <field name="conditional" id="10" type="BooleanType"/>
+    <!-- The block may also end before this one. It declares that cursors names the pair of every unresolved command. -->
+    <field name="completeCursors" id="11" type="BooleanType"/>
     <group name="cursors" id="5">
       <field name="pairId" id="6" type="int32"/>
       <field name="sequence" id="7" type="int64"/>

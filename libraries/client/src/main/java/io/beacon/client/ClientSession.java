@@ -234,7 +234,8 @@ public final class ClientSession {
                 .firstUnresolvedRequestSequence(unresolved.getFirstRequestSequence())
                 .unresolvedCount(unresolved.getCount())
                 .instanceId(instanceId)
-                .conditional(conditionalLogin ? BooleanType.TRUE : BooleanType.FALSE);
+                .conditional(conditionalLogin ? BooleanType.TRUE : BooleanType.FALSE)
+                .completeCursors(BooleanType.TRUE);
         LoginEncoder.CursorsEncoder group = login.cursorsCount(cursors.size());
         cursors.forEach((pairId, sequence) -> group.next().pairId(pairId).sequence(sequence));
         login.apiKey(apiKey);

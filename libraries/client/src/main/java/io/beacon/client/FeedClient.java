@@ -7,8 +7,10 @@ import io.beacon.runtime.ClientTls;
 import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.NetworkSecurity;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +25,10 @@ public final class FeedClient implements AutoCloseable {
 
     private final List<Address> feeds;
     private final String apiKey;
+
+    /** A drop copy from "now" can start slightly early, but it repeats nothing that this client had delivered before the call. */
+    private final Map<Integer, Report> lastReportsByPairId = new ConcurrentHashMap<>();
+
     private final NettyEnvironment environment;
     private final ClientContext context;
 
@@ -78,8 +84,20 @@ public final class FeedClient implements AutoCloseable {
     private CompletableFuture<Void> subscribe(
             int pairId, long firstSequence, boolean dropCopy, Consumer<Report> listener) {
         CompletableFuture<Void> subscription = new CompletableFuture<>();
+        Report earlier = firstSequence == 0 ? lastReportsByPairId.get(pairId) : null;
+        Consumer<Report> filter = report -> {
+            // The timestamp tells a sequence that the pair has reused after a loss of entries.
+            if (earlier == null
+                    || report.sequence() > earlier.sequence()
+                    || report.timestampNanos() > earlier.timestampNanos()) {
+                if (dropCopy) {
+                    lastReportsByPairId.put(pairId, report);
+                }
+                listener.accept(report);
+            }
+        };
         OutcomeSubscriber subscriber = new OutcomeSubscriber(
-                context, feeds, apiKey, pairId, firstSequence, dropCopy, new Events(listener, subscription));
+                context, feeds, apiKey, pairId, firstSequence, dropCopy, new Events(filter, subscription));
         environment.execute(subscriber::start);
         subscription.whenComplete((unused, failure) -> environment.execute(subscriber::close));
         environment.getTermination().whenComplete((unused, failure) -> {

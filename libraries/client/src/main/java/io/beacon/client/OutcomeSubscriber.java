@@ -44,7 +44,8 @@ public final class OutcomeSubscriber {
     private final boolean dropCopy;
     private long nextSequence;
     private long requiredSequence;
-    private long startNanos;
+    /** The time of the application's call, which may be long before the environment's thread runs {@link #start}. */
+    private final long startNanos;
 
     /** A paused feed cannot tell how long a request has waited in its socket, so a request for "now" follows a heartbeat. */
     private boolean awaitingHeartbeat;
@@ -77,6 +78,7 @@ public final class OutcomeSubscriber {
             throw new IllegalArgumentException(
                     "firstSequence must be at least " + minSequence + ": firstSequence=" + firstSequence);
         }
+        startNanos = context.environment.getMonotonicNanos();
         this.dropCopy = dropCopy;
         this.context = context;
         this.apiKey = apiKey;
@@ -88,7 +90,6 @@ public final class OutcomeSubscriber {
     }
 
     public void start() {
-        startNanos = context.environment.getMonotonicNanos();
         link.start();
     }
 
@@ -118,7 +119,7 @@ public final class OutcomeSubscriber {
     }
 
     private void sendDropCopyRequest() {
-        long ageMillis = TimeUnit.NANOSECONDS.toMillis(context.environment.getMonotonicNanos() - startNanos);
+        long ageMillis = 1 + TimeUnit.NANOSECONDS.toMillis(context.environment.getMonotonicNanos() - startNanos);
         context.message
                 .beginMessage(new SubscribeDropCopyEncoder())
                 .pairId(pairId)

@@ -65,7 +65,10 @@ public enum Field {
     TAKER_SIDE,
     TRADING_STATUS,
     PAIR_COUNT,
-    REPLAY_SINCE_NANOS;
+    REPLAY_SINCE_NANOS,
+    INSTANCE_ID,
+    CONDITIONAL,
+    COMPLETE_CURSORS;
 
     public final String label = name().toLowerCase(Locale.ROOT);
 

@@ -5,7 +5,6 @@ import io.beacon.cluster.PartitionLinks;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.runtime.Environment;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Finds the first outcome of a drop copy from "now". The pair's owner names its last outcome and its clock, and the search goes back
@@ -33,10 +32,10 @@ final class DropCopyStart {
     private boolean laterStartsEpoch;
     private boolean hasWork;
 
-    DropCopyStart(Environment environment, PartitionLinks links, int ageMillis) {
+    DropCopyStart(Environment environment, PartitionLinks links, long requestNanos) {
         this.environment = environment;
         this.links = links;
-        requestNanos = environment.getMonotonicNanos() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+        this.requestNanos = requestNanos;
     }
 
     void beginSearch(PairStream stream) {

@@ -22,6 +22,7 @@ import io.beacon.runtime.ConnectionHandler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,10 @@ final class SubscriberConnection implements ConnectionHandler {
     private ApiKeys.@Nullable Identity identity;
     private int nextSubscriptionIndex;
     private int pendingListCount;
+
+    /** A client measures ageMillis after it has received this heartbeat, so no delay of its request makes the start late. */
+    private OptionalLong lastHeartbeatNanos = OptionalLong.empty();
+
     private int ageSeconds;
     private int silentSeconds;
     private boolean hasMoreOutcomes;
@@ -115,6 +120,7 @@ final class SubscriberConnection implements ConnectionHandler {
         } else if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
             disconnectSlowConsumer();
         } else if (header.templateId() == HeartbeatDecoder.TEMPLATE_ID) {
+            lastHeartbeatNanos = OptionalLong.of(server.environment.getMonotonicNanos());
             message.beginMessage(new HeartbeatEncoder());
             connection.send(message.getBuffer(), message.getLength());
         } else if (header.templateId() == FeedLoginDecoder.TEMPLATE_ID && identity == null) {
@@ -325,8 +331,11 @@ final class SubscriberConnection implements ConnectionHandler {
         Subscription subscription = new Subscription(pairId);
         subscription.nextSequence = firstSequence;
         if (firstSequence == 0) {
-            subscription.start =
-                    new DropCopyStart(server.environment, server.streams.getLinks(), Math.max(0, ageMillis));
+            long nowNanos = server.environment.getMonotonicNanos();
+            long requestNanos = ageMillis <= 0
+                    ? nowNanos
+                    : lastHeartbeatNanos.orElse(nowNanos) - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+            subscription.start = new DropCopyStart(server.environment, server.streams.getLinks(), requestNanos);
         }
         if (!subscriptions.removeIf(previous -> previous.pairId == subscription.pairId)) {
             if (server.subscriptionCount == SubscriberServer.MAX_TOTAL_SUBSCRIPTION_COUNT) {

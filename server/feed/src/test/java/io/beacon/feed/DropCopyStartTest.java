@@ -8,6 +8,7 @@ import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.DropCopyPositionDecoder;
 import io.beacon.protocol.codec.FeedLoginEncoder;
+import io.beacon.protocol.codec.HeartbeatEncoder;
 import io.beacon.protocol.codec.SubscribeDropCopyEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
@@ -143,6 +144,25 @@ class DropCopyStartTest {
     }
 
     @Test
+    void shouldNotSkipOutcomesIfTheRequestIsDelayedAfterItsHeartbeat() {
+        fixture.startFeed();
+        fixture.addEntries(100);
+        fixture.runMillis(500);
+        long expectedSequence = fixture.partition.outcomes.size() + 1L;
+        TestConnection subscriber =
+                new TestConnection(fixture, FeedFixture.FEED.getClientAddress(), ConnectionKind.CLIENT);
+        subscriber.sendMessage(new HeartbeatEncoder(), heartbeat -> {});
+        fixture.runMillis(10);
+        fixture.addEntries(100);
+        fixture.runMillis(300);
+
+        subscribeFromNow(subscriber, 1);
+        fixture.runMillis(50);
+
+        assertThat(readPositions(subscriber)).startsWith(expectedSequence);
+    }
+
+    @Test
     void shouldKeepADropCopyThatOnlyReads() {
         fixture.startFeed();
         TestConnection subscriber = subscribeFromNow(0);
@@ -169,8 +189,11 @@ class DropCopyStartTest {
     }
 
     private TestConnection subscribeFromNow(int ageMillis) {
-        TestConnection subscriber =
-                new TestConnection(fixture, FeedFixture.FEED.getClientAddress(), ConnectionKind.CLIENT);
+        return subscribeFromNow(
+                new TestConnection(fixture, FeedFixture.FEED.getClientAddress(), ConnectionKind.CLIENT), ageMillis);
+    }
+
+    private static TestConnection subscribeFromNow(TestConnection subscriber, int ageMillis) {
         subscriber.sendMessage(
                 new FeedLoginEncoder(),
                 login -> login.apiKey(FeedFixture.API_KEYS.createKey(new ApiKeys.Identity(78, 1, false, true))));

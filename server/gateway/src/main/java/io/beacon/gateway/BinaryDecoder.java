@@ -133,7 +133,7 @@ final class BinaryDecoder {
 
     private LoginRequest decodeLogin(DirectBuffer buffer, int endOffset) throws MalformedFrameException {
         wrapBlock(login, LoginDecoder.instanceIdEncodingOffset());
-        boolean hasInstanceId = header.blockLength() >= LoginDecoder.BLOCK_LENGTH;
+        boolean hasInstanceId = header.blockLength() >= LoginDecoder.completeCursorsEncodingOffset();
         if (login.cancelOnDisconnectRaw() > 1) {
             throw new MalformedFrameException("cancelOnDisconnect=" + login.cancelOnDisconnectRaw() + " is not 0 or 1");
         }
@@ -161,7 +161,8 @@ final class BinaryDecoder {
                 cursors,
                 0,
                 hasInstanceId ? login.instanceId() : 0,
-                hasInstanceId && login.conditionalRaw() != 0);
+                hasInstanceId && login.conditionalRaw() != 0,
+                header.blockLength() >= LoginDecoder.BLOCK_LENGTH && login.completeCursorsRaw() == 1);
     }
 
     private void wrapBlock(MessageDecoderFlyweight decoder, int blockLength) throws MalformedFrameException {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param replaySinceNanos unless it is 0, the outcomes since this time are replayed on each pair without a cursor
  * @param instanceId identifies the logins of one client, or is 0
  * @param conditional whether the session's latest login must have the same instanceId
+ * @param completeCursors whether the client declares that cursors names the pair of every unresolved command
  */
 public record LoginRequest(
         String apiKey,
@@ -21,7 +22,8 @@ public record LoginRequest(
         List<PairCursor> cursors,
         long replaySinceNanos,
         int instanceId,
-        boolean conditional) {
+        boolean conditional,
+        boolean completeCursors) {
     static final int MAX_UNRESOLVED_COUNT = 1 << 24;
 
     public LoginRequest(
@@ -41,6 +43,7 @@ public record LoginRequest(
                 cursors,
                 replaySinceNanos,
                 0,
+                false,
                 false);
     }
 
@@ -54,7 +57,8 @@ public record LoginRequest(
                 cursors,
                 timestampNanos,
                 instanceId,
-                conditional);
+                conditional,
+                completeCursors);
     }
 
     /** Returns why the fields contradict each other, or null if they do not. */

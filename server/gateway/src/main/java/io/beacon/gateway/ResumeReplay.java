@@ -42,7 +42,7 @@ final class ResumeReplay {
             List<MissedOutcomes.Range> ranges,
             Runnable progressListener) {
         transport = session.getTransport();
-        hasEveryChain = transport.hasCompleteCursors();
+        hasEveryChain = request.completeCursors() || transport.hasCompleteCursors();
         nextRequestSequence = request.unresolvedCount() == 0 ? 1 : request.firstUnresolvedRequestSequence();
         endRequestSequence = nextRequestSequence + request.unresolvedCount();
         long totalSlotCount = resources.settings().maxSessionBufferBytes() / 4 / Slot.SIZE_BYTES;

@@ -99,6 +99,18 @@ class ResumeTest {
     }
 
     @Test
+    void shouldNotWaitForAnUnusedPairIfTheClientDeclaresCompleteCursors() {
+        cluster.getPair(2).committing = false;
+        cluster.gatewayProcesses[0].kill();
+        client.sendOrders(1, 1);
+        client.completeCursors = true;
+
+        client.logIn(1);
+
+        assertThat(client.takeEvents()).containsExactly("NOT_SEQUENCED 1 retryable", "LOGIN 2");
+    }
+
+    @Test
     void shouldNeverSequenceRefusedCommandWhenPausedGatewayResumes() {
         cluster.gatewayProcesses[0].pause();
         client.sendOrders(1, 3);

@@ -40,6 +40,7 @@ final class TestClient implements ConnectionHandler {
     final Map<Integer, Long> cursors = new TreeMap<>();
     String apiKey;
     boolean cancelOnDisconnect;
+    boolean completeCursors;
     int generation;
     long nextRequestSequence;
     long firstUnresolvedRequestSequence;
@@ -88,7 +89,8 @@ final class TestClient implements ConnectionHandler {
                 .firstUnresolvedRequestSequence(firstUnresolvedRequestSequence)
                 .unresolvedCount(getUnresolvedCount())
                 .instanceId(0)
-                .conditional(BooleanType.FALSE);
+                .conditional(BooleanType.FALSE)
+                .completeCursors(completeCursors ? BooleanType.TRUE : BooleanType.FALSE);
         LoginEncoder.CursorsEncoder group = login.cursorsCount(cursors.size());
         cursors.forEach((pairId, sequence) -> group.next().pairId(pairId).sequence(sequence));
         login.apiKey(apiKey);

@@ -54,7 +54,10 @@ final class RequestDecoder {
             FIRST_UNRESOLVED_REQUEST_ID,
             UNRESOLVED_COUNT,
             CURSORS,
-            Field.REPLAY_SINCE_NANOS);
+            Field.REPLAY_SINCE_NANOS,
+            Field.INSTANCE_ID,
+            Field.CONDITIONAL,
+            Field.COMPLETE_CURSORS);
 
     private final JsonInput input;
     private final PairIndex pairs;
@@ -85,7 +88,10 @@ final class RequestDecoder {
                 RequestSequences.createRequestSequence(generation, firstRequestId),
                 (int) input.getOptionalInteger(UNRESOLVED_COUNT, Integer.MAX_VALUE),
                 cursors,
-                input.getOptionalIdentifier(Field.REPLAY_SINCE_NANOS));
+                input.getOptionalIdentifier(Field.REPLAY_SINCE_NANOS),
+                (int) input.getOptionalInteger(Field.INSTANCE_ID, Integer.MAX_VALUE),
+                input.getOptionalBoolean(Field.CONDITIONAL),
+                input.getOptionalBoolean(Field.COMPLETE_CURSORS));
     }
 
     /** The result is valid until the next call. */
