@@ -14,3 +14,4 @@
 - **Cost and limits:** `SubscribeDropCopy` has an optional field. Without a common clock, nobody can measure the delay of one message. The start is
   therefore early by those of the heartbeat's answer and the owner's response. For a client that sends no age, such as that of 0.2.0, it is
   late by the delay of the request, which includes a pause of the feed. A forward step of the owner's clock during the wait makes the start late by up to the wait.
+  `DropCopyStartTest.shouldNotSkipAFeedsPauseForARequestWithoutAnAge` is expected to fail.

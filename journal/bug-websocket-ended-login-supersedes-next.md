@@ -7,3 +7,4 @@
 - **Test:** `TraderFeaturesTest.shouldAcceptAConditionalLoginOnlyAfterALoginOfTheSameInstance`.
 - **Limit:** The late login still ends the working one, so cancel-on-disconnect applies once, and a client without these fields still stops. Preventing
   that needs an attempt number in each login, and a rule in the registry that orders them. It was not attempted.
+  `LateLoginTest.shouldNotLetAnAbandonedLoginEndTheNextOne` is expected to fail.

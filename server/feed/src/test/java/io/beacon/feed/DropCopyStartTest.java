@@ -13,6 +13,7 @@ import io.beacon.protocol.codec.SubscribeDropCopyEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DropCopyStartTest {
     private final FeedFixture fixture = new FeedFixture(1);
@@ -160,6 +162,29 @@ class DropCopyStartTest {
         fixture.runMillis(50);
 
         assertThat(readPositions(subscriber)).startsWith(expectedSequence);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a feed cannot tell when a request reached its socket",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotSkipAFeedsPauseForARequestWithoutAnAge() {
+        fixture.startFeed();
+        fixture.runMillis(300);
+        long expectedSequence = fixture.partition.outcomes.size() + 1L;
+        fixture.feedProcess.pause();
+        fixture.world.startProcess(
+                "drop-copy",
+                environment -> environment.connect(
+                        FeedFixture.FEED.getClientAddress(), ConnectionKind.CLIENT, new Subscriber()));
+        fixture.runMillis(100);
+        fixture.addEntries(100);
+        fixture.runMillis(200);
+
+        fixture.feedProcess.resume();
+        fixture.runMillis(500);
+
+        checkPromise(reportedSequences.get(0) <= expectedSequence, "reportedSequences=" + reportedSequences);
     }
 
     @Test
