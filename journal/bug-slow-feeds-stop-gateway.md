@@ -9,5 +9,7 @@
 - **Fix:** The retention time does not apply while a connected gateway recovers. A repeated recovery asks for regeneration at once.
   The limit on the count must stay, so the gap can still grow. If it does after 3 s, the gateway skips it and disconnects the pair's
   sessions. A resume reads a fixed range, and therefore ends with a feed of any speed.
+  A gap in the session registry ends all sessions of the shard, because it may hide a later login of any key
+  (`RouteChangeTest.shouldEndASupersededLoginWhenTheRegistrysOutcomesAreSkipped`).
 - **Tests:** `SlowLinkTest.shouldCatchUpWhileTheFeedIsSlowerThanTheRetention` and `shouldTradeWhileTheFeedTrailsByMoreThanTheRetainedOutcomeCount`.
 - **Cost:** During a recovery the owner retains up to `max_retained_outcome_count` outcomes. A skipped gap applies cancel-on-disconnect.

@@ -3,6 +3,7 @@ package io.beacon.gateway;
 import static io.beacon.gateway.ScriptedCluster.SPARE_PARTITION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.Side;
 import io.beacon.protocol.codec.SubscriptionRejection;
@@ -35,6 +36,34 @@ class RouteChangeTest {
         cluster.migratePair(1, SPARE_PARTITION_ID);
 
         assertAcceptedOnce(2);
+    }
+
+    @Test
+    void shouldEndASupersededLoginWhenTheRegistrysOutcomesAreSkipped() {
+        ScriptedPair registry = cluster.getPair(Records.SESSION_REGISTRY_PAIR_ID);
+        ScriptedPartition owner = cluster.partitions.get(registry.ownerPartitionId);
+        cluster.feeds.forEach(feed -> feed.process.kill());
+        registry.publishing = false;
+        TestClient successor = new TestClient(cluster, 1);
+        successor.connect(1);
+        successor.sendLogin();
+        cluster.runForMillis(10);
+        registry.discardRetainedOutcomes();
+        for (ScriptedPartition.Subscription subscription : List.copyOf(owner.subscriptions)) {
+            if (subscription.pair == registry) {
+                owner.subscriptions.remove(subscription);
+                owner.process.execute(() -> {
+                    owner.sendRejection(subscription, SubscriptionRejection.CURSOR_NOT_RETAINED, -1, 0);
+                    subscription.subscriptionId = 0; // Rejects the regeneration too.
+                    owner.sendRejection(subscription, SubscriptionRejection.CURSOR_NOT_RETAINED, -1, 0);
+                });
+            }
+        }
+        registry.publishing = true;
+        cluster.runForMillis(100);
+
+        assertThat(client.takeEvents()).anyMatch(event -> event.contains("UNAVAILABLE"));
+        client.logIn(0);
     }
 
     /** Vitess issue 15707. */
