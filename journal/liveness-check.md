@@ -8,10 +8,12 @@
 | A feed's or replica's delay was at most a quarter of the outcome retention | No limit for feeds. Replicas and partitions are limited by the load and `max_unapplied_entry_count` | bug-slow-feeds-stop-gateway.md |
 | A slow node counted as failed | It counts as working | bug-slow-quorum-starves-gateway.md |
 | All gateways were on one side and never paused; feeds and added partitions had no cut or pause | Any node has any fault | bug-no-owner-for-a-minority-of-gateways.md |
+| A successor had to reach a majority of the coordinators | One suffices, with ZooKeeper | bug-isolated-coordinator-holds-the-election.md |
 | One session on any gateway sent a cancel | One session per gateway and pair sends a cancel and a new order | |
 
 The new limit follows from capacity. With `max_unapplied_entry_count` 4 and 60 ms per round, a pair commits at most 33 entries/s, while
-the cancels of the load alone can be 50/s. Two seeds failed in that way before the limit existed.
+the cancels of the load alone can be 50/s. Two seeds failed in that way before the limit existed. It covers only the base load,
+so the check starts once the surges have ended.
 
 `RecoveryCheck` took any ack of a query as proof of trading, so a pair that rejected everything passed. It now counts only executed
 queries, and requires an accepted order on each open pair.

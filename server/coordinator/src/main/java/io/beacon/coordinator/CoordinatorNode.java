@@ -130,7 +130,10 @@ public final class CoordinatorNode {
         context.failures.updateTimeouts();
         verdicts.updateVerdicts();
         PartitionLosses.updateLosses(context.view, context.failures);
-        if (isolation.checkIsolation(isLeading())) {
+        // Without the catalog, an elected coordinator can still order takeovers as the acting leader.
+        boolean blocksElection =
+                election.isStartStalled() && context.view.pairs.stream().noneMatch(context.failures::hasPossibleOwner);
+        if (isolation.checkIsolation(isLeading() || blocksElection)) {
             LOG.warn("resigning because no partition is heard: coordinator={}", context.member.getName());
             store.resignLeadership();
             isolation.startTerm();

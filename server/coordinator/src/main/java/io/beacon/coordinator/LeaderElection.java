@@ -63,6 +63,12 @@ final class LeaderElection implements CoordinatorStore.Listener, DocumentLog.Lis
         return leader != null;
     }
 
+    /** Returns whether this coordinator is elected, but has read nothing of the catalog's log for a heartbeat timeout. */
+    boolean isStartStalled() {
+        return context.openingCatalogLog
+                && context.clock.hasElapsed(lastJournalContactNanos, context.settings.heartbeatTimeoutMillis());
+    }
+
     /** Call in each round. */
     void checkJournalContact() {
         long sequence = log.getLastReadSequence();

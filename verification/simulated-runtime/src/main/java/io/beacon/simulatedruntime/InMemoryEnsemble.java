@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.beacon.runtime.CoordinatorStore;
 import io.beacon.runtime.Environment;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -25,6 +27,8 @@ public final class InMemoryEnsemble {
     private final long sessionTimeoutNanos;
     private final Map<String, String> records = new TreeMap<>();
     private final Set<Environment> disconnectedEnvironments = new HashSet<>();
+    private final List<Session> sessions = new ArrayList<>();
+    private long lastCandidacyNumber;
     private @Nullable Session leader;
     private @Nullable Session deposedLeader;
     private long deposedUntilNanos;
@@ -40,7 +44,9 @@ public final class InMemoryEnsemble {
 
     /** Returns the store for the coordinator that runs on environment. */
     public CoordinatorStore connect(Environment environment) {
-        return new Session(environment);
+        Session session = new Session(environment);
+        sessions.add(session);
+        return session;
     }
 
     /** Starts or ends an outage of the whole ensemble. */
@@ -61,6 +67,7 @@ public final class InMemoryEnsemble {
     public void expireLeaderSession() {
         if (leader != null) {
             deposedLeader = leader;
+            leader.candidacyNumber = ++lastCandidacyNumber;
             deposedUntilNanos = leader.contactNanos + 3 * POLL_INTERVAL_NANOS;
             leader = null;
         }
@@ -80,6 +87,7 @@ public final class InMemoryEnsemble {
     private final class Session implements CoordinatorStore {
         private final Environment environment;
         private final ArrayDeque<Write> writes = new ArrayDeque<>();
+        private long candidacyNumber;
         private long contactNanos;
         private boolean leading;
 
@@ -106,6 +114,13 @@ public final class InMemoryEnsemble {
             }
         }
 
+        /** As with ZooKeeper's sequential nodes, a deposed leader joins the end of the queue. */
+        private boolean hasEarlierCandidate() {
+            return sessions.stream()
+                    .anyMatch(other -> other.candidacyNumber < candidacyNumber
+                            && contactNanos - other.contactNanos <= 2 * POLL_INTERVAL_NANOS);
+        }
+
         private void pollEnsemble(Listener listener) {
             long nowNanos = environment.getMonotonicNanos();
             if (leader != null && nowNanos - leader.contactNanos > sessionTimeoutNanos) {
@@ -121,7 +136,7 @@ public final class InMemoryEnsemble {
                 return;
             }
             contactNanos = nowNanos;
-            if (leader == null && (deposedLeader != this || nowNanos > deposedUntilNanos)) {
+            if (leader == null && !hasEarlierCandidate() && (deposedLeader != this || nowNanos > deposedUntilNanos)) {
                 leader = this;
                 leading = true;
                 listener.onLeadershipAcquired(copyRecords());

@@ -87,6 +87,8 @@ final class LivenessCheck {
 
     /** Draws faults that leave every pair a partition that can serve it. */
     Faults drawFaults() {
+        // The delays leave capacity only for the base load.
+        simulation.waitUntil("the end of all surges", () -> simulation.workload.isSurging() ? "one continues" : null);
         simulation.waitUntilReady();
         while (true) {
             List<List<Member>> groups =

@@ -54,20 +54,23 @@ final class Requirements {
                         .anyMatch(feed -> faults.areConnected(gateway, feed) && reachesQuorum(feed, pairId));
     }
 
+    /** The owner may have been added after the faults were drawn, and then has none. */
     Member getOwner(int pairId) {
         String host = simulation.monitor.getOwnerHost(pairId);
         return catalog.getMembers(Role.PARTITION).stream()
                 .filter(partition -> partition.host().equals(host))
                 .findFirst()
-                .orElseThrow();
+                .orElseGet(() -> new Member(
+                        Role.PARTITION, catalog.getMembers(Role.PARTITION).size(), host, ClusterPlan.PORT, false));
     }
 
+    /** The faults do not affect ZooKeeper, so one coordinator suffices. */
     private boolean hasSuccessor(int pairId, Predicate<Member> condition) {
         List<Member> coordinators = catalog.getMembers(Role.COORDINATOR);
         return catalog.getMembers(Role.PARTITION).stream()
                 .filter(condition)
-                .anyMatch(partition -> reachesQuorum(partition, pairId)
-                        && 2 * countReachedPeers(partition, coordinators) > coordinators.size());
+                .anyMatch(partition ->
+                        reachesQuorum(partition, pairId) && countReachedPeers(partition, coordinators) > 0);
     }
 
     private boolean reachesQuorum(Member member, int pairId) {

@@ -46,6 +46,7 @@ final class Workload {
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final Set<Integer> cancelOnDisconnectAccountIds = new TreeSet<>();
     private int clientCount;
+    private long surgeEndNanos = Long.MIN_VALUE;
     private int baseCommandsPerSecond;
     private boolean sending;
 
@@ -148,7 +149,12 @@ final class Workload {
 
     /** Adds load on one pair. */
     void startSurge(int pairId, int commandsPerSecond, long durationNanos) {
+        surgeEndNanos = Math.max(surgeEndNanos, world.getMonotonicNanos() + durationNanos);
         sendPeriodically(List.of(pairId), commandsPerSecond, world.getMonotonicNanos() + durationNanos);
+    }
+
+    boolean isSurging() {
+        return world.getMonotonicNanos() < surgeEndNanos;
     }
 
     void stopSending() {

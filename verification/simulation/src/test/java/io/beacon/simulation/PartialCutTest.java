@@ -86,6 +86,18 @@ class PartialCutTest {
         run.verifyRecovery();
     }
 
+    @ParameterizedTest
+    @CsvSource({"L C1, C2 P1 P2 J1 J2", "L C2, C1 P1 P2 J1 J2"})
+    void shouldPassTheElectionToTheOnlyCoordinatorThatReachesASuccessor(String isolatedSide, String otherSide) {
+        ScriptedRun run = new ScriptedRun(1);
+        LivenessCheck check = new LivenessCheck(run.simulation);
+
+        long maxWaitNanos = check.verifyLiveness(new LivenessCheck.Faults(
+                parseSide(run, isolatedSide), parseSide(run, otherSide), parseSide(run, "P0")));
+
+        assertThat(maxWaitNanos).isLessThan(3 * SECOND);
+    }
+
     private static List<Member> parseSide(ScriptedRun run, String names) {
         Member leader = run.cluster.findLeader();
         return Stream.of(names.split(" "))
