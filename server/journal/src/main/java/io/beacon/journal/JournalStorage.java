@@ -235,7 +235,9 @@ final class JournalStorage {
     }
 
     boolean hasUnarchivedCapacity() {
-        return closedBytes + filledBytes < settings.maxUnarchivedBytes();
+        // The chunks of many short logs take up to three times their entries. Only an archive file releases any.
+        long overheadBytes = closedSegments.isEmpty() ? 0 : state.getChunkOverheadBytes();
+        return closedBytes + filledBytes + overheadBytes < settings.maxUnarchivedBytes();
     }
 
     /** Returns whether the vector changed. */

@@ -26,6 +26,7 @@ final class MemoryEntries {
     }
 
     void replaceSuffix(long firstSequence, DirectBuffer source, int offset, int entryCount) {
+        long previousCount = queue.getRecordCount();
         queue.removeFrom(firstSequence);
         if (queue == smallQueue && queue.getRecordCount() + entryCount > state.getChunkEntryCount()) {
             RecordQueue fullQueue = new RecordQueue(state.getPool(), queue.getFirstSequence());
@@ -35,11 +36,14 @@ final class MemoryEntries {
             state.prepareSmallPool();
         }
         queue.appendRecords(source, offset, entryCount);
+        state.addMemoryEntryCount(queue.getRecordCount() - previousCount);
     }
 
     /** Frees the entries up to sequence. Returns true if none is left, in which case every chunk is returned. */
     boolean releaseEntries(long sequence) {
+        long previousCount = queue.getRecordCount();
         queue.removeBefore(sequence + 1);
+        state.addMemoryEntryCount(queue.getRecordCount() - previousCount);
         boolean empty = queue.getRecordCount() == 0;
         if (smallQueue != null && (empty || smallQueue.getNextSequence() <= sequence + 1)) {
             smallQueue.reset(0);

@@ -24,6 +24,7 @@ final class ReplicaState {
     private final List<ChangedLogs> trackers = new ArrayList<>();
     private final IntArrayList sortedPairIds = new IntArrayList();
     private final ChangedLogs unarchivedChanges = startTracking();
+    private long memoryEntryCount;
     private long incarnationVector;
     private DiskGenerations diskGenerations = DiskGenerations.INITIAL;
 
@@ -88,6 +89,16 @@ final class ReplicaState {
 
     RecordQueue.ChunkPool getPool() {
         return pool;
+    }
+
+    /** addedCount is negative for entries that leave memory. */
+    void addMemoryEntryCount(long addedCount) {
+        memoryEntryCount += addedCount;
+    }
+
+    /** Returns what the chunks in use take beyond their entries. */
+    long getChunkOverheadBytes() {
+        return (pool.getUsedRecordCount() + smallPool.getUsedRecordCount() - memoryEntryCount) * Records.ENTRY_LENGTH;
     }
 
     int getChunkEntryCount() {

@@ -7,7 +7,9 @@ import io.beacon.journal.SimulatedClient.Writer;
 import io.beacon.protocol.Records;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +100,34 @@ class IoErrorTest {
                 .isLessThanOrEqualTo(JournalSettings.createSmall().maxUnarchivedBytes());
         assertThat(group.getNotReadyReason(0)).startsWith("cannot write the journal");
         writer.waitUntilCommitted();
+    }
+
+    @Test
+    void shouldBoundTheChunksOfManyLogsWhileNoArchiveFileCanBeWritten() throws IOException {
+        JournalSettings settings = JournalSettings.createSmall();
+        int chunkEntryCount = 1 << settings.memoryChunkShift();
+        group.killReplica(2);
+        long nextId = new JournalFiles(disk.openDisk(), 0).findNewestArchiveId(0) + 1;
+        List<Writer> writers = new ArrayList<>();
+
+        // Each log fills its small chunks, and then takes two large ones for one further entry.
+        while (writers.size() < 300 && group.getNotReadyReason(0) == null) {
+            Writer sessionWriter =
+                    writer.getClient().startTakeover(JournalClient.FIRST_SESSION_LOG_ID + writers.size());
+            writers.add(sessionWriter);
+            for (int entryCount : new int[] {chunkEntryCount - 1, 1}) {
+                disk.breakFile(JournalFiles.getArchivePath(nextId) + ".tmp");
+                group.world.runFor(SECOND / 100);
+                if (sessionWriter.started) {
+                    sessionWriter.appendEntries(entryCount);
+                }
+            }
+        }
+
+        assertThat(3L * writers.size() * chunkEntryCount * Records.ENTRY_LENGTH)
+                .isBetween(settings.maxUnarchivedBytes() / 2, settings.maxUnarchivedBytes() + settings.segmentBytes());
+        group.waitUntil("every log has committed", () -> writers.stream()
+                .allMatch(each -> each.started && each.getUncommittedCount() == 0));
     }
 
     @Test
