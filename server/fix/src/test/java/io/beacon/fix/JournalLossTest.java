@@ -66,6 +66,24 @@ class JournalLossTest extends VenueTest {
     }
 
     @Test
+    void shouldReopenAnOrderWhoseStateIsOutsideTheCheckpoint() {
+        first.sendMessage("F", "11=cancel|41=cancelled|" + BUY);
+        first.expectMessage("150=4");
+        for (int index = 0; index < 200; index++) { // Causes checkpoints, and retires no ClOrdID.
+            first.sendMessage("H", "11=unchanged|55=BTC-USD|54=1");
+            first.expectMessage("150=I");
+        }
+        restoreMembers();
+
+        RawClient client = logOnAgain(0, first);
+        client.expectMessage("11=cancel|150=D|39=0|58=JOURNAL_LOSS");
+        client.disconnect();
+        client = logOnAgain(1, client);
+        client.sendMessage("F", "11=second-cancel|41=cancelled|" + BUY);
+        client.expectMessage("150=4|44=2.00");
+    }
+
+    @Test
     void shouldReportEachFillOnceAfterLossesOnTwoPairs() {
         String otherPair = "55=ETH-USD|60=<TIME>|44=3|";
         placeOrder(first, "lost", BUY + "|44=1|38=1");

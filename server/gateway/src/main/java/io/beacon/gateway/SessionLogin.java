@@ -222,7 +222,6 @@ final class SessionLogin {
     }
 
     private void onFeedProgress() {
-        session.getTransport().onReplayProgress();
         manager.getLoginScheduler().scheduleReplay(this);
     }
 

@@ -33,9 +33,6 @@ public interface SessionTransport {
     /** The login's fences are committed, so its cancel-on-disconnect flag is in effect. The replay follows. */
     default void onPairsFenced() {}
 
-    /** A feed has advanced toward the missed reports, although none may be ready yet. */
-    default void onReplayProgress() {}
-
     /** cursors are the chain ends of the pairs that the login request did not name. */
     void sendLoginAccepted(Session session, List<PairCursor> cursors);
 
