@@ -6,5 +6,9 @@
   32 MiB for incomplete messages, which 350 to 512 of its 1,024 sessions filled.
 - **Fix:** The array shrinks to its content when reading pauses, and what flow control can hold for an authenticated session is not
   charged to that budget.
-- **Test:** `HeldInputTest`
+- **A second cause** then closed 10 sessions with `SESSION_MEMORY_LIMIT`: sessions below their share filled the last eighth of the thread's
+  budget with requests, which left nothing for the responses. On a nearly full thread, a session's buffers now have a share of their own.
+- **Test:** `HeldInputTest` and `CancelBurstTest`
 - **Cost:** Up to 66 MiB of a full thread's heap, instead of 32 MiB.
+- **Limit:** The test has the default memory per connection. With a quarter of it, a burst from 900 sessions still closed some in the
+  simulator, probably because one message per session exceeds the last eighth.

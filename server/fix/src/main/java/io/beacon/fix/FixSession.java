@@ -117,6 +117,10 @@ final class FixSession {
         stored.requestCheckpoint();
     }
 
+    boolean isBufferLimited() {
+        return stored.isBufferLimited();
+    }
+
     boolean isMemoryLimited() {
         return stored.isMemoryLimited();
     }
@@ -184,7 +188,7 @@ final class FixSession {
                 && !closing
                 && !output.isSuspended()
                 && !isWritingCheckpoint()
-                && !(isMemoryLimited() && !areAnswersCommitted())
+                && !(isBufferLimited() && !areAnswersCommitted())
                 && log.getUncommittedBytes() < MAX_BACKLOG_BYTES
                 && output.getQueuedBytes() + output.getHeldBytes() < MAX_BACKLOG_BYTES
                 && (!message.getType().equals(MsgType.LOGOUT) || logoutDelay.tryAdmitLogout())

@@ -122,6 +122,11 @@ final class SessionCache {
                 : requiredBytes > maxBytes / 2;
     }
 
+    /** The buffers of maxConnectionCount sessions get half of what a nearly full budget has left, and their responses the rest. */
+    boolean isAboveBufferShare(long bufferBytes) {
+        return isNearlyFull() && bufferBytes > settings.maxMemoryBytes() / 16 / settings.maxConnectionCount();
+    }
+
     /** Admits a message that becomes a request per pair. A nearly full thread has one of them unanswered at a time. */
     boolean tryAdmitLargeRequest(StoredSession session) {
         StoredSession previous = largeRequestSession;

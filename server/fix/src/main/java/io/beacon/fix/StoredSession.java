@@ -211,6 +211,11 @@ final class StoredSession implements SessionLog.Owner {
                 chargedBytes - FIXED_BYTES - state.orders.retiredIds.getHeapBytes());
     }
 
+    /** Returns whether the session's buffers must not grow. */
+    boolean isBufferLimited() {
+        return isMemoryLimited() || cache.isAboveBufferShare(getUnadmittedBytes() + state.getRequestBytes());
+    }
+
     void startLoad() {
         phase = Phase.LOADING;
         SessionLog.EntryHandler handler = (sequence, entries, offset) -> {

@@ -299,7 +299,7 @@ final class TradingSession implements FixApplication, SessionTransport {
     }
 
     private boolean hasMemoryForEvent() {
-        return session.getLog().getUncommittedBytes() < LIMITED_WINDOW_BYTES || !session.isMemoryLimited();
+        return session.getLog().getUncommittedBytes() < LIMITED_WINDOW_BYTES || !session.isBufferLimited();
     }
 
     private void applyRebuild(PairRebuild rebuild) {

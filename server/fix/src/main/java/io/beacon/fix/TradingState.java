@@ -106,10 +106,14 @@ final class TradingState {
         return orders.getOpenOrderCount() + unacknowledgedOrderCount;
     }
 
+    long getRequestBytes() {
+        return (long) REQUEST_BYTES * requests.size();
+    }
+
     long getHeapBytes() {
         return orders.getHeapBytes()
                 + massCancels.getHeapBytes()
-                + (long) REQUEST_BYTES * requests.size()
+                + getRequestBytes()
                 + (long) SessionCache.MAP_ENTRY_BYTES * cursorsByPairId.size();
     }
 
