@@ -81,6 +81,7 @@ public final class CoordinatorNode {
         environment.listen(context.member.getInternalAddress(), ConnectionKind.INTERNAL, connections::createHandler);
         environment.scheduleRepeating(TICK_NANOS, () -> {
             context.clock.startTick();
+            context.failures.recordTick(context.elapsedClock.getNanos());
             runRound();
         });
         environment.scheduleRepeating(TrafficLog.SAMPLE_INTERVAL_NANOS, context.traffic::closeSecond);

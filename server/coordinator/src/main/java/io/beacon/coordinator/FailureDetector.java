@@ -8,6 +8,7 @@ import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.runtime.AdaptiveTimeout;
 import io.beacon.runtime.RunClock;
+import io.beacon.runtime.TransportTimeouts;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,7 @@ final class FailureDetector {
     private long timeoutNanos;
     private long contactNanos = RunClock.NEVER;
     private long firstContactNanos = RunClock.NEVER;
+    private long lastTickElapsedNanos;
     private long graceStartNanos;
     private long graceEndNanos = RunClock.NEVER;
 
@@ -69,6 +71,15 @@ final class FailureDetector {
         node.connection = null;
         if (view.partitions.stream().noneMatch(partition -> partition.connection != null)) {
             contactNanos = Math.min(contactNanos, clock.getNanos() - minTimeoutNanos);
+        }
+    }
+
+    /** The nodes close their connections to a coordinator that sends no keepalive during a long tick, as during a pause. */
+    void recordTick(long elapsedNanos) {
+        long durationNanos = elapsedNanos - lastTickElapsedNanos;
+        lastTickElapsedNanos = elapsedNanos;
+        if (durationNanos >= TransportTimeouts.SILENCE_TIMEOUT_NANOS - 2 * TransportTimeouts.KEEPALIVE_INTERVAL_NANOS) {
+            startGrace(durationNanos, clock.getNanos());
         }
     }
 

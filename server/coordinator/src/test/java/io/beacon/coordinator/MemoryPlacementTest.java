@@ -120,6 +120,19 @@ class MemoryPlacementTest {
         assertThat(cluster.getStatus().problems()).isEmpty();
     }
 
+    @Test
+    void shouldMoveAPairThatWasOnceFullToAPartitionWithClearlyMoreRoom() {
+        setBudgets(300, 0, 1, 2, 3, 4);
+        cluster.getLog(1).growing = true;
+        setSizes(80, 2);
+        setSizes(160, 1);
+
+        cluster.runMillis(60_000);
+
+        assertThat(cluster.getOwnerId(1)).isPositive();
+        assertThat(cluster.getMigrations()).hasSize(1);
+    }
+
     private void setSizes(long megabytes, int... pairIds) {
         IntStream.of(pairIds).forEach(pairId -> cluster.getLog(pairId).sizeBytes = megabytes * MEGABYTE);
         cluster.runMillis(1_000);

@@ -125,7 +125,11 @@ final class MigrationRound {
             return filter;
         }
         if (source.lacksMemoryFor(pair)) {
-            return filter.and(target -> target.computeGrowthBytes(pair.sizeBytes()) > 0);
+            // A book returns no memory, so one that was once full exceeds its share on every partition.
+            long requiredGrowthBytes = Math.min(
+                    0,
+                    source.computeGrowthBytes(0) + (long) ((PlacementCost.HYSTERESIS_FACTOR - 1) * pair.sizeBytes()));
+            return filter.and(target -> target.computeGrowthBytes(pair.sizeBytes()) > requiredGrowthBytes);
         }
         long minGrowthBytes = Math.min(0, source.computeGrowthBytes(0));
         double sourceCost = plan.computeCost(pair, role, source);
