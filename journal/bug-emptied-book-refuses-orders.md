@@ -4,6 +4,6 @@
 - **Symptom:** After a mass cancel of a full book, one more page of sessions set the order limit to 99.
 - **Cause:** `GrowthLimit` converted the size limit to an order limit with the current order count, as if every record were in
   use.
-- **Fix:** It uses the number of allocated order records, which a snapshot also carries. The limit falls to 0 where the book would
-  take all free memory, because price levels can still grow within those records.
+- **Fix:** It counts the unused records. The first fix counted only order records, so
+  [price levels exceeded the limit](bug-price-levels-exceed-memory-limit.md).
 - **Test:** `MemoryLimitTest.shouldAcceptOrdersOfAnEmptiedBookThatGrowsAgain`.

@@ -56,6 +56,10 @@ final class OrderBook extends RecordPool {
         return orderCount;
     }
 
+    long getUnusedLevelBytes() {
+        return Math.min(segments.getUnusedBytes(), treeNodes.getUnusedBytes());
+    }
+
     long getStateHash() {
         return Hashes.appendValue(orderHashSum, priorityHash);
     }

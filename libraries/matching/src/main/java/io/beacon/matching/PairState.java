@@ -127,9 +127,14 @@ public final class PairState implements AutoCloseable {
         return book.getOrderCount();
     }
 
-    /** Returns about how many orders fit in the records that have been allocated. */
-    public long getOrderCapacity() {
-        return (long) book.getEndIndex() * PageAllocator.LINE_LENGTH / OrderRecord.LENGTH;
+    /** Returns the allocated bytes that new orders can reuse, or Long.MAX_VALUE if at most half of the records are in use. */
+    public long getUnusedOrderBytes() {
+        return book.getUnusedBytes();
+    }
+
+    /** Returns the same for new price levels, which need a record from each of two pools. */
+    public long getUnusedLevelBytes() {
+        return book.getUnusedLevelBytes();
     }
 
     /** Returns the size of the state's pages. Freed records are reused, so it follows the largest size of the book. */

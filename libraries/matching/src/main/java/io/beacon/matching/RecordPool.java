@@ -16,6 +16,7 @@ class RecordPool extends PageTable {
     private int firstFreeIndex;
 
     private int endIndex;
+    private int usedCount;
 
     /** recordLength is a power of two, and at least one line. */
     RecordPool(PageStore store, int recordLength, int paddingOffset) {
@@ -28,12 +29,19 @@ class RecordPool extends PageTable {
         return endIndex;
     }
 
+    /** Returns the length of the unused records in the pool's pages, or Long.MAX_VALUE if they are at least half of all. */
+    long getUnusedBytes() {
+        long unusedCount = (long) getPageCount() * (LINES_PER_PAGE / linesPerRecord - 1) - usedCount;
+        return unusedCount >= usedCount ? Long.MAX_VALUE : unusedCount * linesPerRecord * PageAllocator.LINE_LENGTH;
+    }
+
     static boolean isPageHeader(int index) {
         return (index & (LINES_PER_PAGE - 1)) == 0;
     }
 
     /** Returns the index of a record that is zeroed if the pool has never freed one, and undefined otherwise. */
     int allocateRecord() {
+        usedCount++;
         int index = firstFreeIndex;
         if (index == NO_RECORD) {
             return appendRecord();
@@ -47,15 +55,17 @@ class RecordPool extends PageTable {
         prepareLineWrite(index);
         NativeMemory.putInt(record, firstFreeIndex);
         firstFreeIndex = index;
+        usedCount--;
     }
 
     void writeFields(ByteBuffer fields) {
-        fields.putInt(firstFreeIndex).putInt(endIndex);
+        fields.putInt(firstFreeIndex).putInt(endIndex).putInt(usedCount);
     }
 
     void readFields(ByteBuffer fields) {
         firstFreeIndex = fields.getInt();
         endIndex = fields.getInt();
+        usedCount = fields.getInt();
     }
 
     /** Returns the index of a zeroed record that has never been used. */

@@ -56,6 +56,9 @@ class MemoryLimitTest {
         assertThat(run.cluster.findOwner(PAIR_ID)).isNotNull().isNotEqualTo(owner);
         assertThat(isAcknowledged(Trader.Command.createWithoutOrder(PAIR_ID, EntryType.CANCEL, Side.NONE, 1_000_001)))
                 .isTrue();
+        assertThat(isAcknowledged(createOrder(PAIR_ID, 1))).isFalse();
+        assertThat(isAcknowledged(Trader.Command.createWithoutOrder(PAIR_ID, EntryType.MASS_CANCEL, Side.NONE, 0)))
+                .isTrue();
         run.verifyRecovery();
     }
 
@@ -82,18 +85,37 @@ class MemoryLimitTest {
 
         // Each order has a price level of its own, and the levels need new pages.
         for (int index = 0; index < 1_000; index++) {
-            Trader.Command order = new Trader.Command(
-                    PAIR_ID,
-                    EntryType.NEW_ORDER,
-                    Side.SELL,
-                    OrderType.GOOD_TILL_CANCELLED,
-                    SelfTradePrevention.CANCEL_TAKER,
-                    5_000_000 + index,
-                    1_000 + index,
-                    1,
-                    0);
-            assertThat(isAcknowledged(order)).as("index=%d", index).isTrue();
+            assertThat(isAcknowledged(createOrderAtOwnPrice(index)))
+                    .as("index=%d", index)
+                    .isTrue();
         }
+    }
+
+    @Test
+    void shouldLimitThePriceLevelsOfAnEmptiedBook() {
+        restartWithLimit(run.cluster.catalog.getMembers(Role.PARTITION), LIMIT_BYTES);
+        fillBook();
+        run.trader.sendCommand(Trader.Command.createWithoutOrder(PAIR_ID, EntryType.MASS_CANCEL, Side.NONE, 0));
+        run.world.runFor(SECOND);
+
+        int levelCount = 0;
+        while (isAcknowledged(createOrderAtOwnPrice(levelCount))) {
+            levelCount++;
+        }
+
+        // A level takes at least 96 bytes, and a feed replays 2/5 of its memory.
+        assertThat(96L * levelCount).isBetween(96_000L, LIMIT_BYTES * 2 / 5 - LIMIT_BYTES * 11 / 32);
+    }
+
+    @Test
+    void shouldRefuseTheFirstOrderOfAFullBookInEachEpoch() {
+        restartWithLimit(run.cluster.catalog.getMembers(Role.FEED), LIMIT_BYTES);
+        fillBook();
+
+        assertThat(run.waitUntilFinished(run.startMigration()).isCompleted()).isTrue();
+        run.world.runFor(100 * MILLISECOND);
+
+        assertThat(isAcknowledged(createOrder(PAIR_ID, 1))).isFalse();
     }
 
     @Test
@@ -196,6 +218,19 @@ class MemoryLimitTest {
                 SelfTradePrevention.CANCEL_TAKER,
                 5_000_000 + index,
                 1,
+                1,
+                0);
+    }
+
+    private static Trader.Command createOrderAtOwnPrice(int index) {
+        return new Trader.Command(
+                PAIR_ID,
+                EntryType.NEW_ORDER,
+                Side.SELL,
+                OrderType.GOOD_TILL_CANCELLED,
+                SelfTradePrevention.CANCEL_TAKER,
+                5_000_000 + index,
+                1_000 + index,
                 1,
                 0);
     }

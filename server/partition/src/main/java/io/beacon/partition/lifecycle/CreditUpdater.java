@@ -19,7 +19,7 @@ final class CreditUpdater {
         this.admission = admission;
         this.replica = replica;
 
-        growthLimit = new GrowthLimit(replica.getPairId(), replica.getSizeBytes());
+        growthLimit = new GrowthLimit(replica.getPairId());
     }
 
     void setSizeLimitBytes(long limitBytes) {
@@ -41,8 +41,8 @@ final class CreditUpdater {
         admission.setCommitLatencyNanos(commitLatencyNanos);
         growthLimit.recordSize(
                 replica.getSizeBytes(),
-                replica.getRestingOrderCount(),
-                replica.getOrderCapacity(),
+                replica.getUnusedOrderBytes(),
+                replica.getUnusedLevelBytes(),
                 Math.min(sizeLimitBytes, feedLimitBytes));
         return admission.setRefusingOrders(growthLimit.isReached());
     }

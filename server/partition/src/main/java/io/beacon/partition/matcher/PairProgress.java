@@ -18,7 +18,8 @@ final class PairProgress {
     long accessRevision;
     TradingStatus tradingStatus = TradingStatus.NULL_VAL;
     long restingOrderCount;
-    long orderCapacity;
+    long unusedOrderBytes;
+    long unusedLevelBytes;
     long sizeBytes;
     boolean hasQueuedScans;
 
@@ -34,7 +35,8 @@ final class PairProgress {
         accessRevision = state.getAccessRevision();
         tradingStatus = state.getTradingStatus();
         restingOrderCount = state.getRestingOrderCount();
-        orderCapacity = state.getOrderCapacity();
+        unusedOrderBytes = state.getUnusedOrderBytes();
+        unusedLevelBytes = state.getUnusedLevelBytes();
         hasQueuedScans = state.hasQueuedScans();
         sizeBytes = state.getSizeBytes();
         cancelOnDisconnectGatewayIds.clear();

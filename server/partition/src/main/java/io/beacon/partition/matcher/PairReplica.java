@@ -226,8 +226,12 @@ public final class PairReplica {
         return progress.restingOrderCount;
     }
 
-    public long getOrderCapacity() {
-        return progress.orderCapacity;
+    public long getUnusedOrderBytes() {
+        return progress.unusedOrderBytes;
+    }
+
+    public long getUnusedLevelBytes() {
+        return progress.unusedLevelBytes;
     }
 
     public long getSizeBytes() {

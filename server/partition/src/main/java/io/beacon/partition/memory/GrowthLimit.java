@@ -4,41 +4,36 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides whether a pair's new orders are refused for lack of memory. A book reuses the records of removed orders but
- * returns no page, so the limit on its size is converted to one on its resting orders whenever it grows beyond it.
+ * Decides whether a pair's new orders are refused for lack of memory. A book reuses records but returns no page, so above
+ * its limit it takes orders only while its unused records of each kind cover the excess. The decision depends only on the
+ * book, so it is the same in every epoch.
  */
 public final class GrowthLimit {
     private static final Logger LOG = LoggerFactory.getLogger(GrowthLimit.class);
-    private static final long NO_LIMIT = Long.MAX_VALUE;
+
+    /** Price levels may exceed the limit by this part of it, or a book that was once full of orders had none to reuse. A feed can replay that much. */
+    private static final int LEVEL_ALLOWANCE_DIVISOR = 8;
 
     private final int pairId;
-    private long previousSizeBytes;
-    private long maxOrderCount = NO_LIMIT;
     private boolean reached;
+    private boolean logged;
 
-    public GrowthLimit(int pairId, long sizeBytes) {
+    public GrowthLimit(int pairId) {
         this.pairId = pairId;
-        previousSizeBytes = sizeBytes;
     }
 
-    public void recordSize(long sizeBytes, long restingOrderCount, long orderCapacity, long limitBytes) {
-        if (sizeBytes <= limitBytes) {
-            maxOrderCount = NO_LIMIT;
-        } else if (sizeBytes > previousSizeBytes) {
-            if (maxOrderCount == NO_LIMIT) {
-                LOG.warn(
-                        "the book has reached its share of direct_memory_mebibytes, so new orders are refused: pairId={}, sizeBytes={}, limitBytes={}, restingOrderCount={}",
-                        pairId,
-                        sizeBytes,
-                        limitBytes,
-                        restingOrderCount);
-            }
-            // Price levels can grow within the capacity. At twice its limit, the book would take all free memory.
-            double usableFraction = Math.max(0, 2 - (double) sizeBytes / limitBytes);
-            maxOrderCount = Math.min(maxOrderCount, (long) (usableFraction * orderCapacity));
+    public void recordSize(long sizeBytes, long unusedOrderBytes, long unusedLevelBytes, long limitBytes) {
+        long excessBytes = Math.max(0, sizeBytes - limitBytes);
+        reached =
+                unusedOrderBytes < excessBytes || unusedLevelBytes < excessBytes - limitBytes / LEVEL_ALLOWANCE_DIVISOR;
+        if (reached && !logged) {
+            LOG.warn(
+                    "the book has reached its share of direct_memory_mebibytes, so new orders are refused: pairId={}, sizeBytes={}, limitBytes={}",
+                    pairId,
+                    sizeBytes,
+                    limitBytes);
         }
-        previousSizeBytes = sizeBytes;
-        reached = restingOrderCount > maxOrderCount;
+        logged = reached || (logged && excessBytes > 0);
     }
 
     public boolean isReached() {
