@@ -7,9 +7,10 @@
 - **Cause:** When the gateway had read up to the owner's first retained outcome, the owner had dropped the next ones, and rejected the
   subscription again. With a paused feed, each repetition also waited for the feeds' timeouts before it asked for a regeneration.
 - **Fix:** The retention time does not apply while a connected gateway recovers. A repeated recovery asks for regeneration at once.
-  The limit on the count must stay, so the gap can still grow. If it does after 3 s, the gateway skips it and disconnects the pair's
+  The limit on the count must stay, so the gap can still grow. Unless each read after 3 s halves it, the gateway skips it and disconnects the pair's
   sessions. A resume reads a fixed range, and therefore ends with a feed of any speed.
   A gap in the session registry ends all sessions of the shard, because it may hide a later login of any key
   (`RouteChangeTest.shouldEndASupersededLoginWhenTheRegistrysOutcomesAreSkipped`).
+- **Failed attempt:** Requiring only a smaller gap bounded nothing. In 1 of 6,000 seeds it shrank by a seventh per read, for over 7 s.
 - **Tests:** `SlowLinkTest.shouldCatchUpWhileTheFeedIsSlowerThanTheRetention` and `shouldTradeWhileTheFeedTrailsByMoreThanTheRetainedOutcomeCount`.
 - **Cost:** During a recovery the owner retains up to `max_retained_outcome_count` outcomes. A skipped gap applies cancel-on-disconnect.

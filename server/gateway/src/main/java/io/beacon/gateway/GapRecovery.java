@@ -30,7 +30,7 @@ final class GapRecovery implements FeedLinks.Reader {
         this.subscription = subscription;
     }
 
-    /** Returns false if closing the last gap has opened one that is no smaller, and sessions have waited as long as for a silent link. */
+    /** Returns false if closing the last gap has opened one of over half its length, and sessions have waited as long as for a silent link. */
     boolean tryReadGap(long newFirstRetainedSequence) {
         closeRead();
         long nowNanos = resources.clock().getNanos();
@@ -39,7 +39,7 @@ final class GapRecovery implements FeedLinks.Reader {
             startNanos = nowNanos;
             feedsUnavailable &= nowNanos - endNanos < TransportTimeouts.SILENCE_TIMEOUT_NANOS;
         } else if (subscription.getCursor() + 1 >= firstRetainedSequence
-                && newGapLength >= gapLength
+                && 2 * newGapLength > gapLength
                 && nowNanos - startNanos >= TransportTimeouts.SILENCE_TIMEOUT_NANOS) {
             return false;
         }
