@@ -1,6 +1,6 @@
 # Admission bounds neither cancels nor the queues of journals and gateways
 
-- **Status:** Open; no fix was attempted.
+- **Status:** Open.
 - **Found by:** the project's own notes, K19.
 - **Symptom:** Cancels alone exceed a pair's capacity, or its journal group or a gateway is saturated. Commands wait for over 50 ms,
   also during a cutover, and so do their sessions' later results on other pairs.
@@ -9,3 +9,6 @@
   `CutoverLatencyTest.shouldMeetBoundWithASaturatedJournal`, expected to fail. The p99 is 174 and 285 ms, against 3 and 16 ms at lower
   rates. A saturated gateway has no test, because simulated work takes no time there.
 - **Correction of the test:** At 100 commands/ms the journal was not always saturated. It now gets 200, and six seeds are checked.
+- **Cancels:** No fix keeps both promises. Cancels that arrive faster than they are matched, and are never refused, wait without a bound.
+- **Failed attempt for the journal:** Entries that the writer could not stream to a quorum counted as a backlog. The p99 fell from
+  132 to 160 ms to 32 to 102 ms, but 12 of 14 seeds still missed, and about a quarter fewer commands were accepted. It was undone.

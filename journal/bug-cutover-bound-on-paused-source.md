@@ -1,13 +1,20 @@
 # The cutover bound is missed on a source that is short of CPU time
 
-- **Status:** Open; no fix was attempted.
+- **Status:** Two causes are fixed, and two are open.
 - **Found by:** the project's own notes, K2.
 - **Symptom:** A pair migrates from a saturated partition that is paused for about 20 ms at a time, as under a CPU quota. The cutover's
   p99 exceeds 50 ms.
-- **Cause:** Probably that an admitted command needs several rounds of the source, each of which can wait for a pause, and cannot be
-  refused once it is forwarded.
-- **Test:** `CutoverLatencyTest.shouldMeetBoundOnASaturatedSourceWithACpuQuota`, expected to fail. The p99 is 477 ms with 5 ms of CPU
-  time in each 25 ms, and 6 ms without pauses. The misses of the `venue` scenarios on separate machines have no test.
-- **Correction of the test:** It first used one seed, and met the bound by chance after an unrelated change. It now checks six.
-- **Also seen:** Without pauses, the case of `ResponseBoundTest` with five times the source's capacity failed for 4 of 40 seeds, with a
-  longest wait of up to 90 ms. That had another cause: [a full write batch](bug-full-batch-stalls-commits.md).
+- **Fixed causes:** Admission saw only the matcher's queue, so it raised the credits while outcomes waited for the publisher. It also
+  raised them for the duration of each pause, 3.5-fold in 25 ms. The source therefore took a new burst every 300 ms.
+- **Tests of the fix:** `CutoverLatencyTest.shouldMeetBoundOnASourceThatStaysSaturatedWithACpuQuota`,
+  `PairAdmissionTest.shouldNotRaiseCreditsForTheDurationOfAPause`. The first missed in 10 of 14 seeds before, with up to 1,176 ms, and
+  in 1 of 100 afterwards, with 51 ms. The two heaviest cases of `ResponseBoundTest` pass 200 seeds each.
+- **Open cause 1:** Until the first saturation is measured, each shard has 8,192 credits. Such a source needs 0.6 s for what arrives
+  by then. `CutoverLatencyTest.shouldMeetBoundOnASaturatedSourceWithACpuQuota` is expected to fail: 6 of 42 seeds take 205 to 471 ms.
+  It checks 100 seeds instead of six, because its first six now pass.
+- **Open cause 2:** A trace of `weak-source` and `weak-source-saturated` shows that the late commands are those of the pairs that stay
+  on the source. They need three or four of its runs, and their sessions' results on the moved pair follow in order. No test shows this.
+- **Failed attempt:** The source stored no final checkpoint, and did not follow the moved pair for 300 ms. With 5 and 7% steal time,
+  commands of the remaining pairs still took up to 71 and 112 ms, and the cutovers' p99 was 46 and 99 ms. The other runs, and all runs without
+  the change, had 11 to 35% steal time, so they allow no comparison.
+- **Also seen:** [A full write batch](bug-full-batch-stalls-commits.md) caused misses without pauses.

@@ -143,6 +143,10 @@ final class PairChannel implements PairSubscription.Listener {
         return queue.hasWaitingSessions();
     }
 
+    boolean isBookFull() {
+        return subscription.getOrderCreditLimit() == 0;
+    }
+
     /** Returns false if an order must be refused on arrival. */
     boolean tryAdmitOrder(SessionPair sessionPair) {
         boolean admitted = queue.tryAdmitOrder(sessionPair);

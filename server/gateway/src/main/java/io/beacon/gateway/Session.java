@@ -188,6 +188,8 @@ public final class Session {
             refuseCommand(command, RefusalReason.ACCOUNT_DISABLED);
         } else if (refusable && !rateLimiter.tryAcquirePermit(resources.clock().getNanos())) {
             refuseCommand(command, RefusalReason.RATE_LIMIT);
+        } else if (!fields.isOrder() && sessionPair.channel.isBookFull()) {
+            sessionPair.channel.submitEntry(sessionPair, command, false); // A list then uses a cancel's credit.
         } else if (refusable && !sessionPair.channel.tryAdmitOrder(sessionPair)) {
             refuseCommand(command, RefusalReason.OVERLOADED);
         } else {

@@ -26,12 +26,18 @@ class CutoverLatencyTest {
         verifyCutoverBound(CutoverLatencyTest::limitSourceRate, CommandFlow.UNFILLED_ORDER, 60);
     }
 
+    /** About one seed in seven still has the commands of the surge's start queued at the cutover. */
     @Test
     @ExpectedToFail(
-            value = "admitted commands wait through several pauses",
+            value = "credits bound nothing until the source has measured its saturation",
             withExceptions = BrokenPromiseException.class)
     void shouldMeetBoundOnASaturatedSourceWithACpuQuota() {
-        verifyCutoverBound(CutoverLatencyTest::limitSourceCpuTime, CommandFlow.UNFILLED_ORDER, 60);
+        verifyCutoverBound(CutoverLatencyTest::limitSourceCpuTime, CommandFlow.UNFILLED_ORDER, 60, 450, 100);
+    }
+
+    @Test
+    void shouldMeetBoundOnASourceThatStaysSaturatedWithACpuQuota() {
+        verifyCutoverBound(CutoverLatencyTest::limitSourceCpuTime, CommandFlow.UNFILLED_ORDER, 60, 1500, SEED_COUNT);
     }
 
     @Test
@@ -69,19 +75,29 @@ class CutoverLatencyTest {
 
     private static void verifyCutoverBound(
             Consumer<ScriptedRun> applyLimit, Trader.Command command, int commandsPerMillisecond) {
-        for (long seed = 1; seed <= SEED_COUNT; seed++) {
+        verifyCutoverBound(applyLimit, command, commandsPerMillisecond, 450, SEED_COUNT);
+    }
+
+    private static void verifyCutoverBound(
+            Consumer<ScriptedRun> applyLimit,
+            Trader.Command command,
+            int commandsPerMillisecond,
+            int surgeMillis,
+            int seedCount) {
+        for (long seed = 1; seed <= seedCount; seed++) {
             ScriptedRun run = new ScriptedRun(seed, PLAN);
             applyLimit.accept(run);
-            long p99Millis = measureCutoverP99Millis(run, command, commandsPerMillisecond);
+            long p99Millis = measureCutoverP99Millis(run, command, commandsPerMillisecond, surgeMillis);
             checkPromise(p99Millis < 50, "p99Millis=" + p99Millis + ", seed=" + seed);
         }
     }
 
-    private static long measureCutoverP99Millis(ScriptedRun run, Trader.Command command, int commandsPerMillisecond) {
+    private static long measureCutoverP99Millis(
+            ScriptedRun run, Trader.Command command, int commandsPerMillisecond, int surgeMillis) {
         run.cluster.callAdmin(admin -> admin.setPolicyEnabled(false));
         CommandFlow flow = new CommandFlow(run, 0);
         flow.sendPeriodically(command, commandsPerMillisecond, MILLISECOND);
-        run.world.runFor(450 * MILLISECOND);
+        run.world.runFor(surgeMillis * MILLISECOND);
 
         AtomicLong startNanos = new AtomicLong();
         AtomicLong endNanos = new AtomicLong();

@@ -92,6 +92,16 @@ class MemoryLimitTest {
     }
 
     @Test
+    void shouldListTheOrdersOfAFullBook() {
+        restartWithLimit(run.cluster.catalog.getMembers(Role.PARTITION), LIMIT_BYTES);
+        fillBook();
+
+        assertThat(isAcknowledged(Trader.Command.createWithoutOrder(PAIR_ID, EntryType.LIST_ORDERS, Side.NONE, 0)))
+                .isTrue();
+        assertThat(isAcknowledged(createOrder(PAIR_ID, 1))).isFalse();
+    }
+
+    @Test
     void shouldLimitThePriceLevelsOfAnEmptiedBook() {
         restartWithLimit(run.cluster.catalog.getMembers(Role.PARTITION), LIMIT_BYTES);
         fillBook();

@@ -24,6 +24,7 @@ final class DrainRate {
     private long lastRoundBusyNanos;
     private long queuedNanos;
     private long periodWork;
+    private long periodRunningNanos;
     private long lastIdleNanos;
     private long workSinceIdle;
 
@@ -46,7 +47,9 @@ final class DrainRate {
 
         periodWork += work;
         workSinceIdle += work;
-        queuedNanos += Math.min(nowNanos - lastRoundNanos, LONG_ROUND_NANOS);
+        long roundNanos = Math.min(nowNanos - lastRoundNanos, LONG_ROUND_NANOS);
+        queuedNanos += roundNanos;
+        periodRunningNanos += roundNanos;
         if (matcherIdle && loopBusyNanos - lastRoundBusyNanos < LONG_ROUND_NANOS) {
             lastIdleNanos = nowNanos;
             workSinceIdle = 0;
@@ -73,7 +76,9 @@ final class DrainRate {
         } else {
             saturatedWork = 0;
             saturatedNanos = 0;
-            capacityPerSecond = Math.max(capacityPerSecond, periodRate) / decay;
+            // A pause is no evidence of spare capacity.
+            capacityPerSecond =
+                    Math.max(capacityPerSecond, periodRate) * StrictMath.exp(periodRunningNanos / ADAPTATION_NANOS);
         }
         if (isSaturated()) {
             // A saturation that starts with a pause has measured only that pause.
@@ -82,6 +87,7 @@ final class DrainRate {
         periodStartNanos = nowNanos;
 
         periodWork = 0;
+        periodRunningNanos = 0;
         return periodNanos;
     }
 

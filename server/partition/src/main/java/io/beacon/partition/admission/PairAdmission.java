@@ -48,6 +48,7 @@ public final class PairAdmission {
     public void endEpoch() {
         commitLatencyNanos = 0;
         refusingOrders = false;
+        workMeter.setPublisherBacklogged(false);
         setLimitPerSecond(0);
     }
 

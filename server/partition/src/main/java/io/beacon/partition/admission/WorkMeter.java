@@ -12,6 +12,7 @@ public final class WorkMeter {
     private long committedSequence;
     private long totalWork;
     private boolean backlogged;
+    private boolean publisherBacklogged;
 
     private long periodEntryCount;
     private long periodWork;
@@ -52,6 +53,11 @@ public final class WorkMeter {
         roundWork = 0;
     }
 
+    /** Sets whether an owner's outcomes still waited for the publisher at the end of a round. */
+    public void setPublisherBacklogged(boolean waiting) {
+        publisherBacklogged = waiting;
+    }
+
     void endPeriod(long periodNanos) {
         if (periodEntryCount > 0 && !periodHasScans) {
             // The geometric mean follows a change of the command mix, and forgets one long command, in a few periods.
@@ -66,7 +72,7 @@ public final class WorkMeter {
     }
 
     boolean isBacklogged() {
-        return backlogged;
+        return backlogged || publisherBacklogged;
     }
 
     long getRoundWork() {

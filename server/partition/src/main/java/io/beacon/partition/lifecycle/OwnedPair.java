@@ -195,7 +195,12 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         }
         latencies.recordApplied(replica.getAppliedSequence());
         boolean hasWork = active && publisher.publishOutcomes(false);
-        replica.recordPublishedSequence(publisher.getPublishedOutcomeSequence());
+        long publishedSequence = publisher.getPublishedOutcomeSequence();
+        replica.recordPublishedSequence(publishedSequence);
+        admission
+                .getWorkMeter()
+                .setPublisherBacklogged(
+                        active && publishedSequence < replica.getOutcomes().getNextSequence() - 1);
         latencies.recordPublished(publisher.getPublishedEntrySequence(replica.getAppliedSequence()));
         hasWork |= !sealed && regeneration.advance();
         replica.getEntries()

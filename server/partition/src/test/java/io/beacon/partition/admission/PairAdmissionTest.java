@@ -119,6 +119,16 @@ class PairAdmissionTest {
         }
     }
 
+    @Test
+    void shouldNotRaiseCreditsForTheDurationOfAPause() {
+        runRounds(150, 100, false, 0.5);
+        roundNanos = 100 * MILLISECOND;
+
+        runRounds(1, 200, true, 0.01);
+
+        assertThat(admission.getOrderCreditLimit()).isLessThan(1000);
+    }
+
     private void runRounds(int roundCount, int entriesPerRound, boolean matcherIdle, double utilization) {
         for (int round = 0; round < roundCount; round++) {
             nowNanos += roundNanos;
