@@ -90,7 +90,8 @@ record ReachabilityMatrix(List<Column> columns) {
         if (column.isUnreachable() && !hasReachablePartition()) {
             return Verdict.HEALTHY;
         }
-        if (column.isUnreachable() && column.heartbeats() == Heartbeats.REGULAR) {
+        // A pause explains the gateways' reports, but not the partition's own report that it hears none.
+        if (!column.hearsGateway() || (column.isUnreachable() && column.heartbeats() == Heartbeats.REGULAR)) {
             return Verdict.CUT_OFF_FROM_GATEWAYS;
         }
         if (column.isUnresponsive()

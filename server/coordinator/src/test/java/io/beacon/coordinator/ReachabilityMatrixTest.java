@@ -24,6 +24,7 @@ class ReachabilityMatrixTest {
             TIMED_OUT,    RESPONSIVE RESPONSIVE,     true,  LOW,               CUT_OFF_FROM_COORDINATOR
             REGULAR,      UNREACHABLE UNREACHABLE,   true,  LOW,               CUT_OFF_FROM_GATEWAYS
             REGULAR,      ,                          false, LOW,               CUT_OFF_FROM_GATEWAYS
+            OVERDUE,      ,                          false, LOW,               CUT_OFF_FROM_GATEWAYS
             REGULAR,      UNREACHABLE RESPONSIVE,    true,  LOW,               HEALTHY
             OVERDUE,      UNREACHABLE UNREACHABLE,   true,  LOW,               UNRESPONSIVE
             REGULAR,      UNRESPONSIVE UNRESPONSIVE, true,  HIGH,              UNRESPONSIVE
