@@ -163,8 +163,8 @@ public final class OutcomeSubscriber {
                         .beginMessage(new SubscribeOutcomesEncoder())
                         .pairId(pairId)
                         .firstSequence(nextSequence);
+                link.sendMessage();
             }
-            link.sendMessage();
         }
 
         @Override

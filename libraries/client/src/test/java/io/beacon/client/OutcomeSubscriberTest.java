@@ -65,21 +65,36 @@ class OutcomeSubscriberTest {
     @Test
     void shouldIncludeAFeedsPauseInTheAgeOfADropCopyRequest() {
         second.process.pause();
-        world.startProcess("drop-copy", environment -> new OutcomeSubscriber(
-                        new ClientContext(environment, ClientSettings.createDefault()),
-                        List.of(second.address),
-                        "key",
-                        PAIR_ID,
-                        0,
-                        true,
-                        (pairId, partitionId, epoch, outcome) -> {})
-                .start());
+        startDropCopy(0);
         world.runFor(TimeUnit.MILLISECONDS.toNanos(800));
         second.process.resume();
 
         second.awaitMessage(new FeedLoginDecoder(), 100);
         assertThat(second.awaitMessage(new SubscribeDropCopyDecoder(), 100).ageMillis())
                 .isBetween(800, 810);
+    }
+
+    @Test
+    void shouldSendOneDropCopyRequest() {
+        startDropCopy(1);
+
+        second.awaitMessage(new FeedLoginDecoder(), 100);
+        second.awaitMessage(new SubscribeDropCopyDecoder(), 100);
+        world.runFor(TimeUnit.MILLISECONDS.toNanos(100));
+
+        assertThat(second.frames).isEmpty();
+    }
+
+    private void startDropCopy(long firstSequence) {
+        world.startProcess("drop-copy", environment -> new OutcomeSubscriber(
+                        new ClientContext(environment, ClientSettings.createDefault()),
+                        List.of(second.address),
+                        "key",
+                        PAIR_ID,
+                        firstSequence,
+                        true,
+                        (pairId, partitionId, epoch, outcome) -> {})
+                .start());
     }
 
     private static long awaitSubscription(ScriptedServer feed) {

@@ -31,6 +31,7 @@ final class DropCopyStart {
     private long remainingNanos;
     private boolean laterStartsEpoch;
     private boolean hasWork;
+    private boolean responseDue;
 
     DropCopyStart(Environment environment, PartitionLinks links, long requestNanos) {
         this.environment = environment;
@@ -40,7 +41,10 @@ final class DropCopyStart {
 
     void beginSearch(PairStream stream) {
         minSequence = stream.findSequenceReceivedBy(requestNanos);
-        requestId = links.getConfirmations(stream.getPair().pairId()).requestConfirmation();
+        OwnerConfirmations confirmations =
+                links.getConfirmations(stream.getPair().pairId());
+        requestId = confirmations.requestConfirmation();
+        confirmations.awaitResponse(() -> responseDue = true);
     }
 
     /** Returns whether the last step ended at its limit. */
@@ -51,8 +55,8 @@ final class DropCopyStart {
     /** Returns the first sequence of the drop copy, or 0 if it is not known yet. */
     long continueSearch(PairStream stream) {
         hasWork = false;
-        if (sequence < 0 && !applyResponse(stream)) {
-            return isIdleWithoutOwner(stream) ? minSequence + 1 : 0;
+        if (sequence < 0 && !applyResponse(stream) && !applyLastArrival(stream)) {
+            return 0;
         }
         if (sequence > stream.getLastSequence()) {
             return 0;
@@ -86,12 +90,18 @@ final class DropCopyStart {
         return response != null;
     }
 
-    /** Returns whether the journal has shown, after the request, that no outcome follows minSequence. */
-    private boolean isIdleWithoutOwner(PairStream stream) {
-        long lagNanos = stream.getLagNanos();
-        return stream.isCurrent()
-                && stream.getLastSequence() == minSequence
-                && lagNanos >= 0
-                && lagNanos + LiveSource.TICK_NANOS < environment.getMonotonicNanos() - requestNanos;
+    /** Without a response, searches from the last outcome, once the journal or a relay has completed the stream after the request. */
+    private boolean applyLastArrival(PairStream stream) {
+        long lagNanos = stream.getIndirectLagNanos();
+        if (!responseDue
+                || !stream.isCurrent()
+                || lagNanos < 0
+                || lagNanos + LiveSource.TICK_NANOS >= environment.getMonotonicNanos() - requestNanos) {
+            return false;
+        }
+        sequence = stream.getLastSequence();
+        remainingNanos = stream.getLastArrivalNanos() - requestNanos;
+        laterStartsEpoch = true; // The time from that outcome's timestamp to its arrival is not measured.
+        return true;
     }
 }

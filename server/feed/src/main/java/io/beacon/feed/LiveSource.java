@@ -80,6 +80,10 @@ final class LiveSource implements PairSubscription.Listener {
         return lastEntry;
     }
 
+    boolean isRelayed() {
+        return subscription == null;
+    }
+
     boolean isOwnerSilent() {
         return owner.getSilenceNanos() > OWNER_TIMEOUT_NANOS;
     }

@@ -113,6 +113,15 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
         return source != null && source.isOwnerSilent() ? source.getStalenessNanos() : -1;
     }
 
+    /** Returns the same while a relay or the journal supplies the outcomes, or -1 while the owner does. */
+    long getIndirectLagNanos() {
+        return source != null && source.isRelayed() ? source.getStalenessNanos() : getLagNanos();
+    }
+
+    long getLastArrivalNanos() {
+        return lastArrivalNanos;
+    }
+
     /** Returns how far the stream trails the pair, whether or not an owner is heard. */
     long getDelayNanos() {
         return source == null ? 0 : Math.max(getLagNanos(), source.getDeliveryNanos());

@@ -146,6 +146,23 @@ class DropCopyStartTest {
     }
 
     @Test
+    void shouldStartOnATradingPairWhoseOwnerIsUnreachable() {
+        fixture.startFeed();
+        fixture.addEntries(100);
+        fixture.world.getNetwork().cut("partition", FeedFixture.FEED.host());
+        fixture.runMillis(3000);
+        long expectedSequence = fixture.partition.outcomes.size() + 1L;
+
+        TestConnection subscriber = subscribeFromNow(0);
+        for (int index = 0; index < 40; index++) {
+            fixture.runMillis(20);
+            fixture.addEntries(2);
+        }
+
+        assertThat(readPositions(subscriber)).startsWith(expectedSequence);
+    }
+
+    @Test
     void shouldNotSkipOutcomesIfTheRequestIsDelayedAfterItsHeartbeat() {
         fixture.startFeed();
         fixture.addEntries(100);
