@@ -12,6 +12,8 @@ class BinarySessionCheck(NumberedSessionCheck):
             self.add_command(*p.decode_command(template_id, block))
         elif template_id == p.LOGIN:
             self.start_login()
+        elif template_id == p.REPLAY_SINCE:
+            self.start_replay(*struct.unpack_from("<q", block))
 
     def add_received_message(self, frame):
         template_id, block, rest = p.split_frame(frame)

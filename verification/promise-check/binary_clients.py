@@ -2,6 +2,7 @@
 import math
 import os
 import struct
+import time
 
 import protocol as p
 from client import Client, Trader
@@ -31,10 +32,15 @@ class BinaryTrader(Trader):
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self.generation = self.next_request_sequence = 0
-        self.cursors = {}
+        self.cursors, self.replay_nanos = {}, None
 
     def start_connection(self):
-        login = encode_login(self.cancel_on_disconnect, self.generation, self.unresolved, self.cursors)
+        self.replay_nanos = self.draw_replay_nanos()
+        if self.replay_nanos:
+            self.connection.send_frame(p.encode_frame(p.REPLAY_SINCE, struct.pack("<q", self.replay_nanos)))
+            login = encode_login(False, 0, (), {})
+        else:
+            login = encode_login(self.cancel_on_disconnect, self.generation, self.unresolved, self.cursors)
         self.connection.send_frame(login, self.api_key)
 
     def send_command(self):
@@ -47,7 +53,10 @@ class BinaryTrader(Trader):
 
     def handle_message(self, message):
         template_id, block, rest = p.split_frame(message)
-        if template_id == p.EXECUTION_REPORT:
+        if self.replay_nanos:
+            if template_id == p.LOGIN_ACCEPTED:
+                raise ConnectionError("the replay is complete")
+        elif template_id == p.EXECUTION_REPORT:
             outcome = p.decode_outcome(block, p.EMITTER.size)
             self.cursors[p.EMITTER.unpack_from(block)[0]] = outcome.sequence
             if outcome.outcome_type in p.ACK_TYPES:
@@ -81,3 +90,39 @@ class StreamSubscriber(Client):
         template_id, block, rest = p.split_frame(message)
         if template_id == p.STREAM_OUTCOMES and (outcomes := p.decode_group(rest)):
             self.cursors[p.EMITTER.unpack_from(block)[0]] = p.decode_outcome(outcomes[-1]).sequence
+
+
+class DropCopySubscriber(Client):
+    """Reads its account's outcomes from sequence 1. It continues after most reconnects, and otherwise starts at a time."""
+    connection_class = BinaryConnection
+    RESTART_FRACTION, MAX_AGE_SECONDS = 0.3, 5
+
+    def __init__(self, environment, api_key):
+        super().__init__(environment)
+        self.api_key, self.next_sequences = api_key, dict.fromkeys(self.pairs, 1)
+        self.start_times, self.is_subscribed = {}, False
+
+    def start_connection(self):
+        for pair_id, sequence in self.next_sequences.items():
+            if sequence > 1 and self.random.random() < self.RESTART_FRACTION:
+                self.next_sequences[pair_id] = 0
+                self.start_times[pair_id] = time.monotonic() - self.random.uniform(0, self.MAX_AGE_SECONDS)
+        self.is_subscribed = False
+        self.connection.send_frame(p.encode_frame(p.FEED_LOGIN), self.api_key)
+        self.send_heartbeat()  # ageMillis is relative to the response.
+
+    def subscribe_to_pairs(self):
+        self.is_subscribed = True
+        for pair_id, sequence in self.next_sequences.items():
+            age_millis = 0 if sequence else math.ceil((time.monotonic() - self.start_times[pair_id]) * 1000)
+            self.connection.send_frame(p.encode_frame(p.SUBSCRIBE_DROP_COPY, struct.pack("<iqi", pair_id, sequence, age_millis)))
+
+    def handle_message(self, message):
+        template_id, block, rest = p.split_frame(message)
+        if template_id == p.HEARTBEAT and not self.is_subscribed:
+            self.subscribe_to_pairs()
+        elif template_id == p.DROP_COPY_POSITION:
+            pair_id, sequence = struct.unpack_from("<iq", block)
+            self.next_sequences[pair_id] = sequence
+        elif template_id == p.STREAM_OUTCOMES and (outcomes := p.decode_group(rest)):
+            self.next_sequences[p.EMITTER.unpack_from(block)[0]] = p.decode_outcome(outcomes[-1]).sequence + 1

@@ -8,7 +8,9 @@ from pathlib import Path
 
 import timing
 from binary_check import BinarySessionCheck
+from disabled_accounts import check_disabled_account
 from disconnect_check import check_cancel_on_disconnect
+from drop_copy_check import DropCopyCheck
 from findings import Findings
 from fix_check import FixSessionCheck
 from market_data_check import MarketDataCheck
@@ -43,6 +45,7 @@ def check_sessions(directory, manifest, streams, findings):
         cancellation_seconds = max(cancellation_seconds, check_cancel_on_disconnect(
             session, check.login_end_times, check.order_login_indexes, streams, findings))
         check_revocation(session, streams, findings)
+        check_disabled_account(session, streams, findings)
         stalls += [(*stall, session.name) for stall in check.stalls]
         latencies += check.latencies
     return dict(stalls=timing.merge_stalls(stalls), max_cancellation_seconds=cancellation_seconds,
@@ -74,6 +77,9 @@ def check_recording(directory, final_directories):
             check_pair, [(pair, path, manifest.end_time) for pair in manifest.pairs for path in paths], chunksize=1)
         streams.check_streams([session.session_id for session in manifest.sessions])
         figures = check_sessions(directory, manifest, streams, findings)
+        for path in sorted(directory.glob("drop-copy-*.rec")):
+            account_id = int(path.stem.removeprefix("drop-copy-"))
+            DropCopyCheck(account_id, streams, findings).check_records(read_records(path), manifest.end_time)
         check_setting_changes(read_setting_changes(directory), streams, findings)
         figures["max_silence_seconds"] = check_subscriptions(directory, manifest, streams, findings)
         figures.update(takeovers=timing.group_pair_events(streams.takeovers),

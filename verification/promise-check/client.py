@@ -1,5 +1,6 @@
 """What all clients share: the reconnect loop, and a trader's pacing and deliberate disconnects."""
 import math
+import multiprocessing
 import time
 from collections import namedtuple
 
@@ -16,9 +17,13 @@ MEAN_FLOOD_INTERVAL_SECONDS = 30
 MAX_READ_PAUSE_SECONDS = 4
 MEAN_COMMANDS_PER_LADDER = 2500
 MAX_LADDER_UNRESOLVED_COUNT = 200
+REPLAY_FRACTION, MAX_REPLAY_SECONDS = 0.2, 30
+# The share of mass cancels and complete lists that are for all pairs, on the protocols that have such requests.
+ALL_PAIRS_FRACTION = 0.3
 
 # `addresses` are the members' (host, port); each protocol adds its offset. `end` is the event that stops the client.
-Environment = namedtuple("Environment", "addresses tls_context pairs random load_end end")
+# `pairs` are those of `all_pairs` that the client trades or follows.
+Environment = namedtuple("Environment", "addresses tls_context pairs all_pairs random load_end end")
 # `max_absence_seconds` applies to sessions without cancel-on-disconnect.
 TraderOptions = namedtuple("TraderOptions", "commands_per_second max_flood_count max_absence_seconds")
 
@@ -88,7 +93,9 @@ class Trader(Client):
         super().__init__(environment)
         self.api_key, self.cancel_on_disconnect, self.options = api_key, cancel_on_disconnect, options
         self.workload = Workload(list(self.pairs), self.random)
-        self.unresolved = {}  # Keys in submission order.
+        self.unresolved = {}  # Key: Unix send time, in submission order.
+        # Shared with the recorder's process: the send time of the last command that was resolved without a backlog.
+        self.resolved_send_time = multiprocessing.RawValue("d")
         self.next_send_time = self.progress_time = None
         self.flood_time = math.inf
 
@@ -118,11 +125,22 @@ class Trader(Client):
     def add_unresolved(self, key):
         if not self.unresolved:
             self.progress_time = time.monotonic()
-        self.unresolved[key] = True
+        self.unresolved[key] = time.time()
 
     def resolve_command(self, key):
-        if self.unresolved.pop(key, False):
+        if send_time := self.unresolved.pop(key, None):
             self.progress_time = time.monotonic()
+            if not self.is_recovering():
+                self.resolved_send_time.value = send_time
+
+    def is_recovering(self):
+        return not self.next_send_time
+
+    def draw_replay_nanos(self):
+        """Returns the time for a login without state that only replays, or None for a resume."""
+        if self.environment.load_end.is_set() or self.random.random() >= REPLAY_FRACTION:
+            return None
+        return time.time_ns() - int(self.random.uniform(0, MAX_REPLAY_SECONDS) * 1e9)
 
     def send_due_messages(self):
         now = time.monotonic()

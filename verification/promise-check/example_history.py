@@ -9,6 +9,7 @@ from recording import RECEIVED, Manifest, SessionDescription
 from stream_check import Streams, check_matching
 
 PAIR = p.Pair(1, "BTC-USD", "0.5", "0.1")
+OTHER_PAIR = p.Pair(2, "ETH-USD", "0.5", "0.1")
 END_TIME = 100
 FIRST_REQUEST = (1 << p.GENERATION_SHIFT) + 1
 SESSION_FIELDS = {1: dict(session_id=1, account_id=11), 2: dict(session_id=2, account_id=12)}
@@ -68,13 +69,17 @@ class HistoryTestCase(unittest.TestCase):
 
     def setUp(self):
         self.stream, self.final_stream, self.revocation = list(STREAM), None, None
+        self.pairs, self.disabled_intervals = [PAIR], []
+
+    def append_outcome(self, outcome, seconds):
+        self.stream.append(outcome._replace(sequence=len(self.stream) + 1, timestamp_nanos=seconds * 10**9))
 
     def check_clients(self, streams, findings):
         raise NotImplementedError
 
     def check_session(self, check_class, session_id, records, streams):
-        session = describe_session(session_id)._replace(revocation=self.revocation)
-        check = check_class(session, Manifest([PAIR], [], END_TIME), streams, streams.findings)
+        session = describe_session(session_id)._replace(revocation=self.revocation, disabled_intervals=self.disabled_intervals)
+        check = check_class(session, Manifest(self.pairs, [], END_TIME), streams, streams.findings)
         check.check_records(records)
         return check
 

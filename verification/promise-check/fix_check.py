@@ -23,6 +23,10 @@ class FixSessionCheck(SessionCheck):
         self.requests = {}  # The unanswered requests, by key.
         self.order_ids, self.last_reports, self.notionals = {}, {}, Counter()  # By ClOrdID, OrderID and OrderID.
         self.alias_order_ids = {}  # The ClOrdID of a failed replace may still identify its order.
+        self.due_sequence_number = 0  # The highest MsgSeqNum that arrived before exemption_time.
+        self.all_pairs_keys = set()  # The ClOrdID of each mass cancel for all pairs.
+        self.mass_statuses = {}  # MassStatusReqID: its time, the OrderIDs that were open then, and those listed.
+        self.report_times = {}  # Of last_reports.
         # RESTED has no FIX message.
         self.chains = {pair_id: [outcome for outcome in chain if outcome.outcome_type != p.RESTED]
                        for pair_id, chain in self.chains.items()}
@@ -30,8 +34,7 @@ class FixSessionCheck(SessionCheck):
 
     def check_records(self, records):
         super().check_records(records)
-        if not self.session.revocation:
-            self.sequence_check.check_complete()
+        self.sequence_check.check_complete(self.due_sequence_number)
 
     def add_sent_message(self, data):
         message = fix.decode_message(data)
@@ -39,12 +42,22 @@ class FixSessionCheck(SessionCheck):
             self.start_login()
         elif message[fix.MSG_TYPE] in fix.SESSION_TYPES:
             return
+        elif message[fix.MSG_TYPE] == fix.MASS_STATUS_REQUEST:
+            self.mass_statuses.setdefault(message[fix.MASS_STATUS_REQ_ID], (self.current_time, self.find_open_order_ids(), set()))
         elif fix.POSS_DUP_FLAG in message:
             self.count_event("resent_requests")
             self.command_login_indexes[fix.get_request_key(message)] = len(self.login_end_times)
+        elif message.get(fix.MASS_CANCEL_REQUEST_TYPE) == fix.ALL_PAIRS:
+            self.count_event("requests_for_all_pairs")
+            self.all_pairs_keys.add(message[fix.CL_ORD_ID])
+            for symbol in self.pairs:
+                self.add_request(qualify_request_key(message | {fix.SYMBOL: symbol}))
         else:
-            self.requests[fix.get_request_key(message)] = message
-            self.submit_command(fix.get_request_key(message), self.pairs[message[fix.SYMBOL]].pair_id)
+            self.add_request(message)
+
+    def add_request(self, message):
+        self.requests[fix.get_request_key(message)] = message
+        self.submit_command(fix.get_request_key(message), self.pairs[message[fix.SYMBOL]].pair_id)
 
     def add_received_message(self, data):
         message = fix.decode_message(data)
@@ -57,9 +70,56 @@ class FixSessionCheck(SessionCheck):
             self.count_event("resent_messages")
         for ordered_message in self.sequence_check.add_message(message):
             self.add_application_message(ordered_message)
+        if self.current_time < self.exemption_time:
+            self.due_sequence_number = self.sequence_check.highest_sequence_number
 
     def add_application_message(self, message):
         self.count_event("reports")
+        is_for_all_pairs = message.get(fix.CL_ORD_ID) in self.all_pairs_keys
+        if fix.MASS_STATUS_REQ_ID in message:
+            self.add_mass_status_report(message)
+        elif is_for_all_pairs and message.get(fix.SYMBOL) in self.pairs:
+            self.add_order_message(qualify_request_key(message))
+        elif ((is_for_all_pairs or message.get(fix.REF_MSG_TYPE) == fix.MASS_STATUS_REQUEST)
+              and parse_failure(message) == ("PAIR_UNAVAILABLE", True)):
+            self.count_event("unconfirmed_pair_lists")
+        else:
+            self.add_order_message(message)
+
+    def find_open_order_ids(self):
+        return {order_id for order_id, report in self.last_reports.items() if Decimal(report[fix.LEAVES_QTY])}
+
+    def add_mass_status_report(self, message):
+        """An order that closes after the request may be omitted, or listed with its final status."""
+        request_time, open_ids, listed_ids = self.mass_statuses[message[fix.MASS_STATUS_REQ_ID]]
+        if int(message[fix.TOT_NUM_REPORTS]):
+            self.check_status(message)
+            order_id = message[fix.ORDER_ID]
+            if order_id in listed_ids or order_id not in open_ids and self.report_times.get(order_id, 0) <= request_time:
+                self.report_violation("fix_mass_status_differs", f"repeated or not open: {message}")
+            listed_ids.add(order_id)
+        if message.get(fix.LAST_RPT_REQUESTED) == "Y":
+            self.count_event("mass_statuses")
+            # The list omits the orders of an accepted mass cancel, whose reports a scan yields later.
+            omitted_ids = (open_ids - listed_ids) & self.find_open_order_ids()
+            if omitted_ids:
+                omitted_ids -= self.find_mass_cancelled_order_ids()
+            if omitted_ids or len(listed_ids) != int(message[fix.TOT_NUM_REPORTS]):
+                self.report_violation("fix_mass_status_differs", f"{len(listed_ids)=} {sorted(omitted_ids)[:5]=} {message}")
+
+    def find_mass_cancelled_order_ids(self):
+        """Returns the orders that precede a delivered, accepted mass cancel of their side."""
+        order_ids = set()
+        for pair_id, chain in self.chains.items():
+            cancelled_sides = set()
+            for outcome in reversed(chain[:len(chain) - len(self.undelivered[pair_id])]):
+                if (outcome.outcome_type, outcome.entry_type) == (p.ACCEPTED, p.MASS_CANCEL):
+                    cancelled_sides.update([outcome.side] if outcome.side else [p.BUY, p.SELL])
+                elif (outcome.outcome_type, outcome.entry_type) == (p.ACCEPTED, p.NEW_ORDER) and outcome.side in cancelled_sides:
+                    order_ids.add(f"{pair_id}-{outcome.order_id}")
+        return order_ids
+
+    def add_order_message(self, message):
         if message[fix.MSG_TYPE] not in (fix.EXECUTION_REPORT, fix.CANCEL_REJECT, fix.MASS_CANCEL_REPORT):
             self.report_violation("permanent_refusal", str(message))
             return
@@ -105,7 +165,7 @@ class FixSessionCheck(SessionCheck):
             self.take_outcome(pair.pair_id, None, message)
         elif is_retryable:
             self.count_event(f"refusal.{code}")
-        elif code not in REQUEST_ERRORS and not self.is_expected_revocation(code):
+        elif code not in REQUEST_ERRORS and not self.is_expected_revocation(code) and not self.is_expected_disable(code):
             self.report_violation("permanent_refusal", f"{request=} {message}")
         elif code == "UNKNOWN_ORDER":
             self.check_unknown_order(request, message, pair)
@@ -152,7 +212,12 @@ class FixSessionCheck(SessionCheck):
         differing_tags = [tag for tag, value in expected.items() if type(value)(message.get(tag, -1)) != value]
         if differing_tags or self.order_ids.get(message[fix.CL_ORD_ID]) != order_id:
             self.report_violation("different_content", f"{differing_tags=} {message} {outcome}")
-        self.last_reports[order_id] = message
+        self.last_reports[order_id], self.report_times[order_id] = message, self.current_time
+
+
+def qualify_request_key(message):
+    """A mass cancel for all pairs is one command per pair, each with its own report."""
+    return message | {fix.CL_ORD_ID: f"{message[fix.CL_ORD_ID]}/{message[fix.SYMBOL]}"}
 
 
 def parse_failure(message):

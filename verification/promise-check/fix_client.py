@@ -1,10 +1,12 @@
 """A FIX 4.4 initiator that keeps its sequence numbers across connections and gateways, and resends on request."""
 import fix_protocol as fix
-from client import Trader
+import protocol as p
+from client import ALL_PAIRS_FRACTION, Trader
 from connection import SILENCE_TIMEOUT_SECONDS, FixConnection
 
 LOGON_TIMEOUT_SECONDS = 5
 OLD_RESEND_COUNT = 50
+MASS_STATUS_FRACTION = 0.001
 
 
 class FixTrader(Trader):
@@ -44,6 +46,9 @@ class FixTrader(Trader):
         self.send_message(fix.LOGON, {fix.ENCRYPT_METHOD: 0, fix.HEART_BT_INT: 1,
                                       fix.CANCEL_ON_DISCONNECT: "NY"[self.cancel_on_disconnect]}, self.api_key)
 
+    def is_recovering(self):
+        return super().is_recovering() or bool(self.later_sequence_numbers)
+
     def send_heartbeat(self):
         if self.next_send_time:
             self.send_message(fix.HEARTBEAT, {})
@@ -51,8 +56,14 @@ class FixTrader(Trader):
     def send_command(self):
         command, target = self.workload.create_command(needs_new_ids=True)
         body = fix.encode_request(command, target, self.workload.draw_id(), self.pairs[command.pair_id])
+        if command.entry_type == p.MASS_CANCEL and self.random.random() < ALL_PAIRS_FRACTION:
+            del body[fix.SYMBOL]
+            body[fix.MASS_CANCEL_REQUEST_TYPE] = fix.ALL_PAIRS
         self.add_unresolved(fix.get_request_key(body))
         self.send_message(fix.REQUEST_TYPES[command.entry_type], body)
+        if self.random.random() < MASS_STATUS_FRACTION:
+            self.send_message(fix.MASS_STATUS_REQUEST,
+                              {fix.MASS_STATUS_REQ_ID: self.workload.draw_id(), fix.MASS_STATUS_REQ_TYPE: fix.ALL_PAIRS})
         if self.random.random() < 0.001 and self.expected_sequence_number > OLD_RESEND_COUNT + 1:
             # The checker compares these copies with the originals.
             first = self.random.randrange(1, self.expected_sequence_number - OLD_RESEND_COUNT)

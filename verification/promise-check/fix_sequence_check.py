@@ -29,6 +29,6 @@ class FixSequenceCheck:
             self.next_sequence_number += 1
         return filter(None, ordered_contents)
 
-    def check_complete(self):
-        if self.next_sequence_number <= self.highest_sequence_number:
+    def check_complete(self, last_sequence_number):
+        if self.next_sequence_number <= last_sequence_number:
             self.report_violation("fix_sequence_gap", f"MsgSeqNum={self.next_sequence_number} never arrived")

@@ -10,6 +10,8 @@ import urllib.request
 from pathlib import Path
 
 MAX_ABORT_DELAY_SECONDS = 0.05
+RETRY_INTERVAL_SECONDS = 0.1
+COMPLETION_TIMEOUT_SECONDS = 120
 
 
 class AdminClient:
@@ -31,6 +33,15 @@ class AdminClient:
                 self.urls.sort(key=url.__ne__)
                 return result
         return None
+
+    def complete_request(self, path):
+        """Repeats an idempotent POST during faults. Returns the Unix times of the first request and of the response."""
+        request_time = time.time()
+        while not self.send_request(path, {}):
+            if time.time() > request_time + COMPLETION_TIMEOUT_SECONDS:
+                raise TimeoutError(f"no coordinator completed {path=} within {COMPLETION_TIMEOUT_SECONDS} s")
+            time.sleep(RETRY_INTERVAL_SECONDS)
+        return request_time, time.time()
 
     def request_migration(self, pair_id, target_partition_id):
         return self.send_request(f"pairs/{pair_id}/migrate", dict(target_partition_id=target_partition_id))

@@ -5,13 +5,15 @@ import multiprocessing
 import random
 import ssl
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from binary_clients import BinaryTrader, StreamSubscriber, fetch_pairs
+from binary_clients import BinaryTrader, DropCopySubscriber, StreamSubscriber, fetch_pairs
 from client import Environment, TraderOptions
+from disabled_accounts import disable_account_temporarily
 from fix_client import FixTrader
-from migrate import AdminClient
+from migrate import create_admin_client
 from recording import Manifest, SessionDescription, write_manifest
 from revocation import revoke_key
 from websocket_clients import MarketDataSubscriber, WebSocketTrader
@@ -20,6 +22,8 @@ TRADER_CLASSES = dict(binary=BinaryTrader, websocket=WebSocketTrader, fix=FixTra
 # The subscribers outlast the traders, to receive the last cancellations on disconnect.
 SUBSCRIBER_DRAIN_SECONDS = 3
 IDLE_SECONDS = 3
+# A revoked key cannot resume, and the checker exempts only its last 3 s. A revocation waits while its session lags more.
+MAX_REVOKED_LAG_SECONDS = 2
 PROCESS_CONTEXT = multiprocessing.get_context("fork")
 
 
@@ -36,9 +40,12 @@ def parse_arguments():
     parser.add_argument("--ca-file", type=Path, help="turns TLS on")
     parser.add_argument("--key-file", type=Path, help="one unused API key per line; without it only outcomes are recorded")
     parser.add_argument("--feed-key-file", type=Path, required=True, help="a privileged API key")
+    parser.add_argument("--drop-copy-key-file", type=Path, help="one read-only API key per line, each of another account")
+    parser.add_argument("--disabled-account-count", type=int, default=0,
+                        help="disables and enables the accounts of this many of the first keys; needs the same as a revocation")
     parser.add_argument("--revoked-key-count", type=int, default=0,
                         help="revokes this many of the last keys, one at a time; needs --admin-urls and --token-file")
-    parser.add_argument("--revocation-interval-seconds", type=float, default=15)
+    parser.add_argument("--revocation-interval-seconds", type=float, default=15, help="also between two disabled accounts")
     parser.add_argument("--admin-urls", nargs="+", metavar="URL")
     parser.add_argument("--token-file", type=Path)
     parser.add_argument("--protocols", nargs="+", choices=TRADER_CLASSES, default=list(TRADER_CLASSES))
@@ -61,11 +68,13 @@ class Recorder:
         self.arguments, self.random, self.processes = arguments, random.Random(arguments.seed), []
         self.load_end, self.traders_end, self.subscribers_end = (PROCESS_CONTEXT.Event() for _ in range(3))
         self.tls_context = ssl.create_default_context(cafile=arguments.ca_file) if arguments.ca_file else None
+        self.traders = []
         self.feed_key = arguments.feed_key_file.read_text().strip()
         self.pairs = fetch_pairs(arguments.gateways[0], self.tls_context, self.feed_key)
 
     def create_environment(self, addresses, pairs, end):
-        return Environment(addresses, self.tls_context, pairs, random.Random(self.random.getrandbits(64)), self.load_end, end)
+        return Environment(addresses, self.tls_context, pairs, self.pairs, random.Random(self.random.getrandbits(64)),
+                           self.load_end, end)
 
     def start_client(self, name, client, address_index):
         path = self.arguments.output_directory / f"{name}.rec"
@@ -81,6 +90,7 @@ class Recorder:
         environment = self.create_environment(self.arguments.gateways, pairs, self.traders_end)
         options = TraderOptions(*(getattr(self.arguments, name) for name in TraderOptions._fields))
         trader = TRADER_CLASSES[protocol](environment, api_key, session.cancel_on_disconnect, options)
+        self.traders.append(trader)
         self.start_client(session.name, trader, index)
         return session
 
@@ -91,15 +101,36 @@ class Recorder:
             if self.arguments.key_file:
                 environment = self.create_environment(self.arguments.feeds, self.pairs, self.traders_end)
                 self.start_client(f"market-data-{index}", MarketDataSubscriber(environment), index)
+        key_file = self.arguments.drop_copy_key_file
+        for index, api_key in enumerate(key_file.read_text().split() if key_file else []):
+            environment = self.create_environment(self.arguments.feeds, self.pairs, self.traders_end)
+            self.start_client(f"drop-copy-{api_key.split('.')[2]}", DropCopySubscriber(environment, api_key), index)
+
+    def iterate_at_intervals(self, elements):
+        start_time = time.monotonic()
+        for count, element in enumerate(elements, 1):
+            if self.load_end.wait(max(0, start_time + count * self.arguments.revocation_interval_seconds - time.monotonic())):
+                return
+            yield element
 
     def revoke_keys(self, sessions):
-        """Adds each Revocation to its element of `sessions`."""
-        arguments = self.arguments
-        for index in range(len(sessions) - arguments.revoked_key_count, len(sessions)):
-            if self.load_end.wait(arguments.revocation_interval_seconds):
-                return
-            admin = AdminClient(arguments.admin_urls, arguments.token_file.read_text().strip(), arguments.ca_file)
-            sessions[index] = sessions[index]._replace(revocation=revoke_key(admin, sessions[index].session_id))
+        """Returns each Revocation by sessionId."""
+        revocations = {}
+        for index in self.iterate_at_intervals(range(len(sessions) - self.arguments.revoked_key_count, len(sessions))):
+            admin, session_id = create_admin_client(self.arguments), sessions[index].session_id
+            while time.time() > self.traders[index].resolved_send_time.value + MAX_REVOKED_LAG_SECONDS:
+                if self.load_end.wait(0.1):
+                    return revocations
+            revocations[session_id] = revoke_key(admin, session_id)
+        return revocations
+
+    def disable_accounts(self, sessions):
+        """Returns the list of DisabledInterval by accountId."""
+        intervals = defaultdict(list)
+        for session in self.iterate_at_intervals(sessions[:self.arguments.disabled_account_count]):
+            admin = create_admin_client(self.arguments)
+            intervals[session.account_id].append(disable_account_temporarily(admin, session.account_id))
+        return intervals
 
     def wait_for_load_end(self):
         arguments, start_time = self.arguments, time.time()
@@ -119,11 +150,13 @@ class Recorder:
         self.start_subscribers()
         with ThreadPoolExecutor() as executor:
             revocations = executor.submit(self.revoke_keys, sessions)
+            disabled_intervals = executor.submit(self.disable_accounts, sessions)
             try:
                 self.wait_for_load_end()
             finally:
                 self.load_end.set()
-            revocations.result()
+        sessions = [session._replace(revocation=revocations.result().get(session.session_id),
+                                     disabled_intervals=disabled_intervals.result()[session.account_id]) for session in sessions]
         time.sleep(arguments.drain_seconds if sessions else 0)
         write_manifest(arguments.output_directory, Manifest(self.pairs, sessions, time.time()))
         self.traders_end.set()

@@ -12,9 +12,11 @@ RECORD_HEADER = struct.Struct("<BdI")
 # a pause in reading.
 SENT, RECEIVED, CONNECTED, CLOSED, RETURNED = range(5)
 
-# `revocation` is None, or the fields of the Revocation of the session's key.
+# `revocation` is None, or the fields of the Revocation of the session's key. `disabled_intervals` has the fields of
+# each DisabledInterval of its account.
 SessionDescription = namedtuple(
-    "SessionDescription", "name protocol session_id account_id cancel_on_disconnect revocation", defaults=[None])
+    "SessionDescription", "name protocol session_id account_id cancel_on_disconnect revocation disabled_intervals",
+    defaults=[None, ()])
 Manifest = namedtuple("Manifest", "pairs sessions end_time")
 
 

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import time
 from typing import NamedTuple
 
 import protocol as p
@@ -12,8 +11,6 @@ from recording import SessionDescription
 from stream_check import Streams
 
 KEY_REVOKED = p.REASON_NAMES.index("KEY_REVOKED")
-RETRY_INTERVAL_SECONDS = 0.1
-REVOCATION_TIMEOUT_SECONDS = 120
 
 
 class Revocation(NamedTuple):
@@ -24,12 +21,7 @@ class Revocation(NamedTuple):
 
 
 def revoke_key(admin: AdminClient, session_id: int) -> Revocation:
-    request_time = time.time()
-    while not admin.send_request(f"keys/{session_id}/revoke", {}):
-        if time.time() > request_time + REVOCATION_TIMEOUT_SECONDS:
-            raise TimeoutError(f"no coordinator revoked {session_id=} within {REVOCATION_TIMEOUT_SECONDS} s")
-        time.sleep(RETRY_INTERVAL_SECONDS)
-    return Revocation(request_time, time.time())
+    return Revocation(*admin.complete_request(f"keys/{session_id}/revoke"))
 
 
 def check_revocation(session: SessionDescription, streams: Streams, findings: Findings) -> None:

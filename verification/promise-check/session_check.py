@@ -1,12 +1,15 @@
 """Checks one session's recording against the streams. A subclass per protocol decodes the messages."""
+import math
 from collections import deque, namedtuple
 
 import protocol as p
+from disabled_accounts import may_be_disabled
 from recording import CLOSED, RECEIVED, RETURNED, SENT
+from replay_check import ReplayCheck
 from revocation import Revocation
 
 MIN_STALL_SECONDS = 1
-# Reports of entries this close to the end of the recording may still have been in flight.
+# Reports of entries this close to the end of the recording, or to the revocation of their key, may still have been in flight.
 DELIVERY_TIMEOUT_SECONDS = 3
 
 Submission = namedtuple("Submission", "key pair_id send_time")
@@ -16,11 +19,16 @@ class SessionCheck:
     """A subclass defines add_sent_message and add_received_message."""
 
     def __init__(self, session, manifest, streams, findings):
-        self.session, self.end_time, self.streams, self.findings = session, manifest.end_time, streams, findings
+        self.session, self.streams, self.findings = session, streams, findings
+        # A revoked key cannot resume, so results and reports from this Unix time on need not arrive.
+        self.exemption_time = math.inf
+        if session.revocation:
+            self.exemption_time = Revocation(*session.revocation).request_time - DELIVERY_TIMEOUT_SECONDS
+        self.report_end_time = min(self.exemption_time, manifest.end_time - DELIVERY_TIMEOUT_SECONDS)
         self.pairs = {pair.symbol: pair for pair in manifest.pairs}
         self.chains, self.chain_ends = streams.chains[session.session_id], {}
         self.unresolved = deque()
-        self.current_time = self.progress_time = self.login_time = self.abandoned_login_count = 0
+        self.current_time = self.progress_time = self.login_time = self.resolved_send_time = self.abandoned_login_count = 0
         self.is_login_pending = self.is_logged_in = False
         self.login_end_times, self.stalls, self.latencies = [], [], []
         # The index of the login that last sent a command, by its key, and that placed an order, by (pairId, orderId).
@@ -42,8 +50,7 @@ class SessionCheck:
                 self.end_connection()
             elif direction == RETURNED:
                 self.progress_time = self.current_time
-        if not self.session.revocation:  # A revoked key cannot resume.
-            self.report_unresolved()
+        self.report_unresolved(self.exemption_time)
         if not self.latencies:
             self.report_violation("empty_recording", "no command has a result")
         for pair_id, chain in self.chains.items():
@@ -51,8 +58,7 @@ class SessionCheck:
                 self.check_chain_outcome(pair_id, outcome)
 
     def check_chain_outcome(self, pair_id, outcome):
-        if (outcome.sequence > self.chain_ends.get(pair_id, 0) and not self.session.revocation
-                and outcome.timestamp_nanos / 1e9 < self.end_time - DELIVERY_TIMEOUT_SECONDS):
+        if outcome.sequence > self.chain_ends.get(pair_id, 0) and outcome.timestamp_nanos / 1e9 < self.report_end_time:
             self.report_violation("missed_report", f"{pair_id=} {outcome}")
 
     def start_login(self):
@@ -62,9 +68,17 @@ class SessionCheck:
         return (code in (p.DISCONNECT_KEY_REVOKED, "key_revoked", "KEY_REVOKED") and self.session.revocation
                 and self.current_time >= Revocation(*self.session.revocation).request_time)
 
-    def accept_login(self):
+    def is_expected_disable(self, code):
+        """Applies to the command that was resolved last."""
+        return (code in (p.REFUSAL_ACCOUNT_DISABLED, "account_disabled", "ACCOUNT_DISABLED")
+                and may_be_disabled(self.session, self.resolved_send_time, self.current_time))
+
+    def check_login_permitted(self):
         if self.session.revocation and self.login_time > Revocation(*self.session.revocation).response_time:
             self.report_violation("login_after_revocation", f"login_time={self.login_time} {self.session.revocation}")
+
+    def accept_login(self):
+        self.check_login_permitted()
         if self.login_end_times:
             self.add_wait(self.login_end_times[-1])
         self.is_login_pending, self.is_logged_in = False, True
@@ -102,6 +116,7 @@ class SessionCheck:
             self.unresolved = deque(submission for submission in self.unresolved if submission.key != key)
             return
         submission = self.unresolved.popleft()
+        self.resolved_send_time = submission.send_time
         self.add_wait(submission.send_time)
         self.progress_time = self.current_time
         if not self.login_end_times or submission.send_time >= self.login_end_times[-1]:
@@ -112,8 +127,8 @@ class SessionCheck:
         if self.current_time - start_time >= MIN_STALL_SECONDS:
             self.stalls.append((start_time, self.current_time))
 
-    def report_unresolved(self):
-        while self.unresolved:
+    def report_unresolved(self, end_time=math.inf):
+        while self.unresolved and self.unresolved[0].send_time < end_time:
             self.report_violation("unresolved", str(self.unresolved.popleft()))
 
 
@@ -122,13 +137,33 @@ class NumberedSessionCheck(SessionCheck):
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        self.commands, self.refused = {}, set()
+        self.commands, self.refused, self.replay_check = {}, set(), None
+
+    def start_replay(self, since_nanos):
+        """The connection's login only replays. The next one resumes from the earlier state."""
+        self.replay_check = ReplayCheck(since_nanos, self.current_time)
+
+    def end_replay(self, cursors):
+        for difference in self.replay_check.find_differences(self.chains, cursors):
+            self.report_violation("replay_differs", difference)
+        self.replay_check = None
+
+    def end_connection(self):
+        super().end_connection()
+        if self.replay_check:
+            self.end_replay(None)
 
     def add_command(self, request_sequence, command):
         self.commands[request_sequence] = command
         self.submit_command(request_sequence, command.pair_id)
 
     def complete_resume(self, cursors):
+        if self.replay_check:
+            self.check_login_permitted()
+            self.is_login_pending = False
+            self.count_event("replays")
+            self.end_replay(cursors)
+            return
         self.accept_login()
         self.report_unresolved()
         for pair_id, sequence in cursors.items():
@@ -138,13 +173,17 @@ class NumberedSessionCheck(SessionCheck):
     def add_refusal(self, request_sequence, code, is_retryable):
         self.refused.add(request_sequence)
         self.count_event(f"refusal.{code}")
-        if not is_retryable:
-            self.report_violation("permanent_refusal", f"{request_sequence=} {code=}")
         self.resolve_command(request_sequence)
+        if not is_retryable and not self.is_expected_disable(code):
+            self.report_violation("permanent_refusal", f"{request_sequence=} {code=}")
 
     def add_report(self, pair_id, partition_id, epoch, outcome):
         self.count_event("reports")
         self.streams.check_emitter(pair_id, partition_id, epoch)
+        if self.replay_check:
+            self.count_event("replayed_reports")
+            self.replay_check.outcomes[pair_id].append(outcome)
+            return
         if (published := self.streams.find_outcome(pair_id, outcome.sequence)) != outcome:
             self.report_violation("different_content" if published else "lost_outcome", f"{pair_id=} {outcome} {published=}")
         chain_end = self.chain_ends.get(pair_id, 0)

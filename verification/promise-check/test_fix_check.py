@@ -1,9 +1,10 @@
 """The checks of FIX sessions. Messages are written as in docs/fix.md."""
 import fix_protocol as fix
 import protocol as p
-from example_history import FIRST_REQUEST, STREAM, HistoryTestCase
+from example_history import FIRST_REQUEST, OTHER_PAIR, STREAM, HistoryTestCase
 from fix_check import FixSessionCheck
 from recording import RECEIVED, SENT
+from revocation import Revocation
 
 ORDER = "55=BTC-USD|54=2|40=2|59=1|38=1.0|44=50.0"
 FIRST_ACK = f"< 35=8|34=2|11=a|37=1-3|17=1-3|150=0|39=0|{ORDER}|151=1|14=0|6=0"
@@ -11,6 +12,10 @@ SECOND_ACK = f"< 35=8|34=3|11=b|37=1-4|17=1-4|150=0|39=0|{ORDER}|151=1|14=0|6=0"
 FILL = f"< 35=8|34=4|11=a|37=1-3|17=1-6|150=F|39=1|{ORDER}|31=50|32=0.4|851=1|151=0.6|14=0.4|6=50"
 STATUS_REQUEST = "> 35=H|11=a|790=s|55=BTC-USD|54=2"
 STATUS = "< 35=8|34=5|11=a|790=s|150=I|39=1|151=0.6|14=0.4|6=50"
+MASS_STATUS_REQUEST = "> 35=AF|584=m|585=7"
+FIRST_LISTED = "< 35=8|34=5|584=m|11=a|37=1-3|150=I|39=1|151=0.6|14=0.4|6=50"
+SECOND_LISTED = "< 35=8|34=6|584=m|11=b|37=1-4|150=I|39=0|151=1|14=0|6=0|911=2|912=Y"
+MASS_CANCEL_REFUSAL = "< 35=r|11=m|530=7|531=0|58=NOT_SEQUENCED retryable=true"
 
 
 class FixCheckTest(HistoryTestCase):
@@ -39,6 +44,32 @@ class FixCheckTest(HistoryTestCase):
     def test_gap_stays_open(self):
         self.lines.append("< 35=0|34=6")
         self.assert_violation("fix_sequence_gap")
+
+    def test_gap_is_exempt_only_in_last_three_seconds_of_revoked_key(self):
+        self.lines.append("< 35=0|34=6")
+        self.revocation = Revocation(request_time=2.9, response_time=4)
+        self.assert_no_violation()
+        self.revocation = Revocation(request_time=3.1, response_time=4)
+        self.assert_violation("fix_sequence_gap")
+
+    def test_mass_cancel_for_all_pairs_needs_each_pairs_report(self):
+        self.pairs.append(OTHER_PAIR)
+        self.lines += ["> 35=q|11=m|530=7", MASS_CANCEL_REFUSAL + "|34=5|55=BTC-USD"]
+        self.assert_violation("unresolved")
+        self.lines.append(MASS_CANCEL_REFUSAL + "|34=6|55=ETH-USD")
+        self.assert_no_violation()
+
+    def test_complete_mass_status_is_correct(self):
+        self.lines += [MASS_STATUS_REQUEST, FIRST_LISTED + "|911=2", SECOND_LISTED]
+        self.assert_no_violation()
+
+    def test_mass_status_omits_open_order(self):
+        self.lines += [MASS_STATUS_REQUEST, FIRST_LISTED + "|911=1|912=Y"]
+        self.assert_violation("fix_mass_status_differs")
+
+    def test_mass_status_lists_unknown_order(self):
+        self.lines += [MASS_STATUS_REQUEST, FIRST_LISTED.replace("37=1-3", "37=1-9") + "|911=3"]
+        self.assert_violation("fix_mass_status_differs")
 
     def test_sequence_number_is_reused(self):
         self.lines.append("< 35=A|34=1")

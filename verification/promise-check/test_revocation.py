@@ -5,7 +5,7 @@ from binary_check import BinarySessionCheck
 from example_history import STREAM, HistoryTestCase, create_record
 from recording import RECEIVED, SENT
 from revocation import KEY_REVOKED, Revocation, check_revocation
-from test_binary_check import create_login_accepted, create_session_records
+from test_binary_check import create_command, create_login_accepted, create_session_records
 
 DISCONNECT = create_record(RECEIVED, p.DISCONNECT, bytes([p.DISCONNECT_KEY_REVOKED, 0]), p.encode_string(""))
 
@@ -15,12 +15,10 @@ class RevocationTest(HistoryTestCase):
         super().setUp()
         self.revocation, self.records = Revocation(request_time=0, response_time=2), create_session_records(1)
 
-    def append_outcome(self, outcome, seconds):
-        self.stream.append(outcome._replace(sequence=len(self.stream) + 1, timestamp_nanos=seconds * 10**9))
-
-    def cancel_orders(self, acks=STREAM[2:4]):
+    def cancel_orders(self, acks=STREAM[2:4], seconds=1):
         for ack in acks:
-            self.append_outcome(ack._replace(outcome_type=p.CANCELLED, reason=KEY_REVOKED, remaining_quantity=0), 1)
+            cancellation = ack._replace(outcome_type=p.CANCELLED, reason=KEY_REVOKED, remaining_quantity=0)
+            self.append_outcome(cancellation, seconds)
 
     def check_clients(self, streams, findings):
         findings.violation_counts.clear()  # The appended outcomes have only the fields that these checks read.
@@ -30,6 +28,21 @@ class RevocationTest(HistoryTestCase):
         self.cancel_orders()
         self.records.append(DISCONNECT)
         self.assert_no_violation()
+
+    def assert_exempt_for_three_seconds(self, kind):
+        self.cancel_orders(seconds=4)
+        self.revocation = Revocation(request_time=2.9, response_time=4)
+        self.assert_no_violation()
+        self.revocation = Revocation(request_time=3.1, response_time=4)
+        self.assert_violation(kind)
+
+    def test_result_missing_before_revocation(self):
+        self.records.append(create_command(STREAM[3]._replace(request_sequence=STREAM[3].request_sequence + 1)))
+        self.assert_exempt_for_three_seconds("unresolved")
+
+    def test_report_missing_before_revocation(self):
+        self.records.pop()
+        self.assert_exempt_for_three_seconds("missed_report")
 
     def test_order_stays_open(self):
         self.cancel_orders(STREAM[2:3])

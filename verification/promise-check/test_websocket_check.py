@@ -1,5 +1,5 @@
 """The decoding of WebSocket sessions. test_binary_check.py covers the checks that both protocols share."""
-from example_history import STREAM, HistoryTestCase, create_json_records
+from example_history import OTHER_PAIR, STREAM, HistoryTestCase, create_json_records
 from recording import RECEIVED, SENT
 from websocket_check import WebSocketSessionCheck
 
@@ -18,10 +18,11 @@ class WebSocketCheckTest(HistoryTestCase):
                         previous_sequence=0)
         self.fill = dict(REPORT, type="fill", counter_order_id="3", filled_quantity="0.4", sequence=7, previous_sequence=5)
         self.received = [self.ack, self.fill]
+        self.later_records = []
 
     def check_clients(self, streams, findings):
         records = [*create_json_records(RECEIVED, LOGIN_ACCEPTED), *create_json_records(SENT, self.command),
-                   *create_json_records(RECEIVED, *self.received)]
+                   *create_json_records(RECEIVED, *self.received), *self.later_records]
         self.check_session(WebSocketSessionCheck, STREAM[4].session_id, records, streams)
 
     def test_correct_history(self):
@@ -30,6 +31,21 @@ class WebSocketCheckTest(HistoryTestCase):
     def test_price_differs_by_less_than_one_tick(self):
         self.fill["price"] = "50.1"
         self.assert_violation("different_content")
+
+    def test_request_for_all_pairs_needs_each_pairs_result(self):
+        self.pairs.append(OTHER_PAIR)
+        self.later_records += create_json_records(SENT, dict(type="mass_cancel", request_id=2, pair_count=2))
+        self.later_records += create_json_records(RECEIVED, REFUSAL | dict(request_id=2))
+        self.assert_violation("unresolved")
+        self.later_records += create_json_records(RECEIVED, REFUSAL | dict(request_id=3))
+        self.assert_no_violation()
+
+    def test_replay_omits_ack(self):
+        self.later_records += create_json_records(SENT, dict(type="login", replay_since_nanos="0"))
+        self.later_records += create_json_records(RECEIVED, self.ack, self.fill, LOGIN_ACCEPTED)
+        self.assert_no_violation()
+        del self.later_records[1]
+        self.assert_violation("replay_differs")
 
     def test_field_is_absent(self):
         del self.fill["counter_order_id"]

@@ -11,10 +11,19 @@ class WebSocketSessionCheck(NumberedSessionCheck):
     def add_sent_message(self, text):
         message = json.loads(text)
         if message["type"] in websocket.COMMAND_NAMES:
-            self.add_command(websocket.compute_request_sequence(self.generation, message["request_id"]),
-                             websocket.decode_command(message, self.pairs[message["symbol"]]))
+            for request_id, pair in enumerate(self.find_request_pairs(message), message["request_id"]):
+                self.add_command(websocket.compute_request_sequence(self.generation, request_id),
+                                 websocket.decode_command(message, pair))
         elif message["type"] == "login":
             self.start_login()
+            if "replay_since_nanos" in message:
+                self.start_replay(int(message["replay_since_nanos"]))
+
+    def find_request_pairs(self, message):
+        if "symbol" in message:
+            return [self.pairs[message["symbol"]]]
+        self.count_event("requests_for_all_pairs")
+        return list(self.pairs.values())[:message["pair_count"]]
 
     def add_received_message(self, text):
         message = json.loads(text)

@@ -1,8 +1,9 @@
 """The clients of docs/websocket.md and docs/market-data.md."""
 import json
 
+import protocol as p
 import websocket_protocol
-from client import Client, Trader
+from client import ALL_PAIRS_FRACTION, Client, Trader
 from connection import WebSocketConnection
 
 
@@ -12,7 +13,7 @@ class WebSocketTrader(Trader):
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self.generation = self.request_id = 0
-        self.cursors = {}
+        self.cursors, self.replay_nanos = {}, None
 
     def start_connection(self):
         login = dict(type="login", cancel_on_disconnect=self.cancel_on_disconnect)
@@ -20,19 +21,33 @@ class WebSocketTrader(Trader):
             login.update(previous_generation=self.generation, cursors=self.cursors)
         if self.unresolved:
             login.update(first_unresolved_request_id=next(iter(self.unresolved)), unresolved_count=len(self.unresolved))
+        self.replay_nanos = self.draw_replay_nanos()
+        if self.replay_nanos:
+            login = dict(type="login", replay_since_nanos=str(self.replay_nanos))
         self.connection.upgrade_protocol()
         self.connection.send_json(login, api_key=self.api_key)
 
     def send_command(self):
         command, _ = self.workload.create_command()
-        pair = self.pairs[command.pair_id]
-        self.request_id += 1
-        self.cursors.setdefault(pair.symbol, 0)
-        self.add_unresolved(self.request_id)
-        self.connection.send_json(websocket_protocol.encode_command(self.request_id, command, pair))
+        pairs = [self.pairs[command.pair_id]]
+        message = websocket_protocol.encode_command(self.request_id + 1, command, pairs[0])
+        is_mass_request = command.entry_type in (p.MASS_CANCEL, p.LIST_ORDERS) and "client_order_id" not in message
+        if is_mass_request and self.random.random() < ALL_PAIRS_FRACTION:
+            pairs = self.environment.all_pairs
+            del message["symbol"]
+            message["pair_count"] = len(pairs)
+        for pair in pairs:
+            self.request_id += 1
+            self.cursors.setdefault(pair.symbol, 0)
+            self.add_unresolved(self.request_id)
+        self.connection.send_json(message)
 
     def handle_message(self, text):
         message = json.loads(text)
+        if self.replay_nanos:
+            if message["type"] == "login_accepted":
+                raise ConnectionError("the replay is complete")
+            return
         if "sequence" in message:
             self.cursors[message["symbol"]] = message["sequence"]
         if message.get("generation") == self.generation:
