@@ -34,7 +34,7 @@ final class PairQuarantine {
     /**
      * @param exception what the partition reported, or null if its process was lost
      * @param attributed whether no other pair can have caused it
-     * @param silent whether the process hung instead of ending
+     * @param verdict how the process was lost; HEALTHY for an exception
      */
     private record Failure(
             PartitionView partition,
@@ -42,8 +42,11 @@ final class PairQuarantine {
             PairRole role,
             @Nullable String exception,
             boolean attributed,
-            boolean silent,
+            Verdict verdict,
             long failedNanos) {
+        boolean isHang() {
+            return verdict == Verdict.SILENT || verdict == Verdict.CUT_OFF;
+        }
 
         boolean isOwnerLoss() {
             return exception == null && (role == PairRole.OWNER || role == PairRole.SEALED);
@@ -76,7 +79,13 @@ final class PairQuarantine {
                 .collect(Collectors.joining());
         LOG.error("a copy failed: pairId={}, partitionId={}, cause={}", pairId, partition.getId(), printableCause);
         addFailure(new Failure(
-                partition, partition.incarnation, PairRole.NULL_VAL, printableCause, true, false, clock.getNanos()));
+                partition,
+                partition.incarnation,
+                PairRole.NULL_VAL,
+                printableCause,
+                true,
+                Verdict.HEALTHY,
+                clock.getNanos()));
     }
 
     /** Records that the copy's process has ended or hangs. */
@@ -87,13 +96,7 @@ final class PairQuarantine {
         }
 
         addFailure(new Failure(
-                copy.partition,
-                copy.partition.incarnation,
-                copy.role,
-                null,
-                attributed,
-                verdict == Verdict.SILENT,
-                clock.getNanos()));
+                copy.partition, copy.partition.incarnation, copy.role, null, attributed, verdict, clock.getNanos()));
     }
 
     /** Call in each round. Forgets the losses of processes that were only paused or cut off, and disproved failures. */
@@ -117,7 +120,7 @@ final class PairQuarantine {
                 && failure.incarnation() == failure.partition().incarnation
                 && detector.isRunning(failure.partition()));
         List<PartitionView> restarted = getStoppedPartitions().stream()
-                .filter(partition -> !partition.verdict.isProcessFailure())
+                .filter(partition -> !partition.verdict.isProcessFailure() && !isInSharedSilence(partition))
                 .filter(partition -> partition.notReadyReason == null)
                 .toList();
         stoppedPartitionsCutOff = !restarted.isEmpty()
@@ -196,6 +199,15 @@ final class PairQuarantine {
                 .toList();
     }
 
+    /** Returns whether the partition fell silent with another copy of the pair, and has not been heard since. */
+    private boolean isInSharedSilence(PartitionView partition) {
+        return partition.verdict == Verdict.CUT_OFF
+                && failures.stream()
+                        .anyMatch(failure -> failure.partition() == partition
+                                && failure.verdict() == Verdict.CUT_OFF
+                                && failure.incarnation() == partition.incarnation);
+    }
+
     private List<PartitionView> getStoppedPartitions() {
         return failures.stream()
                 .filter(failure -> failure.exception() == null)
@@ -221,7 +233,7 @@ final class PairQuarantine {
         retryCount = -1;
         long previousFailedNanos = 0;
         for (Failure failure : failures) {
-            if (failure.silent() != getLastFailure().silent()) {
+            if (failure.isHang() != getLastFailure().isHang()) {
                 continue;
             }
             weight += failure.isOwnerLoss() ? 1 : 2;

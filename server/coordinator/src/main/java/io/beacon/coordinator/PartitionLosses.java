@@ -2,8 +2,9 @@ package io.beacon.coordinator;
 
 import io.beacon.protocol.codec.PairRole;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Records the loss of each partition process in the {@link PairQuarantine} of the pairs that it held. A network cut is none. */
+/** Records the loss of each partition process in the {@link PairQuarantine} of the pairs that it held. */
 final class PartitionLosses {
     private PartitionLosses() {}
 
@@ -16,6 +17,7 @@ final class PartitionLosses {
                 recordLoss(partition, partition.verdict);
             }
         }
+        recordSharedSilence(view);
         view.pairs.forEach(pair -> pair.quarantine.updateFailures(pair, view.partitions, failures));
     }
 
@@ -24,7 +26,26 @@ final class PartitionLosses {
         recordLoss(partition, Verdict.CRASHED);
     }
 
-    /** The loss is attributed to the only suspect that was not serving yet, or else to the only suspect. */
+    /** An entry that hangs both an owner and its standby looks like a cut. It counts for the pairs on all of those partitions. */
+    private static void recordSharedSilence(ClusterView view) {
+        List<PartitionView> silentPartitions = view.partitions.stream()
+                .filter(partition -> partition.verdict == Verdict.CUT_OFF && !partition.lossRecorded)
+                .toList();
+        if (silentPartitions.size() < 2) {
+            return;
+        }
+        silentPartitions.forEach(partition -> partition.lossRecorded = true);
+        for (PairView pair : view.pairs) {
+            List<PairCopy> silentCopies = pair.copies.stream()
+                    .filter(copy -> silentPartitions.contains(copy.partition))
+                    .toList();
+            if (silentCopies.size() == silentPartitions.size()) {
+                silentCopies.forEach(copy -> pair.quarantine.recordLoss(copy, Verdict.CUT_OFF, false));
+            }
+        }
+    }
+
+    /** The loss is attributed to the only suspect in a takeover, or else the only one that was not serving, or the only one. */
     private static void recordLoss(PartitionView partition, Verdict verdict) {
         if (partition.lossRecorded) {
             return;
@@ -35,7 +56,13 @@ final class PartitionLosses {
                 .toList();
         List<PairCopy> loadingSuspects =
                 suspects.stream().filter(copy -> copy.role != PairRole.OWNER).toList();
-        List<PairCopy> candidates = loadingSuspects.isEmpty() ? suspects : loadingSuspects;
+        List<PairCopy> recoveringSuspects = suspects.stream()
+                .filter(copy -> copy.role == PairRole.TAKING_OVER)
+                .toList();
+        List<PairCopy> candidates = Stream.of(recoveringSuspects, loadingSuspects)
+                .filter(copies -> !copies.isEmpty())
+                .findFirst()
+                .orElse(suspects);
         partition.copies.forEach(
                 copy -> copy.pair.quarantine.recordLoss(copy, verdict, candidates.equals(List.of(copy))));
     }
