@@ -12,12 +12,13 @@ import io.beacon.runtime.Hmac;
 import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.NetworkSecurity;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
@@ -26,10 +27,11 @@ import org.slf4j.LoggerFactory;
 /** Loads and compiles a gateway's code before it accepts clients, so that it can take its full load at once. */
 public final class GatewayWarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayWarmUp.class);
+    private static final long FIRST_ACK_TIMEOUT_SECONDS = 20;
 
     private GatewayWarmUp() {}
 
-    /** Blocks for settings.warmUpMillis, and returns the number of acknowledged commands. */
+    /** Blocks for settings.warmUpMillis, or a multiple until the first ack, and returns the number of acknowledged commands. */
     public static long runWarmUp(
             Member member, NetworkSecurity security, Path dataDirectory, PartitionSettings settings)
             throws IOException {
@@ -43,13 +45,41 @@ public final class GatewayWarmUp {
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
         // The three client ports stay closed, so that real clients go to another gateway at once. The other five do not
         // suffice. The journals' unused checkpoint addresses lie within the member's ports.
-        int partitionPort;
-        int clientPort;
-        try (ServerSocket first = new ServerSocket(0, 1, InetAddress.getByName(cluster.host));
-                ServerSocket second = new ServerSocket(0, 1, first.getInetAddress())) {
-            partitionPort = first.getLocalPort();
-            clientPort = second.getLocalPort();
+        try (Socket partitionSocket = new Socket();
+                Socket clientSocket = new Socket()) {
+            startNodes(
+                    cluster,
+                    member,
+                    reservePort(partitionSocket, cluster.host),
+                    reservePort(clientSocket, cluster.host),
+                    ackCount);
+            // On a busy machine, loading the classes can take a whole period.
+            long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(FIRST_ACK_TIMEOUT_SECONDS);
+            long migrationCount = cluster.runPeriod();
+            while (ackCount.sum() == 0) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw new TimeoutException(
+                            "no command was acknowledged: timeoutSeconds=" + FIRST_ACK_TIMEOUT_SECONDS);
+                }
+                migrationCount = cluster.runPeriod();
+            }
+            LOG.info("warmed up: ackCount={}, migrationCount={}", ackCount, migrationCount);
         }
+    }
+
+    /** Binds socket to an ephemeral port. Linux then gives it to no outgoing connection, but lets a listener bind it too. */
+    private static int reservePort(Socket socket, String host) throws IOException {
+        socket.setReuseAddress(true);
+        socket.bind(new InetSocketAddress(host, 0));
+        if (!System.getProperty("os.name").equals("Linux")) {
+            socket.close();
+        }
+        return socket.getLocalPort();
+    }
+
+    private static void startNodes(
+            WarmUpCluster cluster, Member member, int partitionPort, int clientPort, LongAdder ackCount)
+            throws IOException, InterruptedException, ExecutionException {
         int port = member.port();
         Catalog catalog = cluster.startNodes(List.of(port, port + 2, port + 3, port + 6, partitionPort, port + 7));
 
@@ -69,7 +99,5 @@ public final class GatewayWarmUp {
                 "clients",
                 environment -> WarmUpSession.startSessions(
                         environment, self.getClientAddress(), new ApiKeys(secret), ackCount));
-        long migrationCount = cluster.runPeriod();
-        LOG.info("warmed up: ackCount={}, migrationCount={}", ackCount, migrationCount);
     }
 }

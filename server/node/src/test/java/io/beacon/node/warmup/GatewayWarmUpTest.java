@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.cluster.YamlFiles;
 import io.beacon.partition.PartitionSettings;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.FreePorts;
@@ -15,24 +16,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GatewayWarmUpTest {
-    private static final int MAX_ATTEMPT_COUNT = 5;
-
-    @Test
+    /** A period of 1 ms ends before the first ack, as the default one does on a busy machine. */
+    @ParameterizedTest
+    @ValueSource(strings = {"warm_up_millis: 1", "{}"})
     @SuppressWarnings("try") // The sockets only occupy their ports.
-    void shouldTradeWithoutUsingAClientPortOrLeavingFiles(@TempDir Path directory) throws IOException {
+    void shouldTradeWithoutUsingAClientPortOrLeavingFiles(String overrides, @TempDir Path directory)
+            throws IOException {
         Member member =
                 new Member(Role.GATEWAY, 0, FreePorts.LOOPBACK_HOST, FreePorts.findRange(Member.PORT_COUNT), false);
         try (ServerSocketChannel binary = bindSocket(member.getClientAddress());
                 ServerSocketChannel webSocket = bindSocket(member.getWebSocketAddress());
                 ServerSocketChannel fix = bindSocket(member.getFixAddress())) {
-            // On a slow machine, loading the classes can take a whole warm-up.
-            long ackCount = 0;
-            for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && ackCount == 0; attempt++) {
-                ackCount = GatewayWarmUp.runWarmUp(
-                        member, NetworkSecurity.NONE, directory, PartitionSettings.createDefault());
-            }
+            PartitionSettings settings = YamlFiles.applyOverrides(
+                    PartitionSettings.createDefault(), YamlFiles.parseTree(overrides, "test"), "test", "partition");
+
+            long ackCount = GatewayWarmUp.runWarmUp(member, NetworkSecurity.NONE, directory, settings);
 
             assertThat(ackCount).isPositive();
             assertThat(directory).isEmptyDirectory();
