@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +100,16 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     public void shortenBulkReads() {
         loop.requireOwnThread();
         network.shortenBulkReads();
+    }
+
+    /** Returns the accepted connections that the thread has not registered yet. */
+    int getAcceptBacklogCount() {
+        return network.getAcceptBacklogCount();
+    }
+
+    /** Replaces the clock of the time slices, so that a test of them does not depend on scheduling. Call on the thread. */
+    void setSliceClock(LongSupplier busyNanos) {
+        network.setSliceClock(busyNanos);
     }
 
     /**

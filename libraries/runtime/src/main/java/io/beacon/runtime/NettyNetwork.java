@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -85,6 +86,15 @@ final class NettyNetwork {
 
     void shortenBulkReads() {
         internalReadAllocator = new ReadAllocator(loop, extraReads, 32 << 10, 8);
+    }
+
+    int getAcceptBacklogCount() {
+        return acceptedChannels.size();
+    }
+
+    void setSliceClock(LongSupplier busyNanos) {
+        setupQueue.setBusyClock(busyNanos);
+        clientWrites.setBusyClock(busyNanos);
     }
 
     void treatLoopbackAsRemote(long roundTripNanos) {

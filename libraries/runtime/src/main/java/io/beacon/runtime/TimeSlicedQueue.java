@@ -2,6 +2,7 @@ package io.beacon.runtime;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** Tasks of which a round runs only a time slice, in order, so that a backlog does not delay the thread's other work. */
 final class TimeSlicedQueue {
@@ -9,13 +10,20 @@ final class TimeSlicedQueue {
     private final long minSliceNanos;
     private final int otherWorkFactor;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private LongSupplier busyClock;
     private long lastBusyNanos;
 
     /** A slice is at least the thread's other work since the last slice, divided by otherWorkFactor. */
     TimeSlicedQueue(EventLoop loop, int minSliceMicros, int otherWorkFactor) {
         this.loop = loop;
+        busyClock = loop::getBusyNanos;
         this.otherWorkFactor = otherWorkFactor;
         minSliceNanos = TimeUnit.MICROSECONDS.toNanos(minSliceMicros);
+    }
+
+    void setBusyClock(LongSupplier clock) {
+        busyClock = clock;
+        lastBusyNanos = clock.getAsLong();
     }
 
     void addTask(Runnable task) {
@@ -29,13 +37,13 @@ final class TimeSlicedQueue {
 
     /** Returns true if a task ran. */
     boolean runTasks() {
-        long startNanos = loop.getBusyNanos();
+        long startNanos = busyClock.getAsLong();
         long sliceNanos = Math.max(minSliceNanos, (startNanos - lastBusyNanos) / otherWorkFactor);
         boolean hadTasks = hasTasks();
         lastBusyNanos = startNanos;
         while (hasTasks() && loop.isRunning() && lastBusyNanos - startNanos < sliceNanos) {
             tasks.remove().run();
-            lastBusyNanos = loop.getBusyNanos();
+            lastBusyNanos = busyClock.getAsLong();
         }
         return hadTasks;
     }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
@@ -56,6 +57,9 @@ class ClientWriteBacklogTest {
     void shouldRunPollersWhileWritesRemain() throws IOException {
         List<Long> unwrittenCounts = new ArrayList<>();
         environment.execute(() -> {
+            // Each write takes 10 microseconds.
+            AtomicLong busyNanos = new AtomicLong();
+            environment.setSliceClock(() -> busyNanos.addAndGet(10_000));
             sendByteToAll();
             environment.addPoller(() -> {
                 unwrittenCounts.add(connections.stream()

@@ -2,7 +2,6 @@ package io.beacon.runtime;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
@@ -12,15 +11,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.function.Executable;
 
-/** Each handler call takes 1 ms, so one round with a whole burst would take 100 ms. */
+/** Each handler call takes 1 ms of simulated time, so one round with a whole burst would take 100 ms. */
 @Timeout(60)
 class ConnectionBurstTest {
     private static final int CONNECTION_COUNT = 100;
@@ -30,17 +32,20 @@ class ConnectionBurstTest {
     private final Address address = new Address(FreePorts.LOOPBACK_HOST, FreePorts.findRange(1));
     private final BlockingQueue<Integer> eventRounds = new LinkedBlockingQueue<>();
     private final List<Socket> sockets = new ArrayList<>();
+    private volatile long handlerMicros = 1000;
     private volatile long pollerMicros;
     private int roundCount;
+    private long busyMicros;
 
     @BeforeEach
     void startListener() {
         environment
                 .call(() -> {
+                    environment.setSliceClock(() -> MICROSECONDS.toNanos(busyMicros));
                     environment.listen(address, ConnectionKind.CLIENT_STREAM, SlowHandler::new);
                     return environment.addPoller(() -> {
                         roundCount++;
-                        spinForMicros(pollerMicros);
+                        busyMicros += pollerMicros;
                         return false;
                     });
                 })
@@ -59,8 +64,9 @@ class ConnectionBurstTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
     void shouldSpreadBurstsOfLoginsAndClosesOverRounds() throws Throwable {
-        assumeTrue(Epoll.isAvailable());
+        Epoll.ensureAvailability();
         countRounds(this::openSockets);
 
         assertThat(countRounds(this::sendBytes)).isGreaterThan(MIN_ROUND_COUNT);
@@ -74,9 +80,29 @@ class ConnectionBurstTest {
         assertThat(countRounds(this::openSockets)).isLessThanOrEqualTo(3);
     }
 
-    /** Returns the number of rounds that handled the events of burst. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void shouldHandleABacklogThatFitsTheTimeSliceInOneRound() throws Throwable {
+        countRounds(this::openSockets);
+        handlerMicros = 0;
+
+        assertThat(countRounds(this::sendBytes)).isOne();
+    }
+
+    /** Blocks the event loop during burst, and returns the number of rounds that handled its events. */
     private int countRounds(Executable burst) throws Throwable {
-        burst.execute();
+        CompletableFuture<Void> loopBlocked = new CompletableFuture<>();
+        CompletableFuture<Void> burstEnded = new CompletableFuture<>();
+        environment.execute(() -> {
+            loopBlocked.complete(null);
+            burstEnded.join();
+        });
+        try {
+            loopBlocked.get();
+            burst.execute();
+        } finally {
+            burstEnded.complete(null);
+        }
         Set<Integer> rounds = new HashSet<>();
         for (int index = 0; index < CONNECTION_COUNT; index++) {
             rounds.add(eventRounds.take());
@@ -84,9 +110,12 @@ class ConnectionBurstTest {
         return rounds.size();
     }
 
-    private void openSockets() throws IOException {
+    private void openSockets() throws IOException, InterruptedException {
         while (sockets.size() < CONNECTION_COUNT) {
             sockets.add(new Socket(address.host(), address.port()));
+        }
+        while (environment.getAcceptBacklogCount() < CONNECTION_COUNT) {
+            Thread.sleep(1);
         }
     }
 
@@ -99,13 +128,6 @@ class ConnectionBurstTest {
     private void closeSockets() throws IOException {
         for (Socket socket : sockets) {
             socket.close();
-        }
-    }
-
-    private static void spinForMicros(long durationMicros) {
-        long endNanos = System.nanoTime() + MICROSECONDS.toNanos(durationMicros);
-        while (System.nanoTime() - endNanos < 0) {
-            Thread.onSpinWait();
         }
     }
 
@@ -122,11 +144,16 @@ class ConnectionBurstTest {
 
         @Override
         public void onClose(Connection connection) {
+            // Netty reports a close in a task, and limits a round's tasks by real time. A stall only adds rounds.
+            long endNanos = System.nanoTime() + MICROSECONDS.toNanos(handlerMicros);
+            while (System.nanoTime() - endNanos < 0) {
+                Thread.onSpinWait();
+            }
             recordEvent();
         }
 
         private void recordEvent() {
-            spinForMicros(1000);
+            busyMicros += handlerMicros;
             eventRounds.add(roundCount);
         }
     }

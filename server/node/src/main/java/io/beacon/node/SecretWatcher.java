@@ -37,7 +37,7 @@ final class SecretWatcher {
         try {
             applySecrets(SecretFiles.readSecrets(file));
             lastFailure = "";
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) { // An uncaught exception would cancel every later reload.
             if (!e.toString().equals(lastFailure)) {
                 lastFailure = e.toString();
                 LOG.warn("keeping the loaded secret: file={}, cause={}", file, lastFailure);

@@ -9,6 +9,7 @@ import io.beacon.client.CommandRefusedException;
 import io.beacon.client.Order;
 import io.beacon.client.Pair;
 import io.beacon.client.Report;
+import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalReason;
 import io.beacon.protocol.codec.Side;
@@ -36,7 +37,7 @@ final class BackgroundTrader implements AutoCloseable {
         return acceptedCount.get();
     }
 
-    /** Permits one NOT_SEQUENCED, the result of an order that a stopping gateway had not forwarded. It is sent again. */
+    /** Permits one NOT_SEQUENCED, the result of an order that a stopping gateway had not forwarded. */
     void expectDisconnect() {
         disconnectExpected.set(true);
     }
@@ -59,15 +60,24 @@ final class BackgroundTrader implements AutoCloseable {
     }
 
     private void placeOrders() {
-        while (!closed) {
-            Order order = Order.createLimitOrder(acceptedCount.get() + 1, Side.BUY, 100, 1);
+        for (long clientOrderId = 1; !closed; clientOrderId++) {
+            Order order = Order.createLimitOrder(clientOrderId, Side.BUY, 100, 1);
             Pair pair = client.getPair("PAIR-1");
             Report ack = client.placeOrder(pair, order)
                     .exceptionallyCompose(failure -> isExpectedRefusal(failure)
-                            ? client.placeOrder(pair, order)
+                            ? CompletableFuture.completedFuture(null)
                             : CompletableFuture.failedFuture(failure))
                     .orTimeout(30, SECONDS)
                     .join();
+            if (ack == null) {
+                assertThat(client.cancelOrder(pair, clientOrderId)
+                                .orTimeout(30, SECONDS)
+                                .join()
+                                .reason())
+                        .as("the cancel of a refused order")
+                        .isEqualTo(OutcomeReason.UNKNOWN_ORDER);
+                continue;
+            }
             assertThat(ack.outcomeType()).isEqualTo(OutcomeType.ACCEPTED);
             acceptedCount.incrementAndGet();
             LockSupport.parkNanos(MILLISECONDS.toNanos(1));

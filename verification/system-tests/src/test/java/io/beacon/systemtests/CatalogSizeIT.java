@@ -32,8 +32,7 @@ class CatalogSizeIT {
         List<String> keys;
         String yaml;
         ExecutorService pool = Executors.newFixedThreadPool(THREAD_COUNT);
-        try (TestCluster cluster = new TestCluster(
-                "{zookeepers: 1, coordinators: 1, partitions: 4, pairs: " + PAIR_COUNT + "}", directory)) {
+        try (TestCluster cluster = new TestCluster("{partitions: 4, pairs: " + PAIR_COUNT + "}", directory)) {
             cluster.start();
             long startNanos = System.nanoTime();
             List<CompletableFuture<String>> responses = IntStream.rangeClosed(1, KEY_COUNT)
@@ -59,7 +58,6 @@ class CatalogSizeIT {
                 }
             }
             cluster.admin.revokeKeysAfter(0);
-            Thread.sleep(5_000);
             assertThatThrownBy(() -> BeaconClient.connect(
                                     cluster.getClientAddresses(Role.GATEWAY), keys.get(0), report -> {})
                             .close())

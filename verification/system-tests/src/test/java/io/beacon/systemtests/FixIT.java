@@ -123,7 +123,7 @@ class FixIT {
             for (Member gateway : gateways) {
                 assertThat(Files.readString(cluster.processes.getLogFile(gateway)))
                         .contains("logon: sessionId=1")
-                        .doesNotContain(buyerKey, sellerKey);
+                        .doesNotContain(buyerKey, sellerKey, "after an exception", "cannot load a FIX session");
             }
         }
     }

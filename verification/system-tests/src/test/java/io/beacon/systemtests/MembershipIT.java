@@ -17,25 +17,28 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of the members of a trading cluster, through the beacon command. */
 @Timeout(value = 5, unit = MINUTES)
 class MembershipIT {
     private static final String CLUSTER = """
             {zookeepers: 1, coordinators: 1, feeds: 1, partitions: 1, spares: 1, pairs: 1,
-             processes: {gateway: {jvm_options: [-Dio.netty.transport.noNative=true]}},
+             processes: {gateway: {jvm_options: [-Dio.netty.transport.noNative=NIO_ONLY]}},
              settings: {partition: {warm_up_millis: 0}, gateway: {shard_count: 1}}}
             """;
 
     @TempDir
     Path directory;
 
-    @Test
-    void shouldReplaceTheGatewayAndAddAPartitionWhileTrading() throws Exception {
-        try (TestCluster cluster = new TestCluster(CLUSTER, directory)) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldReplaceTheGatewayAndAddAPartitionWhileTrading(boolean nioOnly) throws Exception {
+        try (TestCluster cluster = new TestCluster(CLUSTER.replace("NIO_ONLY", String.valueOf(nioOnly)), directory)) {
             runCommand(cluster, "cluster start");
             Member first = cluster.file.getMember("gateway-0");
             Member second = new Member(Role.GATEWAY, 1, first.host(), FreePorts.findRange(Member.PORT_COUNT), false);
@@ -54,7 +57,8 @@ class MembershipIT {
                 trader.awaitProgress();
                 assertThat(cluster.processes.getLogFile(first))
                         .content()
-                        .contains("was removed from the cluster", "the NIO transport");
+                        .contains("was removed from the cluster")
+                        .matches(log -> log.contains("the NIO transport") == (nioOnly || !OS.LINUX.isCurrentOs()));
 
                 Member spare = cluster.file.getMember("partition-1");
                 long spareProcessId = cluster.processes.getProcessId(spare);

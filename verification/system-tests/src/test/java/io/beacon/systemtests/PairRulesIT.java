@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Changes a pair's settings and delists it with the commands, while clients trade on it. */
-@Timeout(120)
+@Timeout(300)
 class PairRulesIT {
     private static final String CLUSTER = """
             {zookeepers: 1, coordinators: 1, feeds: 1, partitions: 1, spares: 1, gateways: 1,

@@ -17,11 +17,15 @@ final class TestCluster implements AutoCloseable {
     final ClusterFile file;
     final LocalCluster processes;
     final AdminClient admin;
+    /** Stops detached members if a timeout or a signal ends this JVM before close. */
+    private final Thread shutdownHook;
 
     TestCluster(String yaml, Path directory) {
         file = ClusterFile.createTemporary(yaml, directory);
         processes = new LocalCluster(file);
         admin = new AdminClient(file);
+        shutdownHook = new Thread(processes::stop);
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
     /** Starts the members that are not running, and waits until the cluster is ready. */
@@ -46,5 +50,6 @@ final class TestCluster implements AutoCloseable {
     public void close() {
         processes.close();
         processes.stop(); // Also those that `beacon cluster start` has detached.
+        Runtime.getRuntime().removeShutdownHook(shutdownHook);
     }
 }

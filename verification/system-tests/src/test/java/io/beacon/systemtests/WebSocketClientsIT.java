@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -67,6 +66,9 @@ class WebSocketClientsIT {
                 .put("BEACON_API_KEY", cluster.admin.createKey(1, false).key());
 
         Process example = builder.start();
+        if (!example.waitFor(60, SECONDS)) {
+            example.toHandle().destroyForcibly();
+        }
 
         assertThat(new String(example.getInputStream().readAllBytes(), UTF_8).lines())
                 .containsExactly(
@@ -99,8 +101,11 @@ class WebSocketClientsIT {
         assertThat(afterMigration.required("asks")).hasToString("[[\"2000.25\",\"3.00000000\"]]");
 
         cluster.processes.killMember(cluster.getMembers(Role.FEED).get(0));
+        cluster.processes.awaitReady(
+                () -> cluster.admin.getNotReadyReason() == null ? "the killed feed is still reported as ready" : null,
+                Duration.ofMinutes(1));
         cluster.start();
-        Client restarted = connectWithRetries();
+        Client restarted = new Client(Role.FEED);
         restarted.sendText(subscription);
         restarted.readMessage("subscribed");
         assertThat(restarted.readMessage("snapshot").required("asks")).isEqualTo(afterMigration.required("asks"));
@@ -115,17 +120,6 @@ class WebSocketClientsIT {
                 + clientOrderId + ",'price':'2000.25','quantity':'1.5'}");
         trader.readMessage("accepted");
         trader.socket.sendClose(WebSocket.NORMAL_CLOSURE, "").get();
-    }
-
-    /** The coordinator may still count the killed feed as ready. The test's timeout bounds the attempts. */
-    private static Client connectWithRetries() throws Exception {
-        while (true) {
-            try {
-                return new Client(Role.FEED);
-            } catch (ExecutionException e) {
-                Thread.sleep(200);
-            }
-        }
     }
 
     private static String getUrl(Role role) {

@@ -30,7 +30,10 @@ class WebSocketFailoverIT {
                       cancel: 30, replace: 15, mass_cancel: 0.1, list_orders: 0.2}
             preloads: [{pairs: 1, order_count: 1000}]
             events: [{at_seconds: 1, action: migrate, pairs: 1}]
-            faults: [{at_seconds: 4, role: gateway, index: 0, action: kill, duration_seconds: 1}]
+            # If one gateway responds slowly during the logins, all sessions are on the other.
+            faults:
+              - {at_seconds: 4, role: gateway, index: 0, action: kill, duration_seconds: 1}
+              - {at_seconds: 6, role: gateway, index: 1, action: kill, duration_seconds: 1}
             """;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
