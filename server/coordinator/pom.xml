@@ -51,4 +51,46 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- Repeats the scripted fault suites with the default standby settings. With -Dtest, pass -Dbeacon.defaultStandbys. -->
+    <profile>
+      <id>default-standbys</id>
+      <activation>
+        <property>
+          <name>!test</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-standbys</id>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <includes>
+                    <include>**/ActingLeaderTest.java</include>
+                    <include>**/AutomaticMigrationTest.java</include>
+                    <include>**/FailoverTest.java</include>
+                    <include>**/MemoryPlacementTest.java</include>
+                    <include>**/QuarantineTest.java</include>
+                    <include>**/ReplacedProcessTest.java</include>
+                  </includes>
+                  <excludedGroups>without-standby</excludedGroups>
+                  <reportNameSuffix>default-standbys</reportNameSuffix>
+                  <systemPropertyVariables>
+                    <beacon.defaultStandbys>true</beacon.defaultStandbys>
+                  </systemPropertyVariables>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -39,4 +39,57 @@
       <artifactId>beacon-history</artifactId>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- Repeats the scripted fault suites with the default standby settings. With -Dtest, pass -Dbeacon.defaultStandbys. -->
+    <profile>
+      <id>default-standbys</id>
+      <activation>
+        <property>
+          <name>!test</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-standbys</id>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <includes>
+                    <include>**/ConfirmedRestrictionTest.java</include>
+                    <include>**/DeposedLeaderTest.java</include>
+                    <include>**/FeedCutTest.java</include>
+                    <include>**/FeedRelayTest.java</include>
+                    <include>**/GatewayAvailabilityTest.java</include>
+                    <include>**/GatewayLossTest.java</include>
+                    <include>**/HandoffFaultTest.java</include>
+                    <include>**/LostEntriesTest.java</include>
+                    <include>**/LostLoginTest.java</include>
+                    <include>**/PartialCutTest.java</include>
+                    <include>**/ReliefTest.java</include>
+                    <include>**/ResponseBoundTest.java</include>
+                    <include>**/RevocationTest.java</include>
+                    <include>**/SlowLinkTest.java</include>
+                    <include>**/StaleNodeTest.java</include>
+                    <include>**/TakeoverTest.java</include>
+                    <include>**/ThrottleTest.java</include>
+                  </includes>
+                  <excludedGroups>without-standby</excludedGroups>
+                  <reportNameSuffix>default-standbys</reportNameSuffix>
+                  <systemPropertyVariables>
+                    <beacon.defaultStandbys>true</beacon.defaultStandbys>
+                  </systemPropertyVariables>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

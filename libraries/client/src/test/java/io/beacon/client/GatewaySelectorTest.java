@@ -1,6 +1,7 @@
 package io.beacon.client;
 
 import static io.beacon.protocol.RequestSequences.createRequestSequence;
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +25,7 @@ import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.ArrayList;
@@ -32,6 +34,7 @@ import java.util.Random;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One session sends a command every 70 ms to one of three gateways. Times are simulated. */
 class GatewaySelectorTest {
@@ -58,15 +61,39 @@ class GatewaySelectorTest {
     @Test
     void shouldLeaveASlowGatewayThatSometimesRespondsAtOnce() {
         startSession(false);
+        alternateHeartbeatDelay(16);
+
+        assertThat(loginGateways).containsExactly(first, second);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a move needs three successive probes", withExceptions = BrokenPromiseException.class)
+    void shouldLeaveASlowGatewayInAboutTwoSeconds() {
+        startSession(false);
+        first.responseMillis = 150;
+        second.ready = false;
+        runForMillis(1800);
+
+        checkPromise(loginGateways.size() == 2, "loginCount=" + loginGateways.size());
+    }
+
+    @Test
+    @ExpectedToFail(value = "a move needs three successive probes", withExceptions = BrokenPromiseException.class)
+    void shouldLeaveAnIntermittentlySlowGatewayInAboutTwoSeconds() {
+        startSession(false);
+        alternateHeartbeatDelay(7);
+
+        checkPromise(loginGateways.size() == 2, "loginCount=" + loginGateways.size());
+    }
+
+    private void alternateHeartbeatDelay(int stepCount) {
         first.resultMillis = 200;
-        for (int stepCount = 0; stepCount < 16; stepCount++) {
+        for (int index = 0; index < stepCount; index++) {
             first.heartbeatMillis = 80;
             runForMillis(200);
             first.heartbeatMillis = 0;
             runForMillis(100);
         }
-
-        assertThat(loginGateways).containsExactly(first, second);
     }
 
     @Test

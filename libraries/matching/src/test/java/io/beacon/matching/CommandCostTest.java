@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every entry of these tests must complete within a work budget far below the size of the book. */
 class CommandCostTest {
@@ -31,7 +32,7 @@ class CommandCostTest {
     private int workBudget = WORK_BUDGET;
 
     @ParameterizedTest
-    @CsvSource({"1, 1", "2, 1", "1, 500", "2, 500", "1, 80000", "2, 80000"})
+    @CsvSource({"1, 1", "2, 1", "1, 500", "2, 500", "1, 80000", "2, 80000", "3, 1", "3, 500", "3, 80000"})
     void shouldKillOrderWithoutVisitingTheBook(int rulesVersion, int priceCount) {
         applyEntry(Entries.createUnlimitedConfiguration(rulesVersion));
         for (int index = 0; index < ORDER_COUNT; index++) {
@@ -43,6 +44,14 @@ class CommandCostTest {
         verifyKilled(4, CANCEL_TAKER, priceCount, ORDER_COUNT + 3);
         verifyKilled(3, CANCEL_TAKER, priceCount, ORDER_COUNT + 1);
         verifyKilled(3, CANCEL_MAKER, priceCount, ORDER_COUNT + 2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the check visits the account's orders", withExceptions = AssertionError.class)
+    void shouldKillLargeAccountsOrderWithinTheWorkBudget() {
+        shouldKillOrderWithoutVisitingTheBook(3, 500);
+
+        verifyKilled(2, CANCEL_MAKER, 500, ORDER_COUNT / 2 + 3);
     }
 
     @ParameterizedTest

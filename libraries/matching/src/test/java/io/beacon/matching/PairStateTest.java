@@ -19,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PairStateTest {
     private final PageAllocator allocator = new PageAllocator();
@@ -82,15 +83,28 @@ class PairStateTest {
 
     @Test
     void shouldNotAccumulateEmptyLevels() {
+        assertThat(measureBytesAfterEmptyLevels(50_000))
+                .isLessThanOrEqualTo(400 << 10)
+                .isEqualTo(measureBytesAfterEmptyLevels(200_000));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the layout for large books needs 128 and 400 KiB", withExceptions = AssertionError.class)
+    void shouldKeepABookOfOneOrderSmall() {
+        assertThat(measureBytesAfterEmptyLevels(0)).isLessThanOrEqualTo(112 << 10);
+        assertThat(measureBytesAfterEmptyLevels(50_000)).isLessThanOrEqualTo(160 << 10);
+    }
+
+    private long measureBytesAfterEmptyLevels(int levelCount) {
         PairState state = createConfiguredState();
         applyEntry(state, createOrder(1).price(1_000_000));
-        for (int number = 2; number < 100_000; number += 2) {
+        for (int number = 2; number < 2 * levelCount; number += 2) {
             applyEntry(state, createOrder(number).price(number / 2));
             applyEntry(
                     state, createOrder(number + 1).entryType(EntryType.CANCEL).clientOrderId(number));
         }
         assertThat(state.getRestingOrderCount()).isEqualTo(1);
-        assertThat(state.getSizeBytes()).isLessThanOrEqualTo(400 << 10);
+        return state.getSizeBytes();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.beacon.coordinator;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
@@ -7,10 +8,13 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.MigrationRecord.Trigger;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The policy inside the coordinator, against scripted partitions. All durations are simulated time. */
 class AutomaticMigrationTest {
@@ -57,6 +61,7 @@ class AutomaticMigrationTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @Tag("without-standby")
     void shouldNotReportTheAgeOfASurgeAsADetectionTimeUnderANewLeader(boolean restart) {
         cluster.getLog(1).commandsPerSecond = 200_000;
         cluster.runMillis(2_000);
@@ -72,6 +77,7 @@ class AutomaticMigrationTest {
 
     /** The pair is cool after an outage of its commands, and then passes the threshold again on its spare. */
     @Test
+    @Tag("without-standby")
     void shouldNotReportADetectionTimeForASurgeThatNeededNoMigration() {
         cluster.getLog(1).commandsPerSecond = 200_000;
         cluster.runMillis(2_000);
@@ -85,19 +91,7 @@ class AutomaticMigrationTest {
 
     @Test
     void shouldSeparateFiveSurgesDuringTheirRampsAndLeaveTheLargestAloneOnASpare() {
-        int[] pairIds = {4, 7, 2, 5, 1};
-        int[] startsMillis = {0, 0, 200, 200, 500};
-        int[] peaksPerSecond = {100_000, 100_000, 200_000, 200_000, 600_000};
-        for (int millis = 0; millis < 15_000; millis += 20) {
-            for (int index = 0; index < pairIds.length; index++) {
-                double fraction = Math.max(0, Math.min(1, (millis - startsMillis[index]) / 1e3));
-                cluster.getLog(pairIds[index]).commandsPerSecond = 3_000 + fraction * peaksPerSecond[index];
-            }
-            cluster.runMillis(20);
-            if (millis == 1_000) {
-                assertThat(cluster.getOwnerIds(pairIds)).containsExactlyInAnyOrder(0, 1, 2, 3, 4);
-            }
-        }
+        int[] pairIds = runFiveSurges();
 
         List<MigrationRecord> migrations = cluster.getMigrations();
         assertThat(migrations).hasSizeLessThan(2 * pairIds.length);
@@ -105,6 +99,40 @@ class AutomaticMigrationTest {
                 .isBetween(1L, 250_000_000L));
         assertThat(cluster.getOwnerIds(pairIds)).containsExactlyInAnyOrder(0, 1, 2, 3, 4);
         assertThat(cluster.getOwnerId(1)).isIn(3, 4).isNotIn(cluster.getOwnerIds(2, 4, 5, 7));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a surge keeps its spare for 5 s", withExceptions = BrokenPromiseException.class)
+    void shouldMoveEachOfFiveSurgesWithin250Milliseconds() {
+        runFiveSurges();
+
+        List<Long> detectionNanos = cluster.getMigrations().stream()
+                .map(MigrationRecord::getDetectionNanos)
+                .toList();
+        checkPromise(
+                detectionNanos.stream()
+                                .filter(nanos -> nanos > 0 && nanos <= 250_000_000L)
+                                .count()
+                        == 5,
+                "detectionNanos=" + detectionNanos);
+    }
+
+    @Test
+    void shouldGiveASurgeASpareThatPreloadsHaveJustOccupied() {
+        List.of(4, 7).forEach(pairId -> cluster.getLog(pairId).commandsPerSecond = 500_000);
+        cluster.runMillis(5_000);
+        List.of(4, 7).forEach(pairId -> cluster.getLog(pairId).commandsPerSecond = 3_000);
+        cluster.runMillis(5_000);
+        assertThat(cluster.getOwnerIds(4, 7)).containsOnly(3, 4);
+
+        cluster.getLog(1).commandsPerSecond = 20_000;
+        cluster.runMillis(250);
+
+        assertThat(cluster.getMigrations())
+                .filteredOn(migration -> migration.pairId() == 1)
+                .singleElement()
+                .satisfies(cluster::waitUntilFinished);
+        assertThat(cluster.getOwnerId(1)).isIn(3, 4);
     }
 
     @Test
@@ -283,5 +311,23 @@ class AutomaticMigrationTest {
         assertThat(cluster.getMigrations())
                 .extracting(migration -> migration.getDetectionNanos() != 0)
                 .containsExactly(true, false);
+    }
+
+    /** Returns the surging pairs. */
+    private int[] runFiveSurges() {
+        int[] pairIds = {4, 7, 2, 5, 1};
+        int[] startsMillis = {0, 0, 200, 200, 500};
+        int[] peaksPerSecond = {100_000, 100_000, 200_000, 200_000, 600_000};
+        for (int millis = 0; millis < 15_000; millis += 20) {
+            for (int index = 0; index < pairIds.length; index++) {
+                double fraction = Math.max(0, Math.min(1, (millis - startsMillis[index]) / 1e3));
+                cluster.getLog(pairIds[index]).commandsPerSecond = 3_000 + fraction * peaksPerSecond[index];
+            }
+            cluster.runMillis(20);
+            if (millis == 1_000) {
+                assertThat(cluster.getOwnerIds(pairIds)).containsExactlyInAnyOrder(0, 1, 2, 3, 4);
+            }
+        }
+        return pairIds;
     }
 }

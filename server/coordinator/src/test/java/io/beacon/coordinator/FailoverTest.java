@@ -9,6 +9,7 @@ import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.protocol.codec.PairRole;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +67,7 @@ class FailoverTest {
     }
 
     @Test
+    @Tag("without-standby")
     void shouldSpreadAFailedPartitionsPairsAlthoughOnePartitionHasALowerRate() {
         ScriptedCluster cluster = ScriptedCluster.startCluster(22);
         cluster.getLog(1).commandsPerSecond = 11_000;
@@ -115,7 +117,7 @@ class FailoverTest {
         cluster.runMillis(5_000);
         cluster.getProcess("partition-0").resume();
         cluster.runMillis(1_000);
-        assertThat(cluster.getPartition(0).copies).isEmpty();
+        assertThat(listHeldPairIds(cluster.getPartition(0))).isEmpty();
         assertThat(cluster.takeoverOrders).hasSize(3);
     }
 
@@ -255,7 +257,7 @@ class FailoverTest {
         cluster.runMillis(650);
         assertThat(cluster.getOwnerIds(1, 2, 3)).containsOnly(1, 2);
         cluster.runMillis(500);
-        assertThat(cluster.getPartition(0).copies).isEmpty();
+        assertThat(listHeldPairIds(cluster.getPartition(0))).isEmpty();
     }
 
     @Test
@@ -283,7 +285,7 @@ class FailoverTest {
 
         assertThat(cluster.takeoverOrders).anyMatch(order -> order.partitionId() == 1);
         assertThat(cluster.getOwnerIds(1, 2, 3)).containsOnly(2);
-        assertThat(cluster.getPartition(1).copies).containsOnlyKeys(4, 5, 6);
+        assertThat(listHeldPairIds(cluster.getPartition(1))).containsOnly(4, 5, 6);
     }
 
     @Test
@@ -393,5 +395,12 @@ class FailoverTest {
                     .filteredOn(id -> cluster.getPartition(id).getRole(pairId) == PairRole.OWNER)
                     .containsExactly(cluster.getOwnerId(pairId));
         }
+    }
+
+    /** Omits the standbys that the settings require. */
+    private static List<Integer> listHeldPairIds(ScriptedPartition partition) {
+        return partition.copies.keySet().stream()
+                .filter(pairId -> !ScriptedCluster.DEFAULT_STANDBYS || partition.getRole(pairId) != PairRole.STANDBY)
+                .toList();
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminException;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** No copy goes to a partition that lacks the memory for it. All durations are simulated time. */
@@ -28,6 +29,7 @@ class MemoryPlacementTest {
     }
 
     @Test
+    @Tag("without-standby")
     void shouldCountTheMemoryOfSimultaneousTakeovers() {
         setSizes(100, 1, 2, 3);
         setBudgets(150, 1, 2, 3);
@@ -40,6 +42,7 @@ class MemoryPlacementTest {
     }
 
     @Test
+    @Tag("without-standby")
     void shouldReportAPairThatFitsNowhereAndPlaceItWhenAPartitionHasRoom() {
         setBudgets(400, 1, 2, 3, 4);
         setSizes(500, 1);

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -117,6 +118,7 @@ class QuarantineTest {
     }
 
     @Test
+    @Tag("without-standby")
     void shouldBoundTheRecordsOfRepeatedFailuresWithLongCauses() {
         for (int reportCount = 0; reportCount < 1_000; reportCount++) {
             cluster.getProcess("partition-0")

@@ -41,6 +41,8 @@ import java.util.function.Function;
 final class ScriptedCluster {
     static final byte[] SECRET = "the secret of the scripted cluster".getBytes(UTF_8);
     static final int PAIR_COUNT = 9;
+    /** The fault suites run a second time with this property. See pom.xml. */
+    static final boolean DEFAULT_STANDBYS = Boolean.getBoolean("beacon.defaultStandbys");
 
     record TakeoverOrder(int pairId, int partitionId) {}
 
@@ -68,12 +70,14 @@ final class ScriptedCluster {
     final List<CoordinatorClient> gatewayShards = new ArrayList<>();
     Catalog fileCatalog = createCatalog();
     byte[] secret = SECRET;
-    /** Only a large pair has a standby, so that the others exercise recovery without one. */
-    CoordinatorSettings settings = YamlFiles.applyOverrides(
-            CoordinatorSettings.createDefault(),
-            YamlFiles.parseTree("{recovery_target_millis: 250, max_standby_count_per_partition: 2}", "test"),
-            "test",
-            "coordinator");
+    /** Without DEFAULT_STANDBYS only a large pair has a standby, so that the others exercise recovery without one. */
+    CoordinatorSettings settings = DEFAULT_STANDBYS
+            ? CoordinatorSettings.createDefault()
+            : YamlFiles.applyOverrides(
+                    CoordinatorSettings.createDefault(),
+                    YamlFiles.parseTree("{recovery_target_millis: 250, max_standby_count_per_partition: 2}", "test"),
+                    "test",
+                    "coordinator");
 
     long snapshotMillis = 200;
     long cutoverMillis = 2;

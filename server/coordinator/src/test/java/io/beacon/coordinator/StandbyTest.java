@@ -78,7 +78,9 @@ class StandbyTest {
         cluster.runMillis(2_000);
 
         assertThat(cluster.getPartition(standbyId).getRole(1)).isNull();
-        assertThat(cluster.getStatus().findPair(1).standbyPartitionId()).isIn(0, 1, 2);
+        int nextStandbyId = cluster.getStatus().findPair(1).standbyPartitionId();
+        assertThat(nextStandbyId).isIn(0, 1, 2);
+        assertThat(cluster.getPartition(nextStandbyId).getRole(1)).isEqualTo(PairRole.STANDBY);
     }
 
     @Test
@@ -99,7 +101,9 @@ class StandbyTest {
         host.queueDelayMillis = 10;
         cluster.runMillis(1_500);
         assertThat(host.getRole(1)).isNull();
-        assertThat(cluster.getStatus().findPair(1).standbyPartitionId()).isIn(0, 1, 2);
+        int nextStandbyId = cluster.getStatus().findPair(1).standbyPartitionId();
+        assertThat(nextStandbyId).isIn(0, 1, 2);
+        assertThat(cluster.getPartition(nextStandbyId).getRole(1)).isEqualTo(PairRole.STANDBY);
     }
 
     @Test

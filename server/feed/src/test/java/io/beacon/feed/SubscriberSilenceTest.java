@@ -54,11 +54,17 @@ class SubscriberSilenceTest {
                         !subscriber.getFrames(StreamOutcomesDecoder.TEMPLATE_ID).isEmpty());
     }
 
-    @Test
-    void shouldSendSubscriberToOtherFeedDuringLongRegeneration() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldSendSubscriberToOtherFeedDuringLongRegeneration(boolean journalPaused) {
         fixture.addEntries(100);
         fixture.expireOwnerRetention();
-        CATALOG.getJournalGroup(0).forEach(replica -> fixture.world.getNetwork().cut(replica.host(), FEED.host()));
+        if (journalPaused) {
+            fixture.journals.forEach(SimulatedProcess::pause);
+        } else {
+            CATALOG.getJournalGroup(0)
+                    .forEach(replica -> fixture.world.getNetwork().cut(replica.host(), FEED.host()));
+        }
         members.add(new Member(Role.FEED, 1, "other-feed", 1000, false));
         fixture.world.getHost("other-feed");
         fixture.startFeed(CATALOG.withMembers(members).withFeeds(2, Map.of(PAIR.pairId(), List.of(0, 1))));
@@ -66,7 +72,10 @@ class SubscriberSilenceTest {
         TestConnection subscriber = subscribeToPair(PAIR);
         fixture.runMillis(3100);
 
-        assertRetryableDisconnect(subscriber, "regenerating");
+        assertRetryableDisconnect(subscriber, journalPaused ? "comparing its stream" : "regenerating");
+        if (journalPaused) {
+            fixture.journals.forEach(SimulatedProcess::resume);
+        }
         fixture.world.getNetwork().healAll();
         fixture.assertServesFrom(1);
     }

@@ -38,6 +38,17 @@ class ReplacementTest {
     }
 
     @Test
+    void shouldCopyEverythingFirstWhileOnePeerLacksOldEntries() {
+        writeHistory(20_000);
+        replaceDisk(1);
+        group.waitUntilReady();
+        replaceDisk(2);
+        group.waitUntilReady();
+
+        verifyLastReplica();
+    }
+
+    @Test
     void shouldCopyEverythingFirstWhileOnePeerHasDamagedArchive() {
         writeHistory(20_000);
         damageArchiveOfFullDisk(1);

@@ -45,7 +45,7 @@ record ClusterPlan(
                 drawCoordinatorSettings(choices));
     }
 
-    /** Returns 3 partitions, 2 gateways and pair 1 on partition 0, with the default timeouts and no standby. */
+    /** Returns 3 partitions, 2 gateways and pair 1 on partition 0, with the default timeouts. A small pair has a standby only if the system property beacon.defaultStandbys is true. */
     static ClusterPlan createFixed() {
         List<Member> members = new ArrayList<>();
         addMembers(members, Role.COORDINATOR, 3, 0);
@@ -64,11 +64,13 @@ record ClusterPlan(
                 new CheckpointSettings(2, 256 << 10, 0, 0),
                 new GatewaySettings(1, 50, 65_536, 1_000_000, 1 << 24, 1 << 24, 1024, 10_000, 10_000, 200),
                 new FeedSettings(16, 1000, 64, 64, 1 << 20, 64, 0, 1 << 16, 4, 1024, 64),
-                YamlFiles.applyOverrides(
-                        CoordinatorSettings.createDefault(),
-                        YamlFiles.parseTree("recovery_target_millis: 250", "plan"),
-                        "plan",
-                        "coordinator"));
+                Boolean.getBoolean("beacon.defaultStandbys")
+                        ? CoordinatorSettings.createDefault()
+                        : YamlFiles.applyOverrides(
+                                CoordinatorSettings.createDefault(),
+                                YamlFiles.parseTree("recovery_target_millis: 250", "plan"),
+                                "plan",
+                                "coordinator"));
     }
 
     private static Catalog drawCatalog(Choices choices) {

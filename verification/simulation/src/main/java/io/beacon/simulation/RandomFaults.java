@@ -194,9 +194,10 @@ final class RandomFaults {
             long unitNanos = choices.drawNanos(MILLISECOND / 2, 3 * MILLISECOND);
             process.setRoundDelayNanos(
                     Math.min(unitNanos * cluster.plan.partition().roundWorkUnits(), 30 * MILLISECOND));
-            injector.scheduleRepair(3 * SECOND, () -> process.setRoundDelayNanos(0));
             // The throttle starts only after more than a second of lag.
-            workload.startSurge(pairId, 1000, 2 * SECOND);
+            boolean longSurge = choices.drawPercent(70);
+            injector.scheduleRepair((longSurge ? 3 : 2) * SECOND, () -> process.setRoundDelayNanos(0));
+            workload.startSurge(pairId, 1000, longSurge ? 2 * SECOND : 600 * MILLISECOND);
         }
     }
 

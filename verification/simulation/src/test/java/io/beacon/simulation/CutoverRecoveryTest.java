@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
@@ -13,13 +14,14 @@ import io.beacon.protocol.codec.JournalFenceDecoder;
 import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.LoadCheckpointDecoder;
 import io.beacon.protocol.codec.MigrationPhase;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults around a cutover onto the pair's standby. All times are simulated. */
 class CutoverRecoveryTest {
@@ -27,9 +29,9 @@ class CutoverRecoveryTest {
             new ScriptedRun(1, TestPlans.createPlan("coordinator: {recovery_target_millis: 0}"));
     private Member standby;
 
-    @BeforeEach
-    void findStandby() {
-        run.world.runFor(30 * SECOND);
+    /** The gateways' timeouts start at 100 ms, and reach their minimum within 30 s. */
+    private void findStandby(long idleNanos) {
+        run.world.runFor(idleNanos);
         run.simulation.workload.startSending(1_000);
         run.world.runFor(3 * SECOND);
         standby = run.cluster.getMember(
@@ -40,6 +42,27 @@ class CutoverRecoveryTest {
     @ParameterizedTest
     @CsvSource({"CUTOVER, false", "COMPLETED, false", "COMPLETED, true"})
     void shouldContinueOnTheSourceWhenTheTargetLosesPower(MigrationPhase phase, boolean draining) {
+        findStandby(30 * SECOND);
+        assertThat(measureFenceNanos(phase, draining)).isLessThanOrEqualTo(150 * MILLISECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldContinueOnTheSourceSoonAfterTheClusterStarts(boolean draining) {
+        findStandby(0);
+        assertThat(measureFenceNanos(MigrationPhase.COMPLETED, draining)).isLessThanOrEqualTo(150 * MILLISECOND);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the gateways' timeout starts at 100 ms", withExceptions = BrokenPromiseException.class)
+    void shouldAbandonACutoverSoonAfterTheClusterStarts() {
+        findStandby(0);
+        long fenceNanos = measureFenceNanos(MigrationPhase.CUTOVER, false);
+        checkPromise(fenceNanos <= 150 * MILLISECOND, "fenceNanos=" + fenceNanos);
+    }
+
+    /** Returns the time from the target's power loss in phase until the source fences the journal. */
+    private long measureFenceNanos(MigrationPhase phase, boolean draining) {
         AtomicInteger loadCount = new AtomicInteger();
         run.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
             if (sender.getHost().getName().equals(run.source.host())
@@ -57,17 +80,21 @@ class CutoverRecoveryTest {
         assertThat(run.world.runUntil(failed, SECOND)).isTrue();
 
         AtomicInteger fenceCount = run.countSends(run.source, JournalFenceDecoder.TEMPLATE_ID);
-        assertThat(run.world.runUntil(() -> fenceCount.get() > 0, 150 * MILLISECOND))
+        long startNanos = run.world.getMonotonicNanos();
+        assertThat(run.world.runUntil(() -> fenceCount.get() > 0, 230 * MILLISECOND))
                 .isTrue();
+        long fenceNanos = run.world.getMonotonicNanos() - startNanos;
 
         assertThat(loadCount).hasValue(0);
         var unusedUndrain = run.cluster.callAdmin(admin -> admin.setDraining(run.source.index(), false));
         run.verifyRecovery();
+        return fenceNanos;
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {600, 4_000})
-    void shouldLeaveThePairWithTheTargetWhenAPausedSourceContinues(int pauseMillis) {
+    @CsvSource({"600, 0", "4000, 0", "600, 30", "4000, 30"})
+    void shouldLeaveThePairWithTheTargetWhenAPausedSourceContinues(int pauseMillis, int idleSeconds) {
+        findStandby(idleSeconds * SECOND);
         AtomicInteger fenceCount = run.countSends(run.source, JournalFenceDecoder.TEMPLATE_ID);
         run.runAtPhase(
                 MigrationPhase.CUTOVER,
@@ -84,6 +111,7 @@ class CutoverRecoveryTest {
 
     @Test
     void shouldFollowAPairWithALowRateInFewReads() {
+        findStandby(30 * SECOND);
         AtomicInteger readCount = run.countSends(standby, JournalReadDecoder.TEMPLATE_ID);
 
         run.world.runFor(SECOND);

@@ -14,6 +14,7 @@ import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
 import io.beacon.protocol.codec.Side;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -79,6 +80,7 @@ class GatewayAvailabilityTest {
     /** The successor's outcomes start at the snapshot, and an idle gateway's cursor is up to 100 ms older. */
     @ParameterizedTest
     @ValueSource(ints = {0, 30, 60})
+    @Tag("without-standby")
     void shouldNeedNoFeedWhenSourceIsKilledRightAfterSnapshot(int delayMillis) {
         run.injectFault(feed, NodeFault.KILL, PERMANENT_NANOS);
         run.world.runFor(delayMillis * MILLISECOND);
@@ -104,6 +106,7 @@ class GatewayAvailabilityTest {
     /** The gateway lacks the acks of committed commands, and the successor starts from a later checkpoint. */
     @ParameterizedTest
     @EnumSource(names = {"KILL", "PAUSE", "CUT"})
+    @Tag("without-standby")
     void shouldRegenerateMissedAcksOnOwnerWhileNoFeedAnswers(NodeFault feedFault) {
         // After the cut, the feed stays connected to the gateways but can obtain no outcome.
         List<Member> feedPeers = run.cluster.catalog.members().stream()

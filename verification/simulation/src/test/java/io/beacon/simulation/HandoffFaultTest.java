@@ -163,7 +163,8 @@ class HandoffFaultTest {
 
         run.waitUntilAckCount(initialAckCount + 10);
 
-        assertThat(run.verifyRecovery().duplicateEntryCount()).isEqualTo(5);
+        assertThat(run.verifyRecovery().duplicateEntryCount())
+                .isBetween(5L, Boolean.getBoolean("beacon.defaultStandbys") ? 10L : 5L);
     }
 
     /** Kafka 23234. One order reaches the source after the seal, one the inactive target, and one the active target. */

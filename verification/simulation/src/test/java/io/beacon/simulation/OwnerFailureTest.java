@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
@@ -13,11 +14,13 @@ import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.Side;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Owners that stall or become slow without closing a connection. All times are simulated. */
 class OwnerFailureTest {
@@ -35,6 +38,22 @@ class OwnerFailureTest {
 
         assertThat(measureAckNanos()).isLessThan(50 * MILLISECOND);
         run.verifyRecovery();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the gateways' timeout starts at 100 ms", withExceptions = BrokenPromiseException.class)
+    void shouldContinueOnTheStandbySoonAfterTheClusterStarts() {
+        long maxAckNanos = 0;
+        for (NodeFault fault : List.of(
+                NodeFault.POWER_LOSS, NodeFault.PAUSE, NodeFault.CUT, NodeFault.CUT_OUTGOING, NodeFault.CUT_INCOMING)) {
+            startRun(WITH_STANDBY, 3 * SECOND);
+            run.injectFault(run.source, fault, 100 * SECOND);
+            maxAckNanos = Math.max(maxAckNanos, measureAckNanos());
+            run.verifyRecovery();
+        }
+
+        assertThat(maxAckNanos).isLessThan(130 * MILLISECOND);
+        checkPromise(maxAckNanos < 50 * MILLISECOND, "maxAckNanos=" + maxAckNanos);
     }
 
     @ParameterizedTest
@@ -158,7 +177,7 @@ class OwnerFailureTest {
         slowDown(List.of(run.source));
         sendCommandsFor(200 * MILLISECOND);
         slowDown(List.of(run.cluster.findOwner(PAIR_ID)));
-        sendCommandsFor(5 * SECOND);
+        sendCommandsFor(60 * SECOND);
 
         assertThat(Epochs.getTerm(getPair().epoch())).isEqualTo(term + 1);
     }
@@ -192,11 +211,15 @@ class OwnerFailureTest {
 
     /** Starts enough traders that both gateways have some, and waits until their timeouts have reached the minimum. */
     private void startRun(String settings) {
+        startRun(settings, 30 * SECOND);
+    }
+
+    private void startRun(String settings, long uptimeNanos) {
         run = new ScriptedRun(1, TestPlans.createPlan(settings));
         for (int sessionId = 10; sessionId < 16; sessionId++) {
             run.simulation.workload.startTrader(new ApiKeys.Identity(sessionId, sessionId, false));
         }
-        run.world.runFor(30 * SECOND);
+        run.world.runFor(uptimeNanos);
     }
 
     private void slowDown(List<Member> members) {

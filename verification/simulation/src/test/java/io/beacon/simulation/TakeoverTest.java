@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +64,7 @@ class TakeoverTest {
 
     /** Fewer entries than any interval has, each of which visits the same 100 orders. */
     @Test
+    @Tag("without-standby")
     void shouldStoreACheckpointAfterFewExpensiveCommands() {
         run.sendOrders(100);
         run.world.runFor(SECOND);

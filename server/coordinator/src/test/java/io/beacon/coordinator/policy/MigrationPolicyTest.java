@@ -240,6 +240,19 @@ class MigrationPolicyTest {
     }
 
     @Test
+    void shouldMovePairsOffAContendedSpareUntilItHasHeadroom() {
+        addPair(1, 2, State.SURGING, 0.2).homeId = 0;
+        addPair(2, 2, State.SURGING, 0.19).homeId = 0;
+        addPair(3, 2, State.SURGING, 0.12).homeId = 1;
+        addPair(4, 1, State.COOL, 0.2);
+        addPair(5, 2, State.SURGING, 0.13).homeId = 0;
+
+        assertThat(decideMigrations())
+                .as("one move leaves a utilization of 0.44")
+                .containsExactly("SURGE 1 to 0");
+    }
+
+    @Test
     void shouldSeparateHotPairsBeforeTheyOverloadTheirPartition() {
         spareIds = Set.of();
         addPair(1, 0, State.SURGING, 0.35);

@@ -1,12 +1,15 @@
 package io.beacon.coordinator.policy;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.coordinator.policy.OverloadDetector.Pressure;
 import io.beacon.coordinator.policy.SurgeDetector.State;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SurgeDetectorTest {
     private static final long INTERVAL_MILLIS = 25;
@@ -106,6 +109,19 @@ class SurgeDetectorTest {
         addSamples(surgePerSecond, 1_000);
 
         assertThat(firstHotMillis).isEqualTo(3_000 + expectedMillis);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a steep surge on a busy partition is confirmed in 50 ms",
+            withExceptions = BrokenPromiseException.class)
+    void shouldIgnoreABurstOf50MillisecondsOnABusyPartition() {
+        pressure = Pressure.BUSY;
+        addSamples(3_000, 2_000);
+        addSamples(400_000, 50);
+        addSamples(3_000, 950);
+
+        checkPromise(firstHotMillis < 0, "firstHotMillis=" + firstHotMillis);
     }
 
     @Test

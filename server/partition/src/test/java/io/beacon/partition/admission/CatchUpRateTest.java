@@ -13,14 +13,14 @@ class CatchUpRateTest {
 
     @ParameterizedTest
     @CsvSource({
-        "1000000, 600000, 0, 1",
-        "250000, 300000, 0, 6.1",
-        "200000, 150000, 120000, 4",
-        "150000, 600000, 90000, 12",
-        "10000, 600000, 0, 60"
+        "1000000, 600000, 0, 1, 0",
+        "250000, 300000, 0, 6.1, 0",
+        "200000, 150000, 120000, 4, 151000",
+        "150000, 600000, 90000, 12, 1200000",
+        "10000, 600000, 0, 60, 0"
     })
     void shouldLimitOnlyTargetThatNeedsItAndCanCatchUp(
-            long replayPerSecond, long initialLag, long expectedLimit, double maxSeconds) {
+            long replayPerSecond, long initialLag, long expectedLimit, double maxSeconds, long maxRefusalCount) {
         long sourceSequence = initialLag;
         long targetSequence = 0;
         CatchUpRate rate = new CatchUpRate(0, MAX_DURATION_NANOS, sourceSequence, targetSequence);
@@ -40,6 +40,7 @@ class CatchUpRateTest {
 
         assertThat(firstLimit).isBetween(expectedLimit * 99 / 100, expectedLimit);
         assertThat(highestLimit).isBetween(expectedLimit * 8 / 6, expectedLimit * 9 / 6);
+        assertThat(initialLag + 200 * nowNanos / STEP_NANOS - sourceSequence).isLessThanOrEqualTo(maxRefusalCount);
         assertThat(nowNanos / 1e9).isLessThanOrEqualTo(maxSeconds);
     }
 

@@ -1,0 +1,52 @@
+# Tests that were loosened between 0.1.0 and 0.2.0
+
+A model's review of the history listed each loosened test. The earlier cases were run again, with these results.
+
+## Restored, and passing
+
+| Test | Case |
+|---|---|
+| `RandomFaults` | The surge of 0.6 s onto a slow target, in 30% of those faults |
+| `OwnerFailureTest.shouldTryAtMostOneSuccessorWhenEveryOwnerIsSlow` | 60 s, which includes the earlier 8 s and the later 5 s |
+| `CutoverRecoveryTest` | Four of the five faults without 30 s of waiting |
+| `ReplacementTest` | Two consecutive disk replacements |
+| `SubscriberSilenceTest` | Paused journals. The time limit is the same; the disconnect now names the comparison with the journal. |
+| `StandbyTest` | The next standby is loaded. Two partitions have equal costs there, so neither is required. |
+| `MembershipIT`, `CatalogSizeIT` | Epoll; three coordinators and ZooKeeper members |
+| promise-check | Completeness up to 3 s before a key's revocation |
+
+## Restored as expected failures
+
+| Test | Result | Why the product was not changed |
+|---|---|---|
+| `OwnerFailureTest`, `CutoverRecoveryTest`, 3 s after a start | 91 ms against 50, and 180 against 150 | The timeout starts at 100 ms because a new gateway does not know the machine's stalls. A lower one replaces healthy owners. |
+| `AutomaticMigrationTest`, five surges | Detection after 177, 177, 355 and 4,965 ms; one pair never moves | The minimum stay on a spare limits the migrations ([placement-cost](placement-cost.md)). All five are on separate partitions after 1 s. This also covers the immediate displacement that `MigrationPolicyTest` expected. |
+| `SurgeDetectorTest`, 50 ms at 400,000/s | Hot after 50 ms | Until it ends, such a burst equals the start of a surge that delays other pairs. The same holds for 100 saturating bursts, which cause one move. |
+| `GatewaySelectorTest`, 1.8 and 2.1 s | No move yet | The faster rule caused 10,250 needless moves ([gateway-failover](gateway-failover.md)). |
+| `PairStateTest`, 112 and 160 KiB | 128 and 400 KiB | It is the cost of the layout for large books. A new assertion shows the same size after 50,000 and 200,000 levels. |
+| `CommandCostTest`, a large account's fill-or-kill order in 1,100 work units | Over the budget | Rules 3 give the correct result, but still visit the account's orders. |
+
+No fix was attempted for these.
+
+## Earlier tests that were wrong
+
+| Test | Why | Replacement |
+|---|---|---|
+| `PairRulesIT` with a queue timeout of 50 ms | It required no refusal from cold processes in real time, although a refusal after 40 ms is the promised behavior. | `OrderBurstTest`: 3,000 and 10,000 orders at once, no refusal, in simulated time. It also replaces `shouldKeepTheDefaultThroughAShortBacklog`. |
+| `FeedStorageTest`, a restart without a journal | A feed that does not compare its files with the journal can serve outcomes that a restore has removed. | `SubscriberSilenceTest.shouldServeNothingUntilRestartedJournalConfirmsStream` |
+| A preload or bulk load is no surge | That rule never migrated `growing-book`, a real surge of 80% new orders. | `AutomaticMigrationTest.shouldGiveASurgeASpareThatPreloadsHaveJustOccupied` |
+| `shouldDetectOverloadBelowTheRateThreshold` | Overload is now a trigger of the policy, not a state of the detector. | `AutomaticMigrationTest.shouldMoveAPairThatSaturatesItsPartitionBelowItsThreshold`, with the same 200 ms |
+| The smallest pairs leave a contended spare | It required two moves where one suffices. | `MigrationPolicyTest.shouldMovePairsOffAContendedSpareUntilItHasHeadroom` |
+| 1 s between two moves of a hot pair | It kept a pair on a saturated target for 1 s. | The test has 250 and 500 ms before the earlier 1, 2 and 4 s. |
+| `CatchUpThrottleTest`'s lowest limits | They stood for few refusals, but the limit now rises during a catch-up. | `CatchUpRateTest` bounds the refusals by the totals that the earlier limits and durations imply. |
+| One scan or fill-or-kill order per session at a time; credits for slow commits | They tested removed mechanisms. | `PairAdmissionTest.shouldGrantOnlyTheExpensiveCommandsThatFitTheTargetDelay`. A saturated journal is a known issue. |
+| 100 connections open in one round | A burst of connections then delayed trading. | `ConnectionBurstTest`: a backlog that fits the time slice takes one round. |
+| No refusal during `member remove` | The removal is documented as a crash, so an order in flight can be `NOT_SEQUENCED`. | One is permitted. It is not sent again, and a cancel shows that it has no effect. |
+| `DataLayoutTest`: a changed pair stops the node | The catalog is now authoritative. | `AdminServiceTest.shouldReportAConflictingClusterFileAndKeepTheStoredDefinition` |
+
+## Default standbys
+
+With the default settings, 27 of the 563 scripted cases of the coordinator and the simulation failed. Two showed
+[a bug](bug-quarantine-with-default-standbys.md). The others assert a placement, a checkpoint load or a checkpoint's writer that a standby changes.
+In the suites that now run twice, those are tagged `without-standby` or ignore standbys. One case of `HandoffFaultTest` discards 10 duplicates
+instead of 5; each order is still applied once, and the further resend was not traced.
