@@ -50,3 +50,9 @@ With the default settings, 27 of the 563 scripted cases of the coordinator and t
 [a bug](bug-quarantine-with-default-standbys.md). The others assert a placement, a checkpoint load or a checkpoint's writer that a standby changes.
 In the suites that now run twice, those are tagged `without-standby` or ignore standbys. One case of `HandoffFaultTest` discards 10 duplicates
 instead of 5; each order is still applied once, and the further resend was not traced.
+
+## promise-check on rules 3
+
+Runs at a scale of 0.05, with drop copies, `ReplaySince`, requests for all pairs and disabled accounts, had no violation: `mixed` (seed 27001),
+`migration` with TLS (27002) and `operations` (27003). The first check of 27001 reported 5 orders in mass statuses. The three that were read had
+filled before their list began, and were listed as filled. The check now permits that for an order that was open at the request.
