@@ -149,6 +149,22 @@ class CoordinatorServerTest {
                 .isEqualTo(AdminException.Kind.UNAUTHORIZED);
     }
 
+    /** On a full disk, the replacement would be lost. */
+    @Test
+    void shouldNotReplaceAnIntactInitialSnapshot() throws Exception {
+        startCluster(1).setPolicyEnabled(false);
+        stopMembers();
+        try (Stream<Path> paths = Files.walk(directory)) {
+            Path snapshot =
+                    paths.filter(path -> path.endsWith("snapshot.0")).findAny().orElseThrow();
+            Path original = Files.createLink(directory.resolve("original"), snapshot);
+
+            startMembers();
+
+            assertThat(Files.isSameFile(snapshot, original)).isTrue();
+        }
+    }
+
     private AdminClient startCluster(int memberCount) throws IOException {
         List<Member> members = new ArrayList<>();
         int port = FreePorts.findRange((2 * memberCount + 4) * Member.PORT_COUNT);

@@ -6,15 +6,17 @@ import io.beacon.cluster.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.ServerConfig;
 import org.apache.zookeeper.server.ZooKeeperServerMain;
+import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
@@ -115,17 +117,22 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
      * and all logs are kept for as long as it is, so it can be written again.
      */
     private static void restoreInitialSnapshot(QuorumPeerConfig config) throws IOException {
-        FileTxnSnapLog files = new FileTxnSnapLog(config.getDataLogDir(), config.getDataDir());
+        Path directory = config.getDataDir().toPath().resolve(FileTxnSnapLog.version + FileTxnSnapLog.VERSION);
+        Path snapshot = directory.resolve(Util.makeSnapshotName(0));
+        FileSnap snapshots = new FileSnap(directory.toFile());
+        if (Files.exists(snapshot) && !hasValidSnapshot(snapshots)) {
+            // ZooKeeper's own write deletes the previous file if the disk is full.
+            Path temporary = directory.resolve("initial-snapshot.tmp");
+            snapshots.serialize(new DataTree(), new HashMap<>(), temporary.toFile(), false);
+            Files.move(temporary, snapshot, StandardCopyOption.ATOMIC_MOVE);
+        }
+    }
+
+    private static boolean hasValidSnapshot(FileSnap snapshots) {
         try {
-            if (files.getSnapDir()
-                    .toPath()
-                    .resolve(Util.makeSnapshotName(0))
-                    .toFile()
-                    .exists()) {
-                files.save(new DataTree(), new ConcurrentHashMap<>(), true);
-            }
-        } finally {
-            files.close();
+            return snapshots.deserialize(new DataTree(), new HashMap<>()) >= 0;
+        } catch (IOException e) {
+            return false;
         }
     }
 
