@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -37,16 +38,27 @@ public final class ArchiveDirectories {
             FileDisk.forceDirectory(target);
             return;
         }
-        if (!listEntries(target).isEmpty()) {
+        // The pending link shows that a marker in target is from an interrupted call, and not another replica's.
+        Path pendingLink = link.resolveSibling(link.getFileName() + ".tmp");
+        List<Path> entries = listEntries(target);
+        if (entries.size() == 1
+                && isMarker(entries.get(0))
+                && Files.exists(pendingLink)
+                && Files.isSameFile(pendingLink, target)) {
+            Files.delete(entries.get(0));
+        } else if (!entries.isEmpty()) {
             throw new IllegalArgumentException("the directory is not empty: directory=" + target);
         }
         try (FileDisk disk = FileDisk.open(target)) {
             requireSameOwner(dataDirectory, target);
+            Files.deleteIfExists(pendingLink);
+            Files.createSymbolicLink(pendingLink, target.toAbsolutePath());
+            FileDisk.forceDirectory(link.resolveSibling("."));
             ClusterMarkers.writeMarker(disk, ".", clusterId);
             disk.openFile(marker.getFileName().toString()).close();
             disk.syncDirectory("");
         }
-        Files.createSymbolicLink(link, target.toAbsolutePath());
+        Files.move(pendingLink, link, StandardCopyOption.ATOMIC_MOVE);
         FileDisk.forceDirectory(link.resolveSibling("."));
     }
 
@@ -56,9 +68,13 @@ public final class ArchiveDirectories {
                     "the replica already offloads to another directory, or to one that is not mounted: link=" + link);
         }
         return listEntries(target).stream()
-                .filter(entry -> entry.toString().endsWith(Marker.KEPT_FILE_COUNT.getSuffix()))
+                .filter(ArchiveDirectories::isMarker)
                 .findAny()
                 .orElseThrow(() -> new IllegalArgumentException("the directory is not mounted: directory=" + target));
+    }
+
+    private static boolean isMarker(Path entry) {
+        return entry.toString().endsWith(Marker.KEPT_FILE_COUNT.getSuffix());
     }
 
     private static void requireSameOwner(Path dataDirectory, Path target) throws IOException {

@@ -174,6 +174,21 @@ class JournalBackupTest {
         assertThatThrownBy(() -> restoreReplica("journal-1", null)).hasMessageContaining("already has a journal");
     }
 
+    @Test
+    void shouldRepeatRestoreThatWasInterruptedBeforeItsOffloadLink() throws Exception {
+        commitEntry();
+        updateBackup();
+        Path target = Files.createDirectories(directory.resolve("large/journal-1"));
+        Files.createFile(target.resolve("000000000002.keep"));
+        JournalRestore.Offload offload = new JournalRestore.Offload(directory.resolve("large"), 2);
+        assertThatThrownBy(() -> restoreReplica("journal-1", offload)).hasMessageContaining("not empty");
+
+        Files.createSymbolicLink(getRestoredDirectory("journal-1").resolve("journal/offloaded.tmp"), target);
+        restoreReplica("journal-1", offload);
+
+        assertRestoredLog("journal-1", 1);
+    }
+
     private List<Manifest> updateBackup() throws IOException, InterruptedException {
         waitUntilRedundant();
         return backup.updateBackup(client, file.getCatalog());
