@@ -104,8 +104,11 @@ final class ArchiveOffloader {
             if (position == 0 && Marker.KEPT_FILE_COUNT.readValue(files) == 0) {
                 throw new IOException("the directory is not mounted");
             }
-            ByteBuffer chunk = files.readArchive(segmentId, file -> JournalFiles.readBytes(file, position, stepBytes));
+            ByteBuffer chunk = readChunk(files, position, stepBytes);
             JournalFiles moved = new JournalFiles(files.disk(), files.memberIndex(), new AtomicLong(segmentId));
+            if (position == 0) {
+                requireNoForeignCopy(moved, stepBytes);
+            }
             try (DiskFile copy = files.disk().openFile(moved.locateArchive(segmentId))) {
                 copy.truncate(position);
                 copy.write(chunk, position);
@@ -124,6 +127,29 @@ final class ArchiveOffloader {
             files.offloadedId().set(segmentId);
             deleteOriginals(segmentId);
             return true;
+        }
+
+        /** A copy of the data directory links to the same offload directory, and has other entries under the same segmentId. */
+        private void requireNoForeignCopy(JournalFiles moved, int stepBytes) throws IOException {
+            try {
+                new ArchiveReader(moved).verifyFile(segmentId);
+            } catch (JournalFiles.DamageException e) {
+                return; // The file is missing, or the result of an interrupted move.
+            }
+            ByteBuffer chunk;
+            long offset = 0;
+            do {
+                chunk = readChunk(files, offset, stepBytes);
+                if (!chunk.equals(readChunk(moved, offset, stepBytes))) {
+                    throw new IOException(moved.locateArchive(segmentId)
+                            + " exists with other content; a copy of this replica may use the same directory");
+                }
+                offset += stepBytes;
+            } while (chunk.limit() == stepBytes);
+        }
+
+        private ByteBuffer readChunk(JournalFiles source, long offset, int length) throws IOException {
+            return source.readArchive(segmentId, file -> JournalFiles.readBytes(file, offset, length));
         }
 
         private void deleteOriginals(long lastId) throws IOException {

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.journal.SimulatedClient.Writer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** The offload and the scrub of replica 2. */
@@ -86,6 +88,24 @@ class ArchiveMaintenanceTest {
         }
 
         assertThat(group.checkFiles(2).problems()).isEmpty();
+    }
+
+    @Test
+    void shouldNotOverwriteFileThatACopyOfTheReplicaHasOffloaded() throws IOException {
+        SimulatedGroup copy = SimulatedGroup.startGroup(2);
+        new SimulatedClient(copy, 0).takeOver(PAIR_ID + 1).commitEntries(2000);
+        copy.world.runFor(SECOND);
+        ByteBuffer foreignContent = new JournalFiles(copy.getDisk(2).openDisk(), 2).readWholeArchive(1);
+        JournalFiles offloaded = new JournalFiles(group.getDisk(2).openDisk(), 2, new AtomicLong(1));
+        offloaded.writeVerifiedArchive(1, foreignContent.duplicate());
+        writer.commitEntries(5000);
+
+        group.configureOffload(2, KEPT_FILE_COUNT);
+        group.world.runFor(3 * SECOND);
+
+        assertThat(offloaded.readWholeArchive(1)).isEqualTo(foreignContent);
+        assertThat(listFiles(ARCHIVE_DIRECTORY)).contains(1L);
+        assertThat(group.getDegradedReason(2)).contains("exists with other content");
     }
 
     private void verifyReplica() {
