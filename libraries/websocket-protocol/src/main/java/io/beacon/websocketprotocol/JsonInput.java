@@ -7,8 +7,10 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.beacon.cluster.DecimalUnit;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,7 @@ public final class JsonInput {
     private final Map<String, Long> cursors = new LinkedHashMap<>();
     private long presentFields;
     private @Nullable String unknownName;
+    private @Nullable Set<String> unknownNames;
 
     public JsonInput() {
         for (Field field : FIELDS) {
@@ -52,6 +55,7 @@ public final class JsonInput {
     public void parseMessage(byte[] bytes, int offset, int length) throws MessageException {
         presentFields = 0;
         unknownName = null;
+        unknownNames = null;
         cursors.clear();
         try (JsonParser parser = factory.createParser(bytes, offset, length)) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
@@ -78,7 +82,7 @@ public final class JsonInput {
         long otherFields = presentFields & ~allowedFields;
         String name = otherFields == 0 ? unknownName : FIELDS[Long.numberOfTrailingZeros(otherFields)].label;
         if (name != null) {
-            String printableName = name.replaceAll("[^\\w-]", "?");
+            String printableName = formatPrintableName(name);
             throw new MessageException(
                     ErrorCode.UNKNOWN_FIELD, printableName, printableName + " is not a field of this message type");
         }
@@ -195,7 +199,7 @@ public final class JsonInput {
         JsonToken token = parser.nextToken();
         Field field = fieldsByLabel.get(name);
         if (field == null) {
-            unknownName = name;
+            recordUnknownName(name);
             parser.skipChildren();
             return;
         }
@@ -213,6 +217,21 @@ public final class JsonInput {
         } else {
             parser.skipChildren();
         }
+    }
+
+    private void recordUnknownName(String name) throws MessageException {
+        unknownName = name;
+        if (unknownNames == null) {
+            unknownNames = new HashSet<>();
+        }
+        if (!unknownNames.add(name)) {
+            String printableName = formatPrintableName(name);
+            throw new MessageException(ErrorCode.PROTOCOL_ERROR, printableName, printableName + " occurs twice");
+        }
+    }
+
+    private static String formatPrintableName(String name) {
+        return name.replaceAll("[^\\w-]", "?");
     }
 
     private void parseCursors(JsonParser parser) throws IOException {

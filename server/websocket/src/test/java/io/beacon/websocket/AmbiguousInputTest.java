@@ -24,4 +24,10 @@ class AmbiguousInputTest {
         client.sendText("{'type':'list_pairs','symbol':'WIDE-USD'}");
         client.expectDisconnect("unknown_field", false);
     }
+
+    @Test
+    void shouldTreatARepeatedUnknownFieldAsAProtocolError() {
+        client.sendText("{'type':'list_pairs','first':1,'second':1,'first':2}");
+        client.expectDisconnect("protocol_error", false);
+    }
 }
