@@ -1,7 +1,9 @@
 package io.beacon.cluster;
 
+import io.beacon.runtime.TlsProtocol;
 import java.io.IOException;
 import java.io.Reader;
+import java.io.StringReader;
 import java.io.Writer;
 import java.math.BigInteger;
 import java.nio.channels.FileChannel;
@@ -145,7 +147,7 @@ public final class CertificateAuthority {
         if (!Files.exists(file)) {
             throw new IOException("the CA cannot issue a certificate without this file: path=" + file);
         }
-        try (Reader reader = Files.newBufferedReader(file);
+        try (Reader reader = new StringReader(TlsProtocol.readPemText(file));
                 PEMParser parser = new PEMParser(reader)) {
             Object content = parser.readObject();
             if (!type.isInstance(content)) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -63,7 +64,13 @@ public final class SecretFiles {
 
     /** Returns the file's text without surrounding white space. */
     static byte[] readFile(Path file) throws IOException {
-        byte[] secret = Files.readString(file).replace("\uFEFF", "").strip().getBytes(UTF_8);
+        String text;
+        try {
+            text = Files.readString(file);
+        } catch (CharacterCodingException e) {
+            throw new IOException("the secret file is not UTF-8 text: path=" + file, e);
+        }
+        byte[] secret = text.replace("\uFEFF", "").strip().getBytes(UTF_8);
         if (secret.length < MIN_LENGTH) {
             throw new IOException("secret is too short: length=" + secret.length + ", minLength=" + MIN_LENGTH);
         }

@@ -1,10 +1,13 @@
 package io.beacon.runtime;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -54,7 +57,7 @@ public final class TlsProtocol {
 
     /** Returns the certificates of a PEM file, at least one. Throws IllegalArgumentException if it has none. */
     public static List<X509Certificate> readCertificates(Path file) {
-        try (InputStream input = Files.newInputStream(file)) {
+        try (InputStream input = new ByteArrayInputStream(readPemText(file).getBytes(ISO_8859_1))) {
             List<X509Certificate> certificates =
                     CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
                             .map(X509Certificate.class::cast)
@@ -66,6 +69,11 @@ public final class TlsProtocol {
         } catch (IOException | CertificateException e) {
             throw new IllegalArgumentException("cannot read a PEM certificate: path=" + file + ", cause=" + e, e);
         }
+    }
+
+    /** Returns one character per byte, without the UTF-8 byte order mark that an editor may put before a PEM block. */
+    public static String readPemText(Path file) throws IOException {
+        return Files.readString(file, ISO_8859_1).replace("\u00EF\u00BB\u00BF-----BEGIN", "-----BEGIN");
     }
 
     /** Returns why TLS failed, or null if failure is not a TLS error. The text contains none of the peer's data. */
