@@ -79,10 +79,16 @@ public final class JournalNode {
         JournalFiles files = new JournalFiles(environment.getDisk(), member.index());
         long startTime = environment.getEpochNanos();
         AtomicReference<StorageLoader.Result> loaded = new AtomicReference<>();
+        AtomicReference<@Nullable StorageLoader> previousLoader = new AtomicReference<>();
         AtomicLong attemptCount = new AtomicLong();
         BackgroundJobs.Job loadJob = stepBytes -> {
             boolean readErrorIsDamage = attemptCount.incrementAndGet() > TRANSIENT_ERROR_ATTEMPT_COUNT;
-            loaded.set(new StorageLoader(files, settings, startTime).loadState(readErrorIsDamage));
+            StorageLoader loader = previousLoader.get();
+            if (loader == null || !loader.hasReplayedSegments()) {
+                loader = new StorageLoader(files, settings, startTime);
+                previousLoader.set(loader);
+            }
+            loaded.set(loader.loadState(readErrorIsDamage));
             return true;
         };
         loadJobs = new BackgroundJobs(environment, "journal-load", settings, () -> true);

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One write-ahead log file. It is first prepared: written to its full size, so that a later fdatasync changes no
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Segment {
     static final String NEW_FILE_PATH = JournalFiles.WAL_DIRECTORY + "/next.tmp";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Segment.class);
 
     private final JournalFiles files;
     private final long segmentId;
@@ -90,7 +94,12 @@ final class Segment {
         target.write(batch.duplicate().flip(), position);
         JournalFiles.syncFile(target);
         if (last) {
-            target.close();
+            try {
+                target.close();
+            } catch (IOException e) {
+                // The batch is durable, and a retry could never write to the closed file.
+                LOG.warn("cannot close a complete segment: segmentId={}, cause={}", segmentId, e.toString());
+            }
         }
     }
 }

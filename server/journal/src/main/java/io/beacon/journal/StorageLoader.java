@@ -3,7 +3,7 @@ package io.beacon.journal;
 import io.beacon.journal.JournalFiles.DamageException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +32,11 @@ final class StorageLoader {
     private final JournalSettings settings;
     private final String damagedSuffix;
     private final ReplicaState state;
+    private final ArrayDeque<ArchiveContent> unwrittenContents = new ArrayDeque<>();
+    private final ArrayDeque<Long> damagedIds = new ArrayDeque<>();
+
+    /** The newest archive file once unwrittenContents is empty, or -1 until the segments are replayed. */
+    private long newestArchiveId = -1;
 
     /** startTime makes the names of damaged files unique. */
     StorageLoader(JournalFiles files, JournalSettings settings, long startTime) {
@@ -43,6 +48,32 @@ final class StorageLoader {
 
     /** readErrorIsDamage is for an error that has persisted: discarding a file also discards the later segments. */
     Result loadState(boolean readErrorIsDamage) throws IOException {
+        if (!hasReplayedSegments()) {
+            replaySegments(readErrorIsDamage);
+        }
+        for (; !unwrittenContents.isEmpty(); unwrittenContents.remove()) {
+            writeArchive(unwrittenContents.element());
+        }
+        for (; !damagedIds.isEmpty(); damagedIds.remove()) {
+            String path = JournalFiles.getSegmentPath(damagedIds.element());
+            files.disk().renameFile(path, path + damagedSuffix);
+        }
+        ArchiveRange range = files.readArchiveRange(newestArchiveId);
+        files.deleteUnusedGapMarkers(range);
+        return new Result(
+                state,
+                range,
+                files.isMarkedIncomplete(),
+                files.hasMarker(JournalFiles.RESTORED_MARKER_PATH),
+                files.listSegmentIds());
+    }
+
+    /** Returns whether a failed {@link #loadState} can be repeated on this instance, which allocates no entries again. */
+    boolean hasReplayedSegments() {
+        return newestArchiveId >= 0;
+    }
+
+    private void replaySegments(boolean readErrorIsDamage) throws IOException {
         if (files.hasMarker(JournalFiles.RESTORING_MARKER_PATH)) {
             throw new IOException("`beacon journal restore` was interrupted; stop this replica, and repeat it");
         }
@@ -52,8 +83,7 @@ final class StorageLoader {
         if (segmentIds.isEmpty()) {
             markIncomplete();
         }
-        List<ArchiveContent> contents = new ArrayList<>();
-        List<Long> damagedIds = new ArrayList<>();
+
         SegmentReplay replay = new SegmentReplay(files, state, archiveId, readErrorIsDamage);
         for (long segmentId : segmentIds) {
             if (segmentId <= archiveId) {
@@ -65,7 +95,7 @@ final class StorageLoader {
                 reportDamage(result.damage());
             }
             if (result.applied()) {
-                contents.add(state.captureArchiveContent(segmentId));
+                unwrittenContents.add(state.captureArchiveContent(segmentId));
                 if (result.damage() != null) {
                     damagedIds.add(segmentId);
                 }
@@ -77,21 +107,7 @@ final class StorageLoader {
             }
         }
         files.syncDirectory(JournalFiles.WAL_DIRECTORY);
-        for (ArchiveContent content : contents) {
-            writeArchive(content);
-        }
-        for (long segmentId : damagedIds) {
-            String path = JournalFiles.getSegmentPath(segmentId);
-            files.disk().renameFile(path, path + damagedSuffix);
-        }
-        ArchiveRange range = files.readArchiveRange(archiveId + contents.size());
-        files.deleteUnusedGapMarkers(range);
-        return new Result(
-                state,
-                range,
-                files.isMarkedIncomplete(),
-                files.hasMarker(JournalFiles.RESTORED_MARKER_PATH),
-                files.listSegmentIds());
+        newestArchiveId = archiveId + unwrittenContents.size();
     }
 
     /** Returns the identifier of the newest archive file with readable state, or 0. */
