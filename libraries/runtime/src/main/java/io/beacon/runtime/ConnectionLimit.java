@@ -55,11 +55,16 @@ final class ConnectionLimit {
         admittedCount.addAndGet(admitted ? -1 : 0);
     }
 
-    /** Leaves a tenth of the file descriptors for files and for links between nodes. */
+    /** Leaves a tenth of descriptorCount, and more of a low one, for pending connections, files and links between nodes. */
+    static long computeDescriptorShare(long descriptorCount) {
+        long minReservedCount = Math.min(2L * MIN_PENDING_COUNT, descriptorCount / 2);
+        return Math.min(descriptorCount / 10 * 9, descriptorCount - minReservedCount);
+    }
+
     private static long computeMaxCount() {
         long heapCount = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;
         return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-                ? Math.min(heapCount, system.getMaxFileDescriptorCount() / 10 * 9)
+                ? Math.min(heapCount, computeDescriptorShare(system.getMaxFileDescriptorCount()))
                 : heapCount;
     }
 }
