@@ -135,3 +135,13 @@ tests:
     promql_expr_test:
       - {expr: 'ALERTS{alertname="BeaconFeedLagging"}', eval_time: 55s, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="BeaconFeedLagging", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  # One pair has no owner, and the gateway stops after 10 min.
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_cluster_member_ready{member="gateway-0"}', values: 1x11 0x480}
+      - {series: 'beacon_pair_available{pair="A"}', values: 1x11 0x480}
+      - {series: 'beacon_pair_available{pair="B"}', values: 1x492}
+      - {series: beacon_gateway_sessions, values: 5x120 stale}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconNoGateway"}', eval_time: 5m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconNoGateway", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}

@@ -10,7 +10,10 @@ groups:
           summary: "{{ $labels.pair }} accepts no orders; beacon status gives the reason."
           runbook_url: docs/runbooks.md#runbooks
       - alert: BeaconNoGateway
-        expr: max(beacon_cluster_member_ready{member=~"gateway-.*"}) == 0
+        # A running gateway is also not ready while one pair has no owner, which BeaconPairUnavailable reports.
+        expr: >
+          max(beacon_cluster_member_ready{member=~"gateway-.*"}) == 0
+          unless (min(max by (pair) (beacon_pair_available)) == 0 and count(beacon_gateway_sessions))
         for: 10s
         labels: {severity: page}
         annotations:
