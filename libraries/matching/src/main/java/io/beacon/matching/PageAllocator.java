@@ -61,8 +61,13 @@ public final class PageAllocator {
 
     /** Allocates and touches memory until byteCount bytes are free. Other threads can use the pool meanwhile. */
     public void reserveBytes(long byteCount) {
+        reserveBytes(byteCount, Long.MAX_VALUE);
+    }
+
+    /** As above, but stops once the pool has maxTotalBytes, including the pages that are taken meanwhile. */
+    public void reserveBytes(long byteCount, long maxTotalBytes) {
         long missingBytes;
-        while ((missingBytes = byteCount - getFreeBytes()) > 0) {
+        while ((missingBytes = Math.min(byteCount - getFreeBytes(), maxTotalBytes - getTotalBytes())) > 0) {
             addSlab((int) Math.min(MAX_SLAB_PAGE_COUNT, (missingBytes - 1) / PAGE_LENGTH + 1));
         }
     }
@@ -113,6 +118,10 @@ public final class PageAllocator {
         System.arraycopy(addresses, 0, freePages, freePageCount, pageCount);
         freePageCount += pageCount;
         usedPageCount = totalPageCount - freePageCount;
+    }
+
+    private synchronized long getTotalBytes() {
+        return (long) totalPageCount * PAGE_LENGTH;
     }
 
     private void addSlab(int pageCount) {

@@ -87,10 +87,12 @@ public final class MemoryReserve {
         long stepTargetBytes = allocator.getFreeBytes() + stepBytes;
         boolean largeStep = baseBytes >= MIN_LARGE_STEP_RESERVE_BYTES
                 && allocator.getFreeBytes() + PageAllocator.LARGE_SLAB_BYTES <= maxFreeBytes;
-        worker.submit(largeStep ? allocator::addLargeSlab : () -> allocator.reserveBytes(stepTargetBytes), failure -> {
-            reserving = false;
-            refill();
-        });
+        worker.submit(
+                largeStep ? allocator::addLargeSlab : () -> allocator.reserveBytes(stepTargetBytes, budgetBytes),
+                failure -> {
+                    reserving = false;
+                    refill();
+                });
     }
 
     private long getRequiredBytes() {
