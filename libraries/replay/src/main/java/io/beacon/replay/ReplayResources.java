@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +25,9 @@ public final class ReplayResources {
     private static final Logger LOG = LoggerFactory.getLogger(ReplayResources.class);
     private static final int MAX_WORKER_COUNT = 4;
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A replay is retried only while a reader waits for it, so a failure is reported for this long. */
+    private static final long FAILURE_REPORT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     final CheckpointClient checkpoints;
     final LossReporter losses;
@@ -37,6 +41,8 @@ public final class ReplayResources {
 
     private final List<Worker> workers = new ArrayList<>();
     private final IntHashSet postponedPairIds = new IntHashSet();
+    private Environment.Cancellable reportExpiry = () -> {};
+    private volatile @Nullable String degradedReason;
 
     /** maxBytes bounds the states and buffered entries of all replays. */
     public ReplayResources(
@@ -53,6 +59,11 @@ public final class ReplayResources {
         this.losses = losses;
         this.maxBytes = maxBytes;
         environment.addPoller(this::enforceBudget);
+    }
+
+    /** Describes the last replay that recently failed for lack of memory, or returns null. Any thread may call it. */
+    public @Nullable String getDegradedReason() {
+        return degradedReason;
     }
 
     /** Returns false for a second after a replay of the pair has failed for lack of memory. */
@@ -120,6 +131,9 @@ public final class ReplayResources {
         String cause = "the book does not fit in the memory for replays: pairId=" + pairId + ", sizeBytes="
                 + replay.getSizeBytes() + ", maxBytes=" + maxBytes;
         LOG.warn("{}; see direct_memory_mebibytes", cause);
+        degradedReason = "cannot replay a pair; raise its direct_memory_mebibytes: " + cause;
+        reportExpiry.cancel();
+        reportExpiry = environment.schedule(FAILURE_REPORT_NANOS, () -> degradedReason = null);
         replay.closeWithFailure(cause);
         if (postponedPairIds.add(pairId)) {
             environment.schedule(RETRY_NANOS, () -> postponedPairIds.remove(pairId));

@@ -11,10 +11,12 @@ import io.beacon.runtime.Metric;
 import io.beacon.runtime.MetricSink;
 import io.beacon.runtime.RunClock;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,7 @@ public final class FeedNode {
     private LostSequences lostSequences = new LostSequences();
     private Consumer<Catalog> catalogListener = catalog -> {};
     private final CatalogFreshness catalogFreshness = new CatalogFreshness();
+    private Supplier<@Nullable String> marketDataProblem = () -> null;
     private @Nullable Services services;
 
     public FeedNode(Environment environment, Catalog catalog, Member member, ApiKeys apiKeys, FeedSettings settings) {
@@ -68,6 +71,11 @@ public final class FeedNode {
         catalogListener = listener;
     }
 
+    /** Sets the source of the degraded reason of this process's market data, which has no link to the coordinators. */
+    public void setMarketDataProblemSource(Supplier<@Nullable String> source) {
+        marketDataProblem = source;
+    }
+
     /** Returns the highest outcome sequence that this feed can serve for a pair, or 0. */
     public long getLastSequence(int pairId) {
         PairStream stream = services == null ? null : services.streams.findStream(pairId);
@@ -90,6 +98,7 @@ public final class FeedNode {
 
     private final class Services {
         private final OutcomeStore store;
+        private final FeedResources resources;
         private final Regenerator regenerator;
         private final Predicate<Block> isPinned;
         private final PairStreams streams;
@@ -99,7 +108,7 @@ public final class FeedNode {
 
         private Services(OutcomeStore store, Supplier<Catalog> catalogSource) {
             this.store = store;
-            FeedResources resources = new FeedResources(environment, catalogSource, member);
+            resources = new FeedResources(environment, catalogSource, member);
             regenerator = new Regenerator(environment, resources.replays, settings, store);
             isPinned = regenerator::isPinned;
             chainRegenerator = new ChainRegenerator(environment, resources.replays, settings, store);
@@ -187,7 +196,16 @@ public final class FeedNode {
 
         @Override
         public @Nullable String getDegradedReason() {
-            return services == null ? null : services.streams.getDegradedReason();
+            if (services == null) {
+                return null;
+            }
+            return Stream.of(
+                            services.resources.getDegradedReason(),
+                            services.streams.getDegradedReason(),
+                            marketDataProblem.get())
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null);
         }
 
         @Override

@@ -13,6 +13,7 @@ import io.beacon.runtime.Environment;
 import io.beacon.snapshot.CheckpointClient;
 import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The journal links and the replays of one thread of a feed process. */
 public final class FeedResources {
@@ -42,6 +43,11 @@ public final class FeedResources {
     /** See {@link ReplayResources#canStartReplay}. */
     public boolean canStartReplay(int pairId) {
         return replays.canStartReplay(pairId);
+    }
+
+    /** See {@link ReplayResources#getDegradedReason}. */
+    public @Nullable String getDegradedReason() {
+        return replays.getDegradedReason();
     }
 
     JournalClient getJournal(PairDefinition pair) {

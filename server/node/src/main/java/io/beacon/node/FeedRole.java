@@ -8,6 +8,8 @@ import io.beacon.feed.LostSequences;
 import io.beacon.websocket.MarketDataServer;
 import io.beacon.websocket.MarketDataSettings;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a feed on one event loop, and its public market data on another. */
 final class FeedRole implements NodeRole {
@@ -27,6 +29,7 @@ final class FeedRole implements NodeRole {
     private void startThreads(NodeContext context) {
 
         CompletableFuture<FeedNode> startedNode = new CompletableFuture<>();
+        AtomicReference<@Nullable MarketDataServer> marketData = new AtomicReference<>();
         LostSequences lostSequences = new LostSequences();
         context.startRestartingEnvironment("market-data", environment -> {
             MarketDataServer server =
@@ -35,12 +38,17 @@ final class FeedRole implements NodeRole {
                     () -> startedNode.isDone() && startedNode.join().isCatalogCurrent());
             server.setLostSequences(lostSequences);
             server.start();
+            marketData.set(server);
         });
         context.startEnvironment("feed", environment -> {
             FeedNode node = new FeedNode(
                     environment, context.getCatalog(), context.getMember(), context.createApiKeys(), settings);
             node.setCatalogListener(context.getLiveCatalog().createWriter(environment));
             node.setLostSequences(lostSequences);
+            node.setMarketDataProblemSource(() -> {
+                MarketDataServer server = marketData.get();
+                return server == null ? null : server.getDegradedReason();
+            });
             node.start();
             startedNode.complete(node);
         });

@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,6 +79,11 @@ public final class MarketDataServer {
     /** Shares the record with the {@link io.beacon.feed.FeedNode} of this process. */
     public void setLostSequences(LostSequences shared) {
         lostSequences = shared;
+    }
+
+    /** See {@link FeedResources#getDegradedReason}. */
+    public @Nullable String getDegradedReason() {
+        return followerResources.getDegradedReason();
     }
 
     boolean isCatalogCurrent() {

@@ -25,5 +25,12 @@ class MarketDataMemoryTest {
         JsonNode refusal = subscriber.expectMessage("{'type':'refused','code':'unavailable'}");
         assertThat(refusal.required("message").asText()).contains("does not fit in the memory");
         assertThat(venue.getProcess(Role.FEED, 1).isAlive()).isTrue();
+        venue.runForMillis(1000);
+        assertThat(venue.callAdmin(admin -> admin.getStatus()).problems())
+                .singleElement()
+                .asString()
+                .contains("feed-1", "cannot replay a pair");
+        venue.runForMillis(60_000);
+        assertThat(venue.callAdmin(admin -> admin.getStatus()).problems()).isEmpty();
     }
 }

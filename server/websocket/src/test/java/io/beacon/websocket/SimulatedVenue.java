@@ -91,6 +91,17 @@ final class SimulatedVenue {
         return processes.get(getMember(role, index));
     }
 
+    /** No other node learns of the pairs. */
+    void addPairsToMarketData(int feedIndex, int pairCount) {
+        Member feed = getMember(Role.FEED, feedIndex);
+        Catalog current = feedCatalogs.getOrDefault(feed, catalog);
+        List<PairDefinition> pairs = new ArrayList<>(current.pairs());
+        for (int index = 0; index < pairCount; index++) {
+            pairs.add(PairDefinition.createDefault(pairs.size(), "ADDED-" + index, 0, 0));
+        }
+        feedCatalogs.put(feed, current.withPairs(pairs).withVersion(current.version() + 1));
+    }
+
     /** The account has the identifier of the session. */
     String createKey(int sessionId) {
         return apiKeys.createKey(new ApiKeys.Identity(sessionId, sessionId, false));
@@ -166,6 +177,10 @@ final class SimulatedVenue {
                 FeedNode feed = new FeedNode(environment, catalog, member, apiKeys, FeedSettings.createDefault());
                 feed.setCatalogListener(received -> feedCatalogs.put(member, received));
                 feed.setLostSequences(lostSequencesByFeed.get(member));
+                feed.setMarketDataProblemSource(() -> {
+                    MarketDataServer server = marketDataServers[member.index()];
+                    return server == null ? null : server.getDegradedReason();
+                });
                 feed.start();
             }
             case COORDINATOR -> {
