@@ -41,6 +41,10 @@ final class SubscriberConnection implements WebSocketStream.Listener {
     private final StatusSubscriptions statuses;
     private int nextIndex;
     private int pendingResponseCount;
+
+    /** One pair list may be queued in addition to MAX_QUEUED_BYTES, which it can exceed. */
+    private long pairListBytes;
+
     private int unsubscribedSeconds;
     private int blockedSeconds;
     private boolean sentInSecond;
@@ -191,7 +195,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
             throw new MessageException(
                     ErrorCode.RATE_LIMIT, null, "more than " + maxPerSecond + " such messages per second");
         }
-        if (stream.getQueuedBytes() > MAX_QUEUED_BYTES) {
+        if (stream.getQueuedBytes() > MAX_QUEUED_BYTES + pairListBytes) {
             throw new MessageException(
                     ErrorCode.SLOW_CONSUMER, null, "unread output is above " + MAX_QUEUED_BYTES + " bytes");
         }
@@ -262,7 +266,9 @@ final class SubscriberConnection implements WebSocketStream.Listener {
 
     private void sendPairList(boolean confirmed) {
         if (confirmed) {
+            long queuedBytes = stream.getQueuedBytes();
             PairMessages.sendPairList(output, stream, server.pairs, server::isPairServed);
+            pairListBytes = Math.max(pairListBytes, stream.getQueuedBytes() - queuedBytes);
         } else {
             onInvalidInput(ErrorCode.UNAVAILABLE, "the feed cannot confirm that its list of pairs is current");
         }

@@ -1,5 +1,7 @@
 package io.beacon.websocket;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.beacon.cluster.Role;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,5 +27,21 @@ class SubscriptionLimitTest {
         clients.forEach(JsonClient::close);
         firstClient.sendText(SUBSCRIBE.formatted("book"));
         firstClient.expectMessage("{'type':'subscribed','channel':'book'}");
+    }
+
+    @Test
+    void shouldAcceptARequestBehindALongPairList() {
+        SimulatedVenue venue = new SimulatedVenue(1);
+        venue.world.getNetwork().setSocketBufferBytes(16 << 10);
+        venue.addPairsToMarketData(1, 4000);
+        JsonClient client = venue.connectClient(Role.FEED, 1);
+        client.setReadPaused(true);
+
+        client.sendText("{'type':'list_pairs'}");
+        venue.runForMillis(200);
+        client.sendText(SUBSCRIBE.formatted("trades"));
+        venue.runForMillis(200);
+
+        assertThat(venue.marketDataServers[1].subscriptionCount).isEqualTo(1);
     }
 }
