@@ -28,10 +28,17 @@ public final class CheckpointReplay {
         this.resources = resources;
         this.pair = pair;
         this.worker = worker;
-        load = resources.checkpoints.loadCheckpoint(pair, maxOutcomeSequence, state -> {
-            replayer = new JournalReplayer(resources.getSource(pair), state, resources.pools, worker, this::reportLoss);
-            onLoaded.accept(replayer);
-        });
+        load = resources.checkpoints.loadCheckpointWithRetry(
+                pair, maxOutcomeSequence, this::getAppliedSequence, state -> {
+                    if (replayer != null) {
+                        state.close();
+                        closeWithFailure("a newer checkpoint has become reachable, from which the next replay starts");
+                        return;
+                    }
+                    replayer = new JournalReplayer(
+                            resources.getSource(pair), state, resources.pools, worker, this::reportLoss);
+                    onLoaded.accept(replayer);
+                });
     }
 
     /** Returns why the replay has closed itself, or null. Its replayer then yields nothing, and has no state. */
@@ -47,9 +54,8 @@ public final class CheckpointReplay {
     public void close() {
         resources.removeReplay(this);
         lossReport.cancel();
-        if (replayer == null) {
-            load.cancel();
-        } else {
+        load.cancel();
+        if (replayer != null) {
             replayer.close();
         }
     }
@@ -59,12 +65,16 @@ public final class CheckpointReplay {
     }
 
     long getSizeBytes() {
-        return replayer == null ? load.getSizeBytes() : replayer.getSizeBytes();
+        return load.getSizeBytes() + (replayer == null ? 0 : replayer.getSizeBytes());
     }
 
     void closeWithFailure(String cause) {
         failure = cause;
         close();
+    }
+
+    private long getAppliedSequence() {
+        return replayer == null ? 0 : replayer.getAppliedSequence();
     }
 
     private void reportLoss(EntryMark entry) {

@@ -16,6 +16,7 @@ import io.beacon.runtime.Worker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -64,7 +65,27 @@ public final class CheckpointClient {
      */
     public CheckpointLoad loadCheckpoint(PairDefinition pair, long maxOutcomeSequence, Consumer<PairState> onLoaded) {
         return new CheckpointDownload(
-                environment, allocator, getServers(pair), pair.pairId(), maxOutcomeSequence, onLoaded);
+                environment, allocator, getServers(pair), pair.pairId(), 0, maxOutcomeSequence, onLoaded);
+    }
+
+    /**
+     * As {@link #loadCheckpoint}. If a fault may have hidden a newer checkpoint, the search continues until the cancel,
+     * and onLoaded also receives each later state that is ahead of replayedSequence, the caller's progress.
+     */
+    public CheckpointLoad loadCheckpointWithRetry(
+            PairDefinition pair, long maxOutcomeSequence, LongSupplier replayedSequence, Consumer<PairState> onLoaded) {
+        return new RepeatedCheckpointLoad(
+                environment,
+                (minAppliedSequence, receiver) -> new CheckpointDownload(
+                        environment,
+                        allocator,
+                        getServers(pair),
+                        pair.pairId(),
+                        minAppliedSequence,
+                        maxOutcomeSequence,
+                        receiver),
+                replayedSequence,
+                onLoaded);
     }
 
     /** Asks each server once to delete its checkpoint after entry appliedSequence, if it has one. */

@@ -28,22 +28,27 @@ final class CheckpointDownload implements CheckpointLoad {
     private final Environment environment;
     private final PageAllocator allocator;
     private final int pairId;
+    private final long minAppliedSequence;
     private final long maxOutcomeSequence;
     private final Consumer<PairState> onLoaded;
     private final CheckpointSurvey survey;
     private final Set<Copy> triedCopies = new HashSet<>();
     private @Nullable Attempt attempt;
+    private long interruptedSequence = -1;
+    private boolean unanswered;
 
     CheckpointDownload(
             Environment environment,
             PageAllocator allocator,
             List<Member> servers,
             int pairId,
+            long minAppliedSequence,
             long maxOutcomeSequence,
             Consumer<PairState> onLoaded) {
         this.environment = environment;
         this.allocator = allocator;
         this.pairId = pairId;
+        this.minAppliedSequence = minAppliedSequence;
         this.maxOutcomeSequence = maxOutcomeSequence;
         this.onLoaded = onLoaded;
         survey = new CheckpointSurvey(environment, servers, pairId, maxOutcomeSequence, this::startNextAttempt);
@@ -64,7 +69,13 @@ final class CheckpointDownload implements CheckpointLoad {
         return attempt == null ? 0 : attempt.receiver.getSizeBytes();
     }
 
+    /** Returns whether a silent server or an interrupted transfer may have hidden a checkpoint after appliedSequence. */
+    boolean mayHaveMissedCheckpoint(long appliedSequence) {
+        return unanswered || interruptedSequence > appliedSequence;
+    }
+
     private void startNextAttempt() {
+        unanswered = survey.getAnswers().size() < CheckpointSurvey.COPY_COUNT;
         Copy copy = findNewestUntriedCopy();
         if (copy == null) {
             onLoaded.accept(new PairState(pairId, allocator));
@@ -80,6 +91,7 @@ final class CheckpointDownload implements CheckpointLoad {
             for (CheckpointId id : answer.checkpoints()) {
                 Copy copy = new Copy(answer.server(), id);
                 if (id.outcomeSequence() <= maxOutcomeSequence
+                        && id.appliedSequence() >= minAppliedSequence
                         && !triedCopies.contains(copy)
                         && (newest == null || id.appliedSequence() > newest.id().appliedSequence())) {
                     newest = copy;
@@ -115,7 +127,7 @@ final class CheckpointDownload implements CheckpointLoad {
             try {
                 state = receiver.onFrame(source, buffer, offset, length);
             } catch (SnapshotException e) {
-                onFailure(e.toString());
+                skipCopy(e.toString());
                 return;
             }
             if (state == null) {
@@ -127,12 +139,17 @@ final class CheckpointDownload implements CheckpointLoad {
                 onLoaded.accept(state);
             } else {
                 state.close();
-                onFailure("the file contains " + loadedId);
+                skipCopy("the file contains " + loadedId);
             }
         }
 
         @Override
         public void onFailure(String cause) {
+            interruptedSequence = Math.max(interruptedSequence, copy.id().appliedSequence());
+            skipCopy(cause);
+        }
+
+        private void skipCopy(String cause) {
             LOG.warn(
                     "cannot load checkpoint: {}, server={}: {}",
                     copy.id(),

@@ -241,6 +241,28 @@ class CheckpointTest {
         assertThat(loadedHash).isEqualTo(files.size() == 2 ? state.getStateHash() : olderHash);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldLoadCheckpointThatAnOutageHasHidden(boolean duringTransfer) {
+        TestBooks.addOrders(state, 100_000);
+        long expectedHash = storeNextCheckpoint();
+        List<PairState> loaded = new ArrayList<>();
+        clientProcess.execute(() -> client.loadCheckpointWithRetry(PAIR, Long.MAX_VALUE, () -> 10, loaded::add));
+        if (duringTransfer) {
+            assertThat(world.runUntil(() -> loadAllocator.getUsedBytes() > 1 << 20, SECONDS.toNanos(5)))
+                    .isTrue();
+        }
+
+        List.of(servers).forEach(SimulatedProcess::pause);
+        world.runFor(SECONDS.toNanos(6));
+        assertThat(loaded).extracting(PairState::getAppliedSequence).containsExactly(0L);
+        List.of(servers).forEach(SimulatedProcess::resume);
+        world.runFor(SECONDS.toNanos(10));
+
+        assertThat(loaded).hasSize(2);
+        assertThat(loaded.get(1).getStateHash()).isEqualTo(expectedHash);
+    }
+
     private void startServer(int index) {
         Member member = SERVERS.get(index);
         servers[index] = world.startProcess(

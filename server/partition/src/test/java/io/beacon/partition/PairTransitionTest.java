@@ -4,8 +4,12 @@ import static io.beacon.partition.ScriptedCoordinator.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.protocol.Epochs;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.LoadCheckpointDecoder;
 import io.beacon.protocol.codec.MigrationPhase;
 import io.beacon.simulatedruntime.SimulatedProcess;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -148,6 +152,34 @@ class PairTransitionTest {
         coordinator.takeOverPair(1, firstEpoch);
         assertRoles(1, ABSENT, "TAKING_OVER", ABSENT);
         assertThat(coordinator.getFailureCauses()).singleElement().asString().contains("direct_memory_mebibytes");
+    }
+
+    @Test
+    void shouldReplaceAReplayFromTheFirstEntryOnceACheckpointIsReachable() {
+        ScriptedCoordinator cluster =
+                new ScriptedCoordinator(1L << 30, "{checkpoint_entry_count: 10000, max_unapplied_entry_count: 1024}");
+        cluster.takeOverPair(0, Epochs.NONE);
+        for (int round = 0; round < 4; round++) {
+            cluster.fenceSessions(0, 30_000);
+        }
+        cluster.getJournals().forEach(SimulatedProcess::pause);
+        cluster.followPair(1);
+        cluster.runUntilSettled();
+        AtomicInteger loadCount = new AtomicInteger();
+        cluster.getWorld().getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
+            if (Messages.getTemplateId(buffer, offset) == LoadCheckpointDecoder.TEMPLATE_ID) {
+                loadCount.incrementAndGet();
+            }
+        });
+
+        cluster.getPartition(1).setRoundDelayNanos(TimeUnit.MILLISECONDS.toNanos(100));
+        cluster.getJournals().forEach(SimulatedProcess::resume);
+        cluster.getWorld().runFor(TimeUnit.SECONDS.toNanos(10));
+        cluster.getPartition(1).setRoundDelayNanos(0);
+        cluster.takeOverPair(1, cluster.getEpoch(0));
+
+        assertThat(loadCount).hasValue(1);
+        assertThat(cluster.takeRoles(1)).endsWith("OWNER");
     }
 
     private void migrateAndKill(MigrationPhase phase, int partitionId) {

@@ -7,6 +7,7 @@ import io.beacon.cluster.CatalogFrames;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.cluster.YamlFiles;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
 import io.beacon.protocol.MessageBuffer;
@@ -70,6 +71,11 @@ final class ScriptedCoordinator implements ConnectionHandler {
 
     /** Partition 1 has directMemoryLimitBytes. */
     ScriptedCoordinator(long directMemoryLimitBytes) {
+        this(directMemoryLimitBytes, "{}");
+    }
+
+    /** overrides is a settings.partition section. */
+    ScriptedCoordinator(long directMemoryLimitBytes, String overrides) {
         world.getHost("partition-1").setDirectMemoryLimitBytes(directMemoryLimitBytes);
         List<Member> members = new ArrayList<>();
         addMembers(members, Role.COORDINATOR, 1);
@@ -87,7 +93,11 @@ final class ScriptedCoordinator implements ConnectionHandler {
                 new CheckpointServer(environment, member, CheckpointSettings.createDefault()).start();
             }));
         }
-        PartitionSettings settings = PartitionSettings.createDefault().createWarmUpSettings();
+        PartitionSettings settings = YamlFiles.applyOverrides(
+                PartitionSettings.createDefault().createWarmUpSettings(),
+                YamlFiles.parseTree(overrides, "test"),
+                "test",
+                "settings");
         MigrationObserver observer = (pairId, phase, sourceId, targetId) -> phaseListener.accept(phase);
         for (Member member : catalog.getMembers(Role.PARTITION)) {
             roleHistories.add(new ArrayList<>(List.of(ABSENT)));

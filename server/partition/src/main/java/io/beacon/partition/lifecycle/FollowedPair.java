@@ -87,11 +87,16 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     /** Loads the state from the newest checkpoint, unless it is loaded or loading. */
     void loadCheckpoint() {
         if (replica == null && checkpointLoad == null) {
-            checkpointLoad = context.getCheckpoints().loadCheckpoint(definition, Long.MAX_VALUE, state -> {
-                checkpointLoad = null;
-                recordCheckpoint(state.getAppliedSequence());
-                followState(state);
-            });
+            checkpointLoad = context.getCheckpoints()
+                    .loadCheckpointWithRetry(
+                            definition,
+                            Long.MAX_VALUE,
+                            () -> replica == null ? 0 : replica.getCommittedSequence(),
+                            state -> {
+                                releaseReplica();
+                                recordCheckpoint(state.getAppliedSequence());
+                                followState(state);
+                            });
         }
     }
 
@@ -274,6 +279,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
         long journalSequence = currentReader.getKnownCommittedSequence();
         if (!caughtUp && journalSequence >= 0 && journalSequence - appliedSequence <= backlogLimit) {
             caughtUp = true;
+            cancelCheckpointLoad();
             transitions.onRoleChange();
         }
         if (migration != null) {
@@ -419,7 +425,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     @Override
     public long getChargedBytes() {
         if (replica != null) {
-            return replica.getSizeBytes();
+            return replica.getSizeBytes() + (checkpointLoad == null ? 0 : checkpointLoad.getSizeBytes());
         }
         if (migration != null) {
             return migration.getSizeBytes();
@@ -474,11 +480,19 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     }
 
     private void dropState() {
-        closeReader();
+        cancelCheckpointLoad();
+        releaseReplica();
+    }
+
+    private void cancelCheckpointLoad() {
         if (checkpointLoad != null) {
             checkpointLoad.cancel();
             checkpointLoad = null;
         }
+    }
+
+    private void releaseReplica() {
+        closeReader();
         if (replica != null) {
             replica.release();
             replica = null;
