@@ -157,8 +157,11 @@ final class ClusterCommand {
 
     /** Until a leader has read the acceptances from the catalog's log, coordinators also report accepted losses. */
     static boolean hasUnacceptedLoss(ClusterStatus status) {
-        return status.leader()
-                && status.problems().stream().anyMatch(problem -> problem.contains("beacon journal accept-loss"));
+        return status.leader() && status.problems().stream().anyMatch(ClusterCommand::isLossReport);
+    }
+
+    static boolean isLossReport(String problem) {
+        return problem.contains("beacon journal accept-loss");
     }
 
     @Command(name = "status", description = "List the processes. Exits with 1 unless all run and the cluster is ready.")

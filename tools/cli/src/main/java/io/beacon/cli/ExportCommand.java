@@ -3,6 +3,9 @@ package io.beacon.cli;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.PairDefinition;
+import io.beacon.coordinator.admin.AdminClient;
+import io.beacon.coordinator.admin.AdminException;
+import io.beacon.coordinator.admin.ClusterStatus;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -64,6 +67,28 @@ final class ExportCommand {
             try (RowWriter rows = new RowWriter(spec.commandLine().getOut(), format, columns);
                     JournalScanner scanner = new JournalScanner(file, catalog, timeoutSeconds)) {
                 pairs.forEach(pair -> export.exportPair(scanner, pair, rows));
+            }
+            requireNoReportedLoss(file, pairs);
+        }
+
+        /** The journal itself does not show that its last entries are lost. */
+        private static void requireNoReportedLoss(ClusterFile file, List<PairDefinition> pairs) {
+            ClusterStatus status;
+            try {
+                status = new AdminClient(file).getStatus();
+            } catch (AdminException e) {
+                if (e.getKind() == AdminException.Kind.UNAVAILABLE) {
+                    return; // An export needs no coordinator.
+                }
+                throw e;
+            }
+            for (PairDefinition pair : pairs) {
+                ClusterStatus.PairStatus pairStatus = status.findPair(pair.pairId());
+                String reason = pairStatus == null ? null : pairStatus.unavailableReason();
+                if (status.leader() && reason != null && ClusterCommand.isLossReport(reason)) {
+                    throw new IllegalStateException(
+                            "the output may be incomplete: " + reason + ": pair=" + pair.symbol());
+                }
             }
         }
     }

@@ -76,6 +76,9 @@ class LostEntriesIT {
                     },
                     TIMEOUT);
             assertThat(cluster.admin.getStatus().findPair(1).available()).isFalse();
+            TestCommands.CommandResult export = TestCommands.runCommand(cluster.file, "export", "book", "BTC-USD");
+            assertThat(export.exitCode()).as(export.output()).isEqualTo(1);
+            assertThat(export.output()).contains("has lost committed entries");
             assertThat(TestCommands.runCommand(cluster.file, "journal", "accept-loss")
                             .output())
                     .contains("BTC-USD: lastLostSequence=");
