@@ -4,11 +4,15 @@ import io.beacon.coordinator.admin.AdminException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine;
 
 /** The entry point. The exit code is 0 on success, 1 on a failure and 2 on incorrect usage. */
 public final class Main {
+    private static final int FAILED_NODE_EXIT_TIMEOUT_SECONDS = 3;
+
     private Main() {}
 
     public static void main(String[] arguments) {
@@ -16,6 +20,16 @@ public final class Main {
     }
 
     static void executeAndExit(CommandLine commandLine, String[] arguments) {
+        CommandLine.IExecutionExceptionHandler handler = commandLine.getExecutionExceptionHandler();
+        commandLine.setExecutionExceptionHandler((exception, command, parseResult) -> {
+            if (command.getCommand() instanceof NodeCommand) {
+                // The report blocks if nothing reads standard error, and only an exit lets a supervisor restart the
+                // node.
+                CompletableFuture.delayedExecutor(FAILED_NODE_EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                        .execute(() -> Runtime.getRuntime().halt(CommandLine.ExitCode.SOFTWARE));
+            }
+            return handler.handleExecutionException(exception, command, parseResult);
+        });
         int exitCode;
         try {
             exitCode = commandLine.execute(arguments);
