@@ -100,7 +100,7 @@ final class SubscriberConnection implements ConnectionHandler {
     public void onOpen(Connection connection) {
         openConnection = connection;
         if (!server.tryAddConnection(this)) {
-            disconnect(DisconnectReason.UNAVAILABLE, true, "the feed has maxSubscriberCount connections");
+            disconnectAtLimit();
         }
     }
 
@@ -171,6 +171,14 @@ final class SubscriberConnection implements ConnectionHandler {
     /** Returns whether the last sendOutcomes made progress and left outcomes unsent. */
     boolean hasMoreOutcomes() {
         return hasMoreOutcomes;
+    }
+
+    boolean isAnonymous() {
+        return identity == null;
+    }
+
+    void disconnectAtLimit() {
+        disconnect(DisconnectReason.UNAVAILABLE, true, "the feed has maxSubscriberCount connections");
     }
 
     boolean isDropCopy() {

@@ -45,8 +45,17 @@ final class SubscriberServer {
         return new SubscriberConnection(this);
     }
 
-    /** Returns false if the feed has its maximum number of connections. */
+    /** At maxConnectionCount, closes the oldest connection without a login, or returns false if there is none. */
     boolean tryAddConnection(SubscriberConnection connection) {
+        if (connections.size() >= maxConnectionCount) {
+            connections.stream()
+                    .filter(SubscriberConnection::isAnonymous)
+                    .findFirst()
+                    .ifPresent(oldest -> {
+                        removeConnection(oldest);
+                        oldest.disconnectAtLimit();
+                    });
+        }
         return connections.size() < maxConnectionCount && connections.add(connection);
     }
 

@@ -152,6 +152,22 @@ class SubscriberTest {
                 .isEqualTo(fixture.partition.outcomes.size());
     }
 
+    @Test
+    void shouldCloseAConnectionWithoutALoginForANewOne() {
+        TestConnection oldest = connectClient();
+        fixture.runMillis(10);
+        for (int index = 1; index < fixture.settings.maxSubscriberCount(); index++) {
+            connectClient();
+        }
+        fixture.runMillis(10);
+
+        TestConnection subscriber = subscribeWithKey(PRIVILEGED_KEY, PAIR.pairId(), 1);
+        fixture.runMillis(100);
+
+        assertThat(subscriber.closed).isFalse();
+        assertDisconnected(oldest, DisconnectReason.UNAVAILABLE, true);
+    }
+
     private TestConnection connectClient() {
         return new TestConnection(fixture, FeedFixture.FEED.getClientAddress(), ConnectionKind.CLIENT);
     }
