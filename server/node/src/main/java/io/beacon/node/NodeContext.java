@@ -70,6 +70,8 @@ public final class NodeContext {
 
     /** Locks the member's data directory for the life of this process. */
     public static NodeContext open(ClusterFile file, Member member, NodeHooks hooks) throws IOException {
+        new HeapBudgets(file, member, Machine.detectMachine())
+                .requireHeap(Runtime.getRuntime().maxMemory());
         Path directory = file.getDataDirectory(member);
         FileDisk disk = FileDisk.open(directory);
         try {

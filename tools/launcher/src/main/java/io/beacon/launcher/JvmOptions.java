@@ -8,6 +8,7 @@ import io.beacon.cluster.ProcessSettings;
 import io.beacon.cluster.Role;
 import io.beacon.fix.FixSettings;
 import io.beacon.node.GatewayShards;
+import io.beacon.node.HeapBudgets;
 import io.beacon.node.Machine;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -147,15 +148,21 @@ public final class JvmOptions {
         if (configuredMebibytes > 0) {
             return configuredMebibytes;
         }
-        return switch (role) {
-            case ZOOKEEPER -> 128;
-            // Group 0 has a log for every FIX session.
-            case JOURNAL -> member.index() < Catalog.JOURNAL_GROUP_SIZE ? 512 : 256;
-            case COORDINATOR, PARTITION -> 256;
-            case FEED -> 1024;
-            case GATEWAY ->
-                256 + 192L * GatewayShards.chooseShardCount(file, member, machine) + computeFixHeapMebibytes(file);
-        };
+        // Twice the budget, as for the defaults. A node refuses to start if the cap leaves too little.
+        long addedMebibytes = Math.min(
+                2 * new HeapBudgets(file, member, machine).computeAddedMebibytes(), machine.memoryMebibytes() / 4);
+        return addedMebibytes
+                + switch (role) {
+                    case ZOOKEEPER -> 128;
+                    // Group 0 has a log for every FIX session.
+                    case JOURNAL -> member.index() < Catalog.JOURNAL_GROUP_SIZE ? 512 : 256;
+                    case COORDINATOR, PARTITION -> 256;
+                    case FEED -> 1024;
+                    case GATEWAY ->
+                        256
+                                + 192L * GatewayShards.chooseShardCount(file, member, machine)
+                                + computeFixHeapMebibytes(file);
+                };
     }
 
     /** The sessions' budget, and a third more for a thread's socket buffers and garbage. */

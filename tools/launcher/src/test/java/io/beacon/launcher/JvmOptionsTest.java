@@ -46,6 +46,15 @@ class JvmOptionsTest {
                 .contains(JvmOptions.supportsHugePageCollector() ? "-XX:+UseTransparentHugePages" : "-XX:+UseZGC");
     }
 
+    @Test
+    void shouldGrowTheDefaultHeapWithItsBudgets() {
+        ClusterFile file =
+                ClusterFile.createTemporary("settings: {market_data: {retained_bytes: 2147483648}}", directory);
+
+        assertThat(JvmOptions.createOptions(file, file.getMember("feed-0"), MACHINE))
+                .contains("-Xmx4992m");
+    }
+
     private List<String> createOptions(String yaml, Machine machine) {
         ClusterFile file = ClusterFile.createTemporary(yaml, directory);
         return JvmOptions.createOptions(file, file.getMember("partition-0"), machine);
