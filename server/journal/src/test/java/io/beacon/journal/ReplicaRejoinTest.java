@@ -100,6 +100,29 @@ class ReplicaRejoinTest {
         assertThat(countStalledPairsAfterNextFailure(0)).isZero();
     }
 
+    @Test
+    void shouldCatchUpThroughARelayThatIsSlowerThanTheFirstReadTimeout() {
+        group = new SimulatedGroup(1, JournalSettings.createDefault());
+        group.waitUntilReady();
+        SimulatedClient client = new SimulatedClient(group, 0, group.catalog, JournalClientSettings.createDefault());
+        List<Writer> writers = List.of(client.takeOver(1));
+        SimulatedNetwork network = group.world.getNetwork();
+        network.isolate("journal-0");
+        writers.get(0).commitEntries(100_000);
+        appendEntriesFor(writers, 10 * SECOND);
+        network.healAll();
+        network.cut("journal-0", "journal-1");
+        network.cut("journal-0", "journal-2");
+        network.setLinkDelayNanos("journal-0", client.hostName, 75 * MILLISECOND);
+
+        appendEntriesFor(writers, 30 * SECOND);
+        group.killReplica(2);
+        long committedSequence = writers.get(0).committedSequence;
+        appendEntriesFor(writers, SECOND);
+
+        assertThat(writers.get(0).committedSequence).isGreaterThan(committedSequence + 25);
+    }
+
     /** Returns how many of its missed entries journal-0 serves after 60 s. selfDelayMillis delays its link to itself. */
     private long countReadableEntriesAfterRestart(int selfDelayMillis) {
         Writer writer = new SimulatedClient(group, 0).takeOver(1);

@@ -1,0 +1,18 @@
+# Suspicions about the runtime, memory and storage that are no bugs
+
+Settled by a model's reading of the code, unless a row names a test.
+
+| Suspicion | Reason |
+|---|---|
+| `NettyConnection.handleException` swallows an exception after a partial change | It logs the exception and closes that client, whose `onClose` ends the session; an `Error`, or any exception on a link between nodes, ends the node. The owner fences and deduplicates commands, so a gateway's state decides no outcome. The simulator fails every run with such an exception, and no input is known that causes one. Ending the node instead would let one client end all gateways. |
+| A market data subscription had only heartbeats for 4.9 s | `PublishedBook.checkStale` ends it 2 s after the book last matched a journal quorum. Longer silence means that the pair committed nothing, as during a takeover, or that the book was still loading, for which the docs allow `timeout_seconds`. The original run was not repeated. |
+| A restarted partition dropped a full book while loading it | A loading standby is charged its whole size from its first chunk, and is dropped if 1.25 times that does not fit beside the other copies. Alone on an equal partition, that needs a book far above its limit, which was [a bug](bug-price-levels-exceed-memory-limit.md). `MemoryLimitTest.shouldTakeAFullPairOverOnAPartitionWithTheSameLimit` loads one at its limit. |
+| `Snapshot.copyPagesAhead` enlarges the page pool | It takes only free pages. The growth came from [the reserve](bug-page-reserve-exceeds-budget.md). |
+| `PairReplica.canQueueEntries` has no budget with many copies | An empty queue returns its chunk, and a budget of 0 still admits one batch whenever all entries are applied. |
+| `StorageLoader.loadNewestArchive` retries without a limit | A read error counts as damage after 20 attempts. A file that cannot be opened is retried and reported, because a wrong permission on all replicas must not discard their files. |
+| A slow relay never catches up | The read timeout doubles until a response arrives. `ReplicaRejoinTest.shouldCatchUpThroughARelayThatIsSlowerThanTheFirstReadTimeout` recovers 100,000 entries with a round trip of 150 ms. A read has 4,096 entries, so a busier pair stays behind until a link to a peer returns; `status` reports that replica. |
+| "Behind its peers" outlasts its cause | Each timer run removes a lag whose newest target is held, and `holdsEntry` also accepts entries whose epoch is forgotten. |
+| `ArchiveReader.indexCache` is stale after a remount | The same volume has the same files, and a repair evicts the index. With any other file, the block's checksum fails, and the reader uses another replica. |
+| `ReadServer.serveWaitingReads` lacks an `isSkipping` check | Skipped entries count as archived, so the read goes to the archive, finds no file and fails. The reader uses another replica, as after that check. |
+| `SharedListener.ACCEPTOR` ends silently | Netty passes a handler's exception to `exceptionCaught`, which logs it and accepts again. Binding catches its own, and `OutOfMemoryError` on the heap ends the process. |
+| `SecretWatcher` or `ZooKeeperMonitor` ends silently | Their file, decoding, name lookup and TLS errors are `IOException`s, which both catch. The one listener that can fail, ZooKeeper's restart, ends its node. |
