@@ -32,10 +32,13 @@ class SubscriptionLimitTest {
     @Test
     void shouldAcceptARequestBehindALongPairList() {
         SimulatedVenue venue = new SimulatedVenue(1);
-        venue.world.getNetwork().setSocketBufferBytes(16 << 10);
+        venue.world.getNetwork().setSocketBufferBytes(1 << 10);
         venue.addPairsToMarketData(1, 4000);
         JsonClient client = venue.connectClient(Role.FEED, 1);
         client.setReadPaused(true);
+        for (int index = 0; index < 100; index++) {
+            client.sendText("{'type':'heartbeat'}"); // The responses fill the socket buffer.
+        }
 
         client.sendText("{'type':'list_pairs'}");
         venue.runForMillis(200);
