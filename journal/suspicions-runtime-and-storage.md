@@ -16,3 +16,9 @@ Settled by a model's reading of the code, unless a row names a test.
 | `ReadServer.serveWaitingReads` lacks an `isSkipping` check | Skipped entries count as archived, so the read goes to the archive, finds no file and fails. The reader uses another replica, as after that check. |
 | `SharedListener.ACCEPTOR` ends silently | Netty passes a handler's exception to `exceptionCaught`, which logs it and accepts again. Binding catches its own, and `OutOfMemoryError` on the heap ends the process. |
 | `SecretWatcher` or `ZooKeeperMonitor` ends silently | Their file, decoding, name lookup and TLS errors are `IOException`s, which both catch. The one listener that can fail, ZooKeeper's restart, ends its node. |
+
+## Heap with ten times the pairs
+
+One run had 4,000 pairs on four partitions, 15,000 binary sessions on one gateway, and default heaps. It was stopped after the logins and a few
+seconds of load, without a history check. No node ran out of memory. After its last collection, a partition held at most 100 MiB, a feed 376,
+the gateway 109, the coordinator 81 and a replica 48. One replica had allocation stalls. WebSocket and FIX connections were not part of the run.
