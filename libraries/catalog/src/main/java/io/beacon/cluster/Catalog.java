@@ -1,5 +1,6 @@
 package io.beacon.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.ClusterIdentity;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param feedIndexesByPairId the feeds that store each pair, the preferred one first
  * @param tradingStatusesByPairId what the owners have reported, for pair lists; an absent pair is open
  * @param clusterId never changes once the leader has committed it; until then {@link ClusterIdentity#NONE}
- * @param statusRevisionsByPairId the revision of the entry that set each of tradingStatusesByPairId
+ * @param statusRevisionsByPairId the revision of the entry that last set each pair's trading status, also to open
+ * @param commandVersionsByTarget the version of the last command for an account, a pair or a member; see {@link CommandVersions}
  */
 public record Catalog(
         long version,
@@ -34,7 +37,8 @@ public record Catalog(
         Map<Integer, TradingStatus> tradingStatusesByPairId,
         String clusterId,
         SkippedVersions skippedVersions,
-        Map<Integer, Long> statusRevisionsByPairId) {
+        Map<Integer, Long> statusRevisionsByPairId,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> commandVersionsByTarget) {
     public static final int JOURNAL_GROUP_SIZE = 3;
     public static final int MAX_PAIR_COUNT = 10_000;
     public static final int MAX_MEMBER_COUNT = 1_000;
@@ -45,13 +49,14 @@ public record Catalog(
     public static final long MIN_COMMITTED_VERSION = 2;
     public static final Catalog EMPTY = new Catalog(0, List.of(), List.of(), 0, List.of(), List.of());
 
-    /** A stored document may lack the last five components. */
+    /** A stored document may lack the last six components. */
     public Catalog {
         tradingStatusesByPairId = Objects.requireNonNullElse(tradingStatusesByPairId, Map.of());
         memberChanges = Objects.requireNonNullElse(memberChanges, MemberChanges.EMPTY);
         clusterId = Objects.requireNonNullElse(clusterId, ClusterIdentity.NONE);
         skippedVersions = Objects.requireNonNullElse(skippedVersions, SkippedVersions.EMPTY);
         statusRevisionsByPairId = Objects.requireNonNullElse(statusRevisionsByPairId, Map.of());
+        commandVersionsByTarget = Objects.requireNonNullElse(commandVersionsByTarget, Map.of());
     }
 
     /** Creates the catalog of a cluster that has created no key. */
@@ -75,6 +80,7 @@ public record Catalog(
                 Map.of(),
                 ClusterIdentity.NONE,
                 SkippedVersions.EMPTY,
+                Map.of(),
                 Map.of());
     }
 
@@ -111,7 +117,8 @@ public record Catalog(
                 tradingStatusesByPairId,
                 clusterId,
                 newSkippedVersions,
-                statusRevisionsByPairId);
+                statusRevisionsByPairId,
+                commandVersionsByTarget);
     }
 
     public Catalog withClusterId(String newClusterId) {
@@ -128,7 +135,8 @@ public record Catalog(
                 tradingStatusesByPairId,
                 newClusterId,
                 skippedVersions,
-                statusRevisionsByPairId);
+                statusRevisionsByPairId,
+                commandVersionsByTarget);
     }
 
     public boolean isCommitted() {
@@ -149,7 +157,8 @@ public record Catalog(
                 tradingStatusesByPairId,
                 clusterId,
                 skippedVersions,
-                statusRevisionsByPairId);
+                statusRevisionsByPairId,
+                commandVersionsByTarget);
     }
 
     /** Sorts newMembers by role and index. */
@@ -170,7 +179,8 @@ public record Catalog(
                 tradingStatusesByPairId,
                 clusterId,
                 skippedVersions,
-                statusRevisionsByPairId);
+                statusRevisionsByPairId,
+                commandVersionsByTarget);
     }
 
     /** Adds the members that file proposes. It cannot undo a command, or move a journal replica that stores a log. */
@@ -199,7 +209,8 @@ public record Catalog(
                 tradingStatusesByPairId,
                 clusterId,
                 skippedVersions,
-                statusRevisionsByPairId);
+                statusRevisionsByPairId,
+                commandVersionsByTarget);
     }
 
     public Catalog withPairs(List<PairDefinition> newPairs) {
@@ -216,7 +227,8 @@ public record Catalog(
                 tradingStatusesByPairId,
                 clusterId,
                 skippedVersions,
-                statusRevisionsByPairId);
+                statusRevisionsByPairId,
+                commandVersionsByTarget);
     }
 
     public Catalog withFeeds(int copyCount, Map<Integer, List<Integer>> assignments) {
@@ -233,7 +245,8 @@ public record Catalog(
                 tradingStatusesByPairId,
                 clusterId,
                 skippedVersions,
-                statusRevisionsByPairId);
+                statusRevisionsByPairId,
+                commandVersionsByTarget);
     }
 
     public Catalog withRevokedSessions(List<Integer> sessionIds) {
@@ -250,7 +263,8 @@ public record Catalog(
                 tradingStatusesByPairId,
                 clusterId,
                 skippedVersions,
-                statusRevisionsByPairId);
+                statusRevisionsByPairId,
+                commandVersionsByTarget);
     }
 
     public Catalog withDisabledAccounts(List<Integer> accountIds) {
@@ -267,7 +281,8 @@ public record Catalog(
                 tradingStatusesByPairId,
                 clusterId,
                 skippedVersions,
-                statusRevisionsByPairId);
+                statusRevisionsByPairId,
+                commandVersionsByTarget);
     }
 
     public Catalog withKeys(KeyState newKeys) {
@@ -284,7 +299,8 @@ public record Catalog(
                 tradingStatusesByPairId,
                 clusterId,
                 skippedVersions,
-                statusRevisionsByPairId);
+                statusRevisionsByPairId,
+                commandVersionsByTarget);
     }
 
     public Catalog withTradingStatuses(Map<Integer, TradingStatus> statuses, Map<Integer, Long> revisions) {
@@ -301,7 +317,34 @@ public record Catalog(
                 statuses,
                 clusterId,
                 skippedVersions,
-                revisions);
+                revisions,
+                commandVersionsByTarget);
+    }
+
+    public Catalog withCommandVersions(Map<String, Long> versionsByTarget) {
+        return new Catalog(
+                version,
+                members,
+                pairs,
+                feedCopyCount,
+                feedIndexesByPairId,
+                revokedSessionIds,
+                disabledAccountIds,
+                keys,
+                memberChanges,
+                tradingStatusesByPairId,
+                clusterId,
+                skippedVersions,
+                statusRevisionsByPairId,
+                versionsByTarget);
+    }
+
+    /** Returns whether a pairId has different symbols in this catalog and in other, which only a restore causes. */
+    public boolean hasPairIdConflict(Catalog other) {
+        Map<Integer, String> symbolsByPairId =
+                pairs.stream().collect(Collectors.toMap(PairDefinition::pairId, PairDefinition::symbol));
+        return other.pairs.stream()
+                .anyMatch(pair -> !pair.symbol().equals(symbolsByPairId.getOrDefault(pair.pairId(), pair.symbol())));
     }
 
     public long getStatusRevision(int pairId) {

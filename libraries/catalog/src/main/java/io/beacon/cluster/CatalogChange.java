@@ -2,6 +2,7 @@ package io.beacon.cluster;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param feedIndexesByPairId the added and the changed assignments
  * @param revokedSessionIds the added revocations
  * @param keys is null if at most its sessionIdLimit and accessRevision have changed
+ * @param commandVersionsByTarget the added and the raised versions
  */
 public record CatalogChange(
         long baseVersion,
@@ -37,11 +39,16 @@ public record CatalogChange(
         @Nullable Map<Integer, TradingStatus> tradingStatusesByPairId,
         @Nullable String clusterId,
         @Nullable SkippedVersions skippedVersions,
-        @Nullable Map<Integer, Long> statusRevisionsByPairId) {
+        @Nullable Map<Integer, Long> statusRevisionsByPairId,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
+        Map<String, Long> commandVersionsByTarget) {
 
     public static CatalogChange computeChange(Catalog base, Catalog target) {
         Map<Integer, List<Integer>> assignments = new TreeMap<>(target.feedIndexesByPairId());
         base.feedIndexesByPairId().forEach(assignments::remove);
+        Map<String, Long> commandVersions = new TreeMap<>(target.commandVersionsByTarget());
+        base.commandVersionsByTarget().forEach(commandVersions::remove);
         int sessionIdLimit = target.keys().sessionIdLimit();
         long accessRevision = target.keys().accessRevision();
         return new CatalogChange(
@@ -70,7 +77,8 @@ public record CatalogChange(
                 base.skippedVersions().equals(target.skippedVersions()) ? null : target.skippedVersions(),
                 base.statusRevisionsByPairId().equals(target.statusRevisionsByPairId())
                         ? null
-                        : target.statusRevisionsByPairId());
+                        : target.statusRevisionsByPairId(),
+                commandVersions);
     }
 
     public Catalog applyTo(Catalog base) {
@@ -97,7 +105,9 @@ public record CatalogChange(
                 requireNonNullElse(tradingStatusesByPairId, base.tradingStatusesByPairId()),
                 requireNonNullElse(clusterId, base.clusterId()),
                 requireNonNullElse(skippedVersions, base.skippedVersions()),
-                requireNonNullElse(statusRevisionsByPairId, base.statusRevisionsByPairId()));
+                requireNonNullElse(statusRevisionsByPairId, base.statusRevisionsByPairId()),
+                CommandVersions.mergeVersions(
+                        base.commandVersionsByTarget(), requireNonNullElse(commandVersionsByTarget, Map.of())));
     }
 
     private static <T> List<T> subtractList(List<T> elements, List<T> excluded) {

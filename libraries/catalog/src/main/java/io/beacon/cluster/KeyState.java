@@ -120,14 +120,18 @@ public record KeyState(
                 Stream.concat(lostRanges.stream(), Stream.of(range)).toList());
     }
 
-    /** Revokes each unregistered key whose session identifier is above sessionId. */
+    /** Revokes each unregistered key above sessionId. That includes the lost ranges, which a merge can make valid again. */
     public KeyState revokeUnregisteredKeysAfter(int sessionId) {
-        if (unregisteredRanges.stream().allMatch(range -> range.first() > sessionId)) {
-            return revokeUnregisteredRanges(0);
-        }
-        // The ranges stay listed, because wrappedSecrets has one secret for each.
-        Stream<SessionIdRange> laterRanges = unregisteredRanges.stream()
-                .filter(range -> range.limit() > sessionId + 1)
+        // Partly revoked ranges stay listed, because wrappedSecrets has one secret for each.
+        KeyState changed = unregisteredRanges.stream().allMatch(range -> range.first() > sessionId)
+                ? revokeUnregisteredRanges(0)
+                : revokeRangesAfter(sessionId, unregisteredRanges.stream());
+        return changed.revokeRangesAfter(sessionId, lostRanges.stream().map(LostRange::sessionIds));
+    }
+
+    private KeyState revokeRangesAfter(int sessionId, Stream<SessionIdRange> candidateRanges) {
+        Stream<SessionIdRange> laterRanges = candidateRanges
+                .filter(range -> range.limit() > Math.max(range.first(), sessionId + 1))
                 .map(range -> new SessionIdRange(Math.max(range.first(), sessionId + 1), range.limit()));
         List<SessionIdRange> ranges =
                 Stream.concat(revokedRanges.stream(), laterRanges).distinct().toList();

@@ -21,6 +21,18 @@ public record PairSettings(
         void visitSetting(String key, long value, long minValue, long maxValue);
     }
 
+    public static PairSettings copyFromPair(PairDefinition pair) {
+        return new PairSettings(
+                pair.maxPrice(),
+                pair.minQuantity(),
+                pair.maxQuantity(),
+                pair.maxAccountOrderCount(),
+                pair.maxRestingOrderCount(),
+                pair.rules().priceIncrement(),
+                pair.rules().quantityIncrement(),
+                pair.rules().priceBandBasisPoints());
+    }
+
     /** Passes each setting of pair to visitor. The ranges leave at least one valid price and quantity. */
     public static void visitSettings(PairDefinition pair, SettingVisitor visitor) {
         TradingRules rules = pair.rules();

@@ -2,6 +2,7 @@ package io.beacon.coordinator;
 
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CommandVersions;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Stores each revocation, and each change of an account, as a new revision of the catalog's access lists. It responds once
@@ -51,7 +53,9 @@ final class AccessChanges {
 
     CompletableFuture<Acknowledgement> setAccountDisabled(int accountId, boolean disabled) {
         CompletableFuture<Acknowledgement> result = startChange(
-                CatalogAdditions.setAccountDisabled(catalogs.getLatest(), accountId, disabled),
+                catalogs.recordCommand(
+                        CatalogAdditions.setAccountDisabled(catalogs.getLatest(), accountId, disabled),
+                        Stream.of(CommandVersions.formatAccountTarget(accountId))),
                 accountId,
                 disabled,
                 "account " + accountId + (disabled ? " is disabled, and its orders are cancelled" : " is enabled"));

@@ -1,6 +1,7 @@
 package io.beacon.coordinator;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CommandVersions;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
@@ -28,11 +29,13 @@ import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,7 +97,8 @@ public final class AdminService {
                 .getCatalog()
                 .withKeys(KeyState.EMPTY)
                 .withRevokedSessions(List.of())
-                .withDisabledAccounts(List.of());
+                .withDisabledAccounts(List.of())
+                .withCommandVersions(Map.of());
     }
 
     public Overview getOverview() {
@@ -231,7 +235,9 @@ public final class AdminService {
                 leader.control.drainingPartitionIds,
                 context.failures::hasJournalQuorum,
                 request);
-        Catalog changed = CatalogAdditions.addPair(leader.catalogs.getLatest(), pair);
+        Catalog changed = leader.catalogs.recordCommand(
+                CatalogAdditions.addPair(leader.catalogs.getLatest(), pair),
+                Stream.of(CommandVersions.formatPairTarget(pair)));
         CompletableFuture<PairDefinition> result = leader.requests.addRequest(STORE);
         LOG.info("adding a pair: {}", pair);
         leader.catalogs.storeCatalog(changed, () -> result.complete(pair));
@@ -324,7 +330,7 @@ public final class AdminService {
         Leader leader = requireLeader();
         Catalog catalog = leader.catalogs.getLatest();
         return leader.accessChanges.revokeKeys(
-                catalog.withKeys(catalog.keys().revokeUnregisteredRanges(0)), "the unregistered keys are revoked");
+                catalog.withKeys(catalog.keys().revokeUnregisteredKeysAfter(0)), "the unregistered keys are revoked");
     }
 
     public SecretStatus getSecretStatus() {
@@ -351,8 +357,14 @@ public final class AdminService {
         Catalog changed = change.apply(previous);
         List<Member> added = subtractMembers(changed, previous);
         CompletableFuture<MemberList> result = leader.requests.addRequest(STORE);
-        LOG.info("changing the members: added={}, removed={}", added, subtractMembers(previous, changed));
-        leader.catalogs.storeCatalog(changed, () -> result.complete(new MemberList(added)));
+        List<Member> removed = subtractMembers(previous, changed);
+        LOG.info("changing the members: added={}, removed={}", added, removed);
+        // A journal group needs all its replicas, so a merge cannot decide for each address.
+        Stream<String> targets = Stream.concat(added.stream(), removed.stream())
+                .filter(member -> member.role() != Role.JOURNAL)
+                .map(CommandVersions::formatMemberTarget);
+        leader.catalogs.storeCatalog(
+                leader.catalogs.recordCommand(changed, targets), () -> result.complete(new MemberList(added)));
         return result;
     }
 

@@ -2,6 +2,7 @@ package io.beacon.coordinator;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CommandVersions;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.LegacyCatalog;
 import io.beacon.cluster.Member;
@@ -15,6 +16,7 @@ import io.beacon.coordinator.catalog.KeyRegistry;
 import io.beacon.coordinator.catalog.UnlistedPairScan;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -99,7 +101,10 @@ final class CatalogKeeper {
         }
         Catalog stored = getLatest().isCommitted() ? getLatest() : context.fileCatalog;
         if (copy != null) {
-            stored = copy.descendsFrom(getLatest()) ? recoverCatalog(copy, unlistedPairs) : pollMergedCatalog(copy);
+            // A merge on other journal disks may have renumbered the pairs of this log.
+            stored = copy.descendsFrom(getLatest()) && !copy.hasPairIdConflict(getLatest())
+                    ? recoverCatalog(copy, unlistedPairs)
+                    : pollMergedCatalog(copy);
         }
         if (stored == null) {
             return;
@@ -126,9 +131,7 @@ final class CatalogKeeper {
 
     /** The next version also exceeds usedVersion. */
     void storeCatalog(Catalog changed, long usedVersion, Runnable onStored) {
-        // Versions follow the wall clock, so that a restored journal cannot give two catalogs the same version.
-        long minVersion = Math.max(Math.max(changed.version(), usedVersion) + 1, Catalog.MIN_COMMITTED_VERSION);
-        Catalog next = changed.withVersion(Math.max(minVersion, context.clock.getEpochNanos() / 1_000_000));
+        Catalog next = changed.withVersion(computeNextVersion(Math.max(changed.version(), usedVersion)));
         if (!appended && changed.isCommitted()) {
             next = next.withSkippedVersions(next.skippedVersions().withGap(changed.version(), next.version()));
         }
@@ -138,6 +141,20 @@ final class CatalogKeeper {
             distributeCatalog.run();
             onStored.run();
         });
+    }
+
+    /** Returns changed with the next version as that of the last command for targets. It appends nothing. */
+    Catalog recordCommand(Catalog changed, Stream<String> targets) {
+        long version = computeNextVersion(changed.version());
+        return changed.withCommandVersions(CommandVersions.mergeVersions(
+                changed.commandVersionsByTarget(),
+                targets.collect(Collectors.toMap(target -> target, target -> version))));
+    }
+
+    /** Versions follow the wall clock, so that a restored journal cannot give two catalogs the same version. */
+    private long computeNextVersion(long usedVersion) {
+        return Math.max(
+                Math.max(usedVersion + 1, Catalog.MIN_COMMITTED_VERSION), context.clock.getEpochNanos() / 1_000_000);
     }
 
     void closeScan() {

@@ -3,6 +3,7 @@ package io.beacon.coordinator;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.KeyState;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
@@ -16,6 +17,7 @@ import io.beacon.runtime.RunClock;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Creates API keys and registers them. A new key is one append, and no message to any other node. */
 final class KeyIssuer {
@@ -80,8 +82,11 @@ final class KeyIssuer {
 
     /** Returns whether sessionId is registered, or lies in a range whose keys the registry does not list. */
     boolean mayHaveKey(int sessionId) {
+        KeyState keys = log.getCatalog().keys();
         return log.getKeys().containsSession(sessionId)
-                || log.getCatalog().keys().unregisteredRanges().stream()
+                || Stream.concat(
+                                keys.unregisteredRanges().stream(),
+                                keys.lostRanges().stream().map(KeyState.LostRange::sessionIds))
                         .anyMatch(range -> range.containsSession(sessionId));
     }
 

@@ -1,6 +1,7 @@
 package io.beacon.coordinator;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CommandVersions;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.TradingRules;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,9 +46,10 @@ final class PairSettingsChanges {
         CompletableFuture<PairDefinition> result = requests.addRequest("the owner of pair " + pair.getId());
         LOG.info("changing a pair's settings: {}", changed);
         catalogs.storeCatalog(
-                catalog.withPairs(catalog.pairs().stream()
-                        .map(other -> other.pairId() == pair.getId() ? changed : other)
-                        .toList()),
+                catalogs.recordCommand(catalog, Stream.of(CommandVersions.formatSettingsTarget(changed)))
+                        .withPairs(catalog.pairs().stream()
+                                .map(other -> other.pairId() == pair.getId() ? changed : other)
+                                .toList()),
                 () -> changes.add(new Change(pair, changed, result)));
         return result;
     }

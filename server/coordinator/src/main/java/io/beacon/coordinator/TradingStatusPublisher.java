@@ -22,12 +22,12 @@ final class TradingStatusPublisher {
             }
             if (owner.statusRevision < revision) {
                 context.instructions.sendTradingStatus(owner, catalog.getTradingStatus(pair.getId()), revision);
-            } else if (status == TradingStatus.OPEN) {
-                revisions.remove(pair.getId());
-                statuses.remove(pair.getId());
             } else {
                 revisions.put(pair.getId(), owner.statusRevision);
                 statuses.put(pair.getId(), status);
+                // The catalog omits the default values.
+                revisions.remove(pair.getId(), 0L);
+                statuses.remove(pair.getId(), TradingStatus.OPEN);
             }
         }
         if (!statuses.equals(catalog.tradingStatusesByPairId())

@@ -1,0 +1,12 @@
+# The catalog merge undid confirmed commands that had changed no state
+
+- **Found by:** independent model-run check, restore4-2. A review of the other commands found `account enable`, `pair resume` and `member remove`.
+- **Symptom:** After a restore, `key revoke-after`, `key revoke-unregistered` and `account disable` succeeded. When a gateway returned with its old
+  `.catalog`, the key and the account traded again.
+- **Cause:** The merge compared states with the common ancestor. The key was denied only by the restore, and the account was already disabled in
+  the backup, so those commands left no difference.
+- **Fix:** The three revocations cover the ranges that a restore has skipped. The catalog records the version of the last command for each
+  account, pair and member (`CommandVersions`), and the later one decides. It also keeps the revision of a resume.
+- **Test:** `LateCatalogCopyTest` and `CommandVersionsTest`.
+- **Cost and limits:** The catalog keeps 1,024 command versions, about 40 kB; older commands are merged by their states. A revoked skipped range
+  also covers a key that the newer disks issue between their return and the merge.

@@ -1,0 +1,193 @@
+package io.beacon.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.AccessLists;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.PairSettings;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
+import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import io.beacon.coordinator.catalog.KeyRegistry;
+import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.runtime.Address;
+import io.beacon.simulatedruntime.SimulatedProcess;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An operator's commands are confirmed. Then a member returns with a copy of the catalog that has earlier, lost changes. */
+class LateCatalogCopyTest {
+    private static final int ACCOUNT_ID = 7;
+    private static final int ADDED_PAIR_ID = ScriptedCluster.PAIR_COUNT + 1;
+
+    private final ScriptedCluster cluster = ScriptedCluster.startCluster(1);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NEW", "OLD"})
+    void shouldNotApplyALostDelistingToALaterPair(String addedSymbol) {
+        Catalog lost = createLostVersion();
+        addPair(addedSymbol);
+
+        offerCopy(CatalogAdditions.addPair(lost, PairDefinition.createDefault(ADDED_PAIR_ID, "OLD", 0, 0))
+                .withTradingStatuses(
+                        Map.of(ADDED_PAIR_ID, TradingStatus.DELISTED), Map.of(ADDED_PAIR_ID, lost.version())));
+
+        assertThat(cluster.getLog(ADDED_PAIR_ID).tradingStatus).isEqualTo(TradingStatus.OPEN);
+        assertThat(getCatalog().tradingStatusesByPairId())
+                .isEqualTo(addedSymbol.equals("OLD") ? Map.of() : Map.of(ADDED_PAIR_ID + 1, TradingStatus.DELISTED));
+    }
+
+    @Test
+    void shouldKeepPairIdsThatADescendantHasRenumbered() {
+        Catalog backup = getCatalog();
+        addPair("OLD");
+        Catalog renumbered = CatalogAdditions.addPair(
+                CatalogAdditions.addPair(backup, PairDefinition.createDefault(ADDED_PAIR_ID, "NEW", 0, 0)),
+                PairDefinition.createDefault(ADDED_PAIR_ID + 1, "OLD", 0, 0));
+
+        offerCopy(renumbered.withVersion(getCatalog().version() + 1));
+
+        assertThat(getCatalog().pairs()).extracting(PairDefinition::symbol).endsWith("OLD", "NEW");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldKeepAnAccountCommandThatChangedNoState(boolean disabled) {
+        cluster.completeRequest(admin -> admin.setAccountDisabled(ACCOUNT_ID, disabled));
+        Catalog lost = createLostVersion();
+        cluster.completeRequest(admin -> admin.setAccountDisabled(ACCOUNT_ID, disabled));
+
+        offerCopy(CatalogAdditions.setAccountDisabled(lost, ACCOUNT_ID, !disabled));
+
+        assertThat(getCatalog().disabledAccountIds().contains(ACCOUNT_ID)).isEqualTo(disabled);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"revoke", "revoke-after", "revoke-unregistered", "none"})
+    void shouldKeepARevocationOfALostKey(String command) throws IOException {
+        int sessionId = KeyRegistry.FIRST_SESSION_ID + 1;
+        Catalog lost = createLostVersion();
+        for (Member replica : cluster.fileCatalog.getMembers(Role.JOURNAL)) {
+            cluster.world
+                    .getHost(replica.host())
+                    .getDisk()
+                    .openDisk()
+                    .openFile("journal/wal/restored")
+                    .close();
+        }
+        cluster.restartMembers(Role.JOURNAL);
+        cluster.restartMembers(Role.COORDINATOR);
+        cluster.waitUntil(
+                "a lost range", () -> !getCatalog().keys().lostRanges().isEmpty());
+        cluster.waitUntilReady();
+        switch (command) {
+            case "revoke" -> cluster.completeRequest(admin -> admin.revokeKey(sessionId));
+            case "revoke-after" -> cluster.completeRequest(admin -> admin.revokeKeysAfter(sessionId - 1));
+            case "revoke-unregistered" -> cluster.completeRequest(AdminService::revokeUnregisteredKeys);
+            default -> {}
+        }
+
+        offerCopy(lost.withKeys(lost.keys().withSessionIdLimit(sessionId + 1)));
+
+        AccessLists lists = AccessLists.copyFromCatalog(getCatalog());
+        assertThat(lists.isRevoked(sessionId)).isEqualTo(!command.equals("none"));
+        assertThat(lists.isRevoked(sessionId - 1)).isEqualTo(command.equals("revoke-unregistered"));
+    }
+
+    @Test
+    void shouldKeepLaterSettingsWithALowerRevision() {
+        Catalog lost = createLostVersion();
+        // A scripted partition reports no settings, so the request is committed but does not complete.
+        var unused = cluster.callAdmin(admin -> admin.changePairSettings(1, createPriceLimit(500)));
+        cluster.runMillis(500);
+
+        offerCopy(lost.withPairs(lost.pairs().stream()
+                .map(pair -> pair.isTradingPair() ? createPriceLimit(900).applyTo(pair, 5) : pair)
+                .toList()));
+
+        assertThat(getCatalog().findPair(1)).isEqualTo(createPriceLimit(500).applyTo(lost.findPair(1), 6));
+        assertThat(getCatalog().findPair(2).maxPrice()).isEqualTo(900);
+    }
+
+    @Test
+    void shouldKeepRemovalOfAMemberThatBothSidesAdded() {
+        AddMembersRequest request = new AddMembersRequest(Role.GATEWAY, List.of(new Address("added", 9_000)), false);
+        Catalog lost = createLostVersion();
+        cluster.completeRequest(admin -> admin.addMembers(request));
+        cluster.completeRequest(admin -> admin.removeMember("gateway-1"));
+
+        offerCopy(Membership.addMembers(lost, request));
+
+        assertThat(getCatalog().members()).isEqualTo(lost.members());
+    }
+
+    @Test
+    void shouldRepeatAResumeThatThePairLogLacks() {
+        cluster.completeRequest(admin -> admin.setTradingStatus(1, TradingStatus.OPEN));
+
+        cluster.getLog(1).statusRevision--;
+        cluster.getLog(1).tradingStatus = TradingStatus.HALTED;
+        cluster.runMillis(2_000);
+
+        assertThat(cluster.getLog(1).tradingStatus).isEqualTo(TradingStatus.OPEN);
+    }
+
+    @Test
+    void shouldKeepReplicasOfAnAddedGroupThatHasLogs() {
+        Catalog lost = createLostVersion();
+        List<Member> replicas = cluster.completeRequest(admin -> admin.addMembers(createGroupRequest("stored")))
+                .members();
+        cluster.completeRequest(admin -> admin.addPair(new AddPairRequest("NEW", 1, null, null, null)));
+        long version = getCatalog().version() + 1;
+
+        offerCopy(Membership.addMembers(lost, createGroupRequest("copy"))
+                .withVersion(version)
+                .withSkippedVersions(lost.skippedVersions().withGap(lost.version(), version)));
+
+        assertThat(getCatalog().getJournalGroup(1)).isEqualTo(replicas);
+    }
+
+    private static AddMembersRequest createGroupRequest(String host) {
+        return new AddMembersRequest(
+                Role.JOURNAL,
+                List.of(new Address(host, 1_000), new Address(host, 2_000), new Address(host, 3_000)),
+                false);
+    }
+
+    private static PairSettings createPriceLimit(long maxPriceTicks) {
+        return new PairSettings(maxPriceTicks, null, null, null, null, null, null, null);
+    }
+
+    private void addPair(String symbol) {
+        cluster.completeRequest(admin -> admin.addPair(new AddPairRequest(symbol, null, null, null, null)));
+        cluster.waitUntilReady();
+    }
+
+    /** Returns the current catalog with a version that the log skips, because a new term begins. */
+    private Catalog createLostVersion() {
+        cluster.restartMembers(Role.COORDINATOR);
+        cluster.waitUntilReady();
+        return getCatalog().withVersion(getCatalog().version() + 1);
+    }
+
+    private void offerCopy(Catalog copy) {
+        Member holder = new Member(Role.PARTITION, 99, "holder", 1, false);
+        SimulatedProcess process = cluster.world.startProcess("holder", environment -> new CoordinatorClient(
+                        environment, cluster.fileCatalog, holder, 0, new CoordinatorClient.Listener() {})
+                .setStoredCatalog(copy));
+        cluster.runMillis(3_000);
+        process.kill();
+        assertThat(getCatalog().descendsFrom(copy)).isTrue();
+    }
+
+    private Catalog getCatalog() {
+        return cluster.gatewayShards.get(0).getCatalog();
+    }
+}
