@@ -111,6 +111,11 @@ public final class FixFramer {
         return null;
     }
 
+    /** Returns whether the unread input has a field with this text, such as "35=5". */
+    public boolean hasUnreadField(String field) {
+        return new String(bytes, start, end - start, ISO_8859_1).contains("\001" + field + "\001");
+    }
+
     private void skipBytes(int length) throws FramingException {
         start += length;
         skippedLength += length;

@@ -154,7 +154,12 @@ final class FixConnection implements ConnectionHandler {
             abortConnection("LOGIN_TIMEOUT retryable=true: no progress for logonTimeoutMillis="
                     + acceptor.settings.logonTimeoutMillis());
         } else if (session != null) {
-            session.onTick(heldMessage != null, outputStalled);
+            if (heldMessage != null
+                    && (heldMessage.getType().equals(MsgType.LOGOUT)
+                            || framer.hasUnreadField(MsgType.FIELD + "=" + MsgType.LOGOUT))) {
+                session.recordHeldLogout();
+            }
+            session.onTick(heldMessage != null, readPaused, outputStalled);
         }
     }
 

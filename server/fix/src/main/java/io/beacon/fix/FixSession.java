@@ -175,6 +175,12 @@ final class FixSession {
         return isWaiting() || output.isResendActive() || application.isSending() || isWritingCheckpoint();
     }
 
+    void recordHeldLogout() {
+        if (stateLoaded) {
+            logoutDelay.startWait();
+        }
+    }
+
     void recordInput() {
         heartbeats.recordInput();
     }
@@ -234,7 +240,7 @@ final class FixSession {
     }
 
     /** A client is not silent while this gateway resends or does not read its messages, unless the client does not read either. */
-    void onTick(boolean inputHeld, boolean outputStalled) {
+    void onTick(boolean inputHeld, boolean readPaused, boolean outputStalled) {
         application.onTick();
         if (!logonAnswered) {
             checkJournal();
@@ -247,7 +253,7 @@ final class FixSession {
         if (!logonAnswered || output.isSuspended()) {
             return;
         }
-        if ((inputHeld || output.isResendActive()) && !outputStalled) {
+        if ((readPaused || output.isResendActive()) && !outputStalled) {
             heartbeats.recordInput();
         }
         if (closing) {

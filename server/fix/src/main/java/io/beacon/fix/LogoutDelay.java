@@ -16,6 +16,11 @@ final class LogoutDelay {
         return !holding;
     }
 
+    /** Starts the timeout for a Logout that flow control holds. */
+    void startWait() {
+        holding = true;
+    }
+
     /** Counts one tick, and returns for how long a Logout has been held without any answer. */
     int advanceWait() {
         waitMillis = holding && state.getAnswerCount() == lastAnswerCount ? waitMillis + FixAcceptor.TICK_MILLIS : 0;

@@ -80,12 +80,16 @@ final class MessageInput {
         return earlyMessages.hasGap(store.getNextTargetMsgSeqNum());
     }
 
-    /** A Logout and a SequenceReset that is no gap fill ignore a gap. A Logon and a ResendRequest are answered before it ends. */
+    /** A SequenceReset that is no gap fill ignores a gap. A Logon and a ResendRequest are answered before it ends. */
     void sequenceMessage(InboundMessage message) {
         int expectedNumber = store.getNextTargetMsgSeqNum();
         String type = message.getType();
+        if (type.equals(MsgType.LOGOUT) && message.getSequenceNumber() > expectedNumber) {
+            session.logOut("UNAVAILABLE retryable=true: the messages from MsgSeqNum=" + expectedNumber
+                    + " were not processed; the next logon requests them");
+            return;
+        }
         if (message.getSequenceNumber() <= expectedNumber
-                || type.equals(MsgType.LOGOUT)
                 || (type.equals(MsgType.SEQUENCE_RESET)
                         && !message.getValue(GapFillFlag.FIELD).equals("Y"))) {
             executeMessage(message);

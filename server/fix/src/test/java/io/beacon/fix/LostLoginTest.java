@@ -82,6 +82,45 @@ class LostLoginTest extends VenueTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldCancelOnDisconnectWhileARequestIsHeld(boolean sendsLogout) {
+        String otherPair = "55=ETH-USD|54=1|60=<TIME>";
+        RawClient client = sendLogon(0, venue.createKey(1, 1), 1, "|8013=Y");
+        client.expectMessage("35=A");
+        placeOrder(client, "bid", BUY + "|44=1|38=1");
+        placeOrder(client, "other", otherPair + "|44=1|38=1");
+        venue.getProcess(venue.catalog.findMember(Role.COORDINATOR, 0)).kill();
+        venue.catalog
+                .getJournalGroup(0)
+                .forEach(replica -> venue.world.getNetwork().cut("partition-1", replica.host()));
+
+        client.sendMessage("F", "11=cancel|41=other|" + otherPair);
+        client.sendMessage("AF", "584=all|585=7");
+        client.sendMessage("D", "11=held|40=2|44=1|38=1|" + BUY);
+        if (sendsLogout) {
+            client.sendMessage("5", "");
+        }
+        venue.runForMillis(sendsLogout ? 2000 : 74_000);
+
+        RawClient seller = logOn(2);
+        placeOrder(seller, "ask", SELL + "|44=1|38=1|59=3");
+        seller.expectMessage("150=4|58=UNFILLED");
+    }
+
+    @Test
+    void shouldNotConfirmALogoutDuringASequenceGap() {
+        RawClient client = logOn(1);
+        placeOrder(client, "bid", BUY + "|44=1|38=1");
+        client.nextNumber++;
+
+        client.sendMessage("F", "11=cancel|41=bid|" + BUY);
+        client.sendMessage("5", "");
+
+        client.expectMessage("35=2");
+        client.expectMessage("35=5|58=UNAVAILABLE retryable=true: the messages from MsgSeqNum=3 were not processed...");
+    }
+
     @Test
     void shouldRefuseAnUnsequencedOrderWhileAnUnusedPairHasNoOwner() {
         RawClient first = logOn(1);

@@ -57,6 +57,8 @@ class MemoryLimitTest {
         assertThat(isAcknowledged(Trader.Command.createWithoutOrder(PAIR_ID, EntryType.CANCEL, Side.NONE, 1_000_001)))
                 .isTrue();
         assertThat(isAcknowledged(createOrder(PAIR_ID, 1))).isFalse();
+        assertThat(isAcknowledged(Trader.Command.createWithoutOrder(PAIR_ID, EntryType.LIST_ORDERS, Side.NONE, 0)))
+                .isTrue();
         assertThat(isAcknowledged(Trader.Command.createWithoutOrder(PAIR_ID, EntryType.MASS_CANCEL, Side.NONE, 0)))
                 .isTrue();
         run.verifyRecovery();
