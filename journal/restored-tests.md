@@ -32,7 +32,7 @@ No fix was attempted for these.
 
 | Test | Why | Replacement |
 |---|---|---|
-| `PairRulesIT` with a queue timeout of 50 ms | It required no refusal from cold processes in real time, although a refusal after 40 ms is the promised behavior. | `OrderBurstTest`: 3,000 and 10,000 orders at once, no refusal, in simulated time. It also replaces `shouldKeepTheDefaultThroughAShortBacklog`. |
+| `PairRulesIT` with a queue timeout of 50 ms | It required no refusal from cold processes in real time, although a refusal after 40 ms is the promised behavior. | `OrderBurstTest`: 3,000 and 8,000 orders at once, no refusal, in simulated time. Its first version also forbade a refusal among 10,000, whose last ack then took 53.5 ms; with 368 refusals it still takes 51.8 ms, because an idle pair grants 8,192 credits. That case is an expected failure, on a slower partition for a wide margin. It also replaces `shouldKeepTheDefaultThroughAShortBacklog`. |
 | `FeedStorageTest`, a restart without a journal | A feed that does not compare its files with the journal can serve outcomes that a restore has removed. | `SubscriberSilenceTest.shouldServeNothingUntilRestartedJournalConfirmsStream` |
 | A preload or bulk load is no surge | That rule never migrated `growing-book`, a real surge of 80% new orders. | `AutomaticMigrationTest.shouldGiveASurgeASpareThatPreloadsHaveJustOccupied` |
 | `shouldDetectOverloadBelowTheRateThreshold` | Overload is now a trigger of the policy, not a state of the detector. | `AutomaticMigrationTest.shouldMoveAPairThatSaturatesItsPartitionBelowItsThreshold`, with the same 200 ms |

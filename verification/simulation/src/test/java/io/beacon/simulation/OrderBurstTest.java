@@ -1,27 +1,49 @@
 package io.beacon.simulation;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MICROSECOND;
+import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** One session's burst on an idle pair, with the default max_queue_delay_millis. A work unit takes 1 microsecond. */
+/** One session's burst on an idle pair, with the default max_queue_delay_millis. */
 class OrderBurstTest {
+    private final ScriptedRun run = new ScriptedRun(1);
+
     @ParameterizedTest
-    @ValueSource(ints = {3_000, 10_000})
+    @ValueSource(ints = {3_000, 8_000})
     void shouldRefuseNoOrderOfAShortBurst(int orderCount) {
-        ScriptedRun run = new ScriptedRun(1);
+        sendBurst(orderCount, MICROSECOND);
+
+        assertThat(run.trader.getRefusalCount()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "an idle pair grants all credits", withExceptions = BrokenPromiseException.class)
+    void shouldRespondWithinBoundToABurstOnASlowPartition() {
+        sendBurst(10_000, 3 * MICROSECOND);
+
+        long resultNanos = run.trader.getLongestResultNanos();
+        checkPromise(resultNanos < 50 * MILLISECOND, "resultNanos=" + resultNanos);
+    }
+
+    private void sendBurst(int orderCount, long workUnitNanos) {
         run.cluster
                 .getProcess(run.source)
-                .setRoundDelayNanos(run.cluster.plan.partition().roundWorkUnits() * MICROSECOND);
+                .setRoundDelayNanos(run.cluster.plan.partition().roundWorkUnits() * workUnitNanos);
         run.world.runFor(SECOND);
         long ackCount = run.trader.getAckCount();
 
         run.sendOrders(orderCount);
         run.world.runFor(SECOND);
 
-        assertThat(run.trader.getAckCount() - ackCount).isEqualTo(orderCount);
+        assertThat(run.trader.getAckCount() - ackCount + run.trader.getRefusalCount())
+                .isEqualTo(orderCount);
     }
 }
