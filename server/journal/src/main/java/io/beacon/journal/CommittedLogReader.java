@@ -145,7 +145,7 @@ final class CommittedLogReader implements LogReader {
         failureCount = 0;
         streaming = nextSequence - nextSequenceAtTimer > MAX_BATCHED_ENTRY_COUNT;
         nextSequenceAtTimer = nextSequence;
-        if (!batched || paused || outstandingRequestNumber != NO_REQUEST) {
+        if (!batched || paused || outstandingRequestNumber != NO_REQUEST || channel.hasIsolatedReplica()) {
             pollReplicas();
         }
         requestEntries();

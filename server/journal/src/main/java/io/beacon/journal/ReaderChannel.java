@@ -17,6 +17,7 @@ import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -47,6 +48,9 @@ final class ReaderChannel implements ReplicaLinks.Listener {
     /** For each replica, the disk generations that it last reported on its current connection. */
     private final long[][] reportedGenerations = new long[JOURNAL_GROUP_SIZE][JOURNAL_GROUP_SIZE];
 
+    /** For each replica, the isolated flag of its last response on its current connection. */
+    private final BitSet isolatedReplicas = new BitSet(JOURNAL_GROUP_SIZE);
+
     private final int firstReplicaIndex;
     private int nextReaderId;
 
@@ -57,7 +61,11 @@ final class ReaderChannel implements ReplicaLinks.Listener {
         RunClock clock = new RunClock(environment, 2 * TIMER_NANOS);
         polls = replicas.get().stream().map(replica -> new PeerLiveness(clock)).toList();
         links = new ReplicaLinks(environment, replicas, this);
-        environment.scheduleRepeating(TIMER_NANOS, () -> copyReaders().forEach(CommittedLogReader::onTimer));
+        environment.scheduleRepeating(TIMER_NANOS, () -> {
+            // The clock advances only when it is read, and poll responses must also expire while no reader is open.
+            clock.getNanos();
+            copyReaders().forEach(CommittedLogReader::onTimer);
+        });
     }
 
     LogReader openReader(int pairId, long firstSequence, LogReader.Listener listener) {
@@ -96,6 +104,11 @@ final class ReaderChannel implements ReplicaLinks.Listener {
         return links.isConnected(replicaIndex);
     }
 
+    /** While this is true, every reader must poll: only a poll response of another replica validates an isolated one. */
+    boolean hasIsolatedReplica() {
+        return !isolatedReplicas.isEmpty();
+    }
+
     /** With maxEntryCount 0, the replica answers at once and without entries. */
     void sendRead(
             int replicaIndex, int readerId, int requestNumber, int pairId, long firstSequence, int maxEntryCount) {
@@ -130,6 +143,7 @@ final class ReaderChannel implements ReplicaLinks.Listener {
     @Override
     public void onLinkChange(int replicaIndex) {
         Arrays.fill(reportedGenerations[replicaIndex], 0);
+        isolatedReplicas.clear(replicaIndex);
         copyReaders().forEach(reader -> reader.onLinkChange(replicaIndex));
         if (links.isConnected(replicaIndex)) {
             reconnectListeners.forEach(Runnable::run);
@@ -167,6 +181,7 @@ final class ReaderChannel implements ReplicaLinks.Listener {
     private boolean recordGenerations(int replicaIndex, JournalReadResultDecoder result) {
         boolean current = true;
         boolean confirmed = result.isolated() != BooleanType.TRUE;
+        isolatedReplicas.set(replicaIndex, !confirmed);
         for (int index = 0; index < JOURNAL_GROUP_SIZE; index++) {
             reportedGenerations[replicaIndex][index] = result.diskGenerations(index);
             current &= reportedGenerations[index][replicaIndex] <= result.diskGenerations(replicaIndex);

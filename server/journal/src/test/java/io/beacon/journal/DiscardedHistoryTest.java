@@ -102,6 +102,49 @@ class DiscardedHistoryTest {
     }
 
     @Test
+    void shouldNotServeDiscardedEntriesToClientThatWasIdleSinceItsLastRead() {
+        commitEntriesWithoutReplica2();
+        SimulatedClient client = new SimulatedClient(group, 5);
+        Reader firstReader = client.startReader(PAIR_ID, 1);
+        group.world.runFor(SECOND);
+        client.process.execute(firstReader.log::close);
+        group.world.getNetwork().cut("journal-1", "partition-0");
+        for (String hostName : List.of("journal-0", "journal-2")) {
+            group.world.getNetwork().cut("journal-1", hostName);
+            group.world.getNetwork().cut(client.hostName, hostName);
+        }
+        acceptLossOfReplicas0And1();
+        new SimulatedClient(group, 0).takeOver(2).commitEntries(1);
+        group.world.runFor(10 * SECOND);
+
+        Reader reader = client.startReader(PAIR_ID, 1);
+        group.world.runFor(SECOND);
+
+        assertThat(reader.nextSequence).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldContinueBatchedReadWhileReplicasHaveNoPeerContact(boolean replica2Killed) {
+        Writer writer = new SimulatedClient(group, 0).takeOver(PAIR_ID);
+        SimulatedClient client = new SimulatedClient(group, 5);
+        Reader reader = client.startReader(PAIR_ID, 1);
+        client.process.execute(() -> reader.log.setBatched(true));
+        if (replica2Killed) {
+            group.killReplica(2);
+        }
+        group.world.getNetwork().cut("journal-0", "journal-1");
+        group.world.getNetwork().cut("journal-0", "journal-2");
+        group.world.getNetwork().cut("journal-1", "journal-2");
+
+        for (int count = 0; count < 1000; count++) {
+            writer.commitEntries(1);
+            group.world.runFor(SECOND / 100);
+            assertThat(writer.committedSequence - reader.nextSequence).isLessThan(30);
+        }
+    }
+
+    @Test
     void shouldReadFromReplicasWithoutPeerContactIfReaderReachesTwo() {
         commitEpochs();
         group.killReplica(2);
