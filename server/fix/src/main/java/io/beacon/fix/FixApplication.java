@@ -36,6 +36,16 @@ interface FixApplication {
         return false;
     }
 
+    /** Returns whether the response to a mass status or security list request is incomplete. */
+    default boolean isSendingList() {
+        return false;
+    }
+
+    /** Returns how many messages of such responses were sent on this connection. */
+    default long getListMessageCount() {
+        return 0;
+    }
+
     /** Returns whether input or events wait for a read of the session's log. */
     default boolean isReadingLog() {
         return false;

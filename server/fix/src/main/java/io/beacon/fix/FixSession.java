@@ -87,7 +87,7 @@ final class FixSession {
                 new ProtocolCallbacks(),
                 unusedId -> store);
         input = new MessageInput(this, protocol, store);
-        logoutDelay = new LogoutDelay(stored.state);
+        logoutDelay = new LogoutDelay(stored.state, application);
         heartbeats = new HeartbeatTimer(protocol, acceptor::getMonotonicNanos);
         stored.attachSession(this, acceptor.gatewayIndex, acceptor.incarnation);
     }
@@ -265,8 +265,7 @@ final class FixSession {
             }
         } else if (logoutDelay.advanceWait()
                 >= (application.hasCancelOnDisconnect() ? JOURNAL_TIMEOUT_MILLIS : commitTimeoutMillis)) {
-            logOut("UNAVAILABLE retryable=true: the next logon has the results of unansweredCount="
-                    + stored.state.getUnansweredCount() + " requests");
+            logOut("UNAVAILABLE retryable=true: " + logoutDelay.describeMissingAnswers());
         } else if (stateLoaded && heartbeats.advanceSilence()) {
             LOG.info(
                     "disconnecting sessionId={}: no message for timeoutMillis={}",

@@ -56,6 +56,7 @@ final class ListResponses {
     private final ArrayDeque<Request> waitingRequests = new ArrayDeque<>(1);
 
     private int nextMessageIndex;
+    private long sentMessageCount;
 
     ListResponses(FixSession session, PairIndex pairs, TradingState state) {
         this.session = session;
@@ -98,10 +99,15 @@ final class ListResponses {
         return !responses.isEmpty() || !waitingRequests.isEmpty();
     }
 
+    long getSentMessageCount() {
+        return sentMessageCount;
+    }
+
     void sendMessages() {
         while (!responses.isEmpty() && session.getQueuedBytes() < MAX_QUEUED_BYTES) {
             Response response = responses.getFirst();
             session.sendMessage(response.messageFactory().apply(nextMessageIndex++));
+            sentMessageCount++;
             if (nextMessageIndex == response.messageCount()) {
                 nextMessageIndex = 0;
                 responses.removeFirst();

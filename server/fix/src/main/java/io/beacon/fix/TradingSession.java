@@ -163,6 +163,16 @@ final class TradingSession implements FixApplication, SessionTransport {
     }
 
     @Override
+    public boolean isSendingList() {
+        return lists.isSending();
+    }
+
+    @Override
+    public long getListMessageCount() {
+        return lists.getSentMessageCount();
+    }
+
+    @Override
     public boolean isReadingLog() {
         return detailLoader.isReadingLog();
     }

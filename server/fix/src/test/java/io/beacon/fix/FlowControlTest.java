@@ -64,6 +64,38 @@ class FlowControlTest extends VenueTest {
         seller.expectMessage(heartbeatsSent ? "150=F" : "150=4|58=UNFILLED");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {200, ORDER_COUNT})
+    void shouldConfirmALogoutAfterTheLastReportOfAMassStatus(int orderCount) {
+        RawClient client = sendMassStatusAndLogout(orderCount);
+        // Each pause is shorter than the Logout's timeout of 1 s, and their sum is longer.
+        for (int count = 0; count < 4; count++) {
+            client.setReadPaused(true);
+            venue.runForMillis(500);
+            client.setReadPaused(false);
+            venue.runForMillis(5);
+        }
+        IntStream.range(1, orderCount)
+                .forEach(index -> assertThat(client.readMessage()).contains("|150=I|"));
+        client.expectMessage("150=I|912=Y");
+        assertThat(client.expectMessage("35=5")).doesNotContain("|58=");
+    }
+
+    @Test
+    void shouldCancelOnDisconnectIfAClientDoesNotReadTheMassStatusBeforeItsLogout() {
+        RawClient client = sendMassStatusAndLogout(ORDER_COUNT);
+        client.setReadPaused(true);
+        venue.runForMillis(3000);
+        RawClient seller = logOn(2);
+        placeOrder(seller, "ask", SELL + "|44=1|38=1|59=3");
+        seller.expectMessage("150=4|58=UNFILLED");
+        client.setReadPaused(false);
+        // The close discards the gateway's Logout, because the socket buffer is full.
+        for (String message = client.readMessage(); message != null; message = client.readMessage()) {
+            assertThat(message).contains("|150=I|", "|912=N|");
+        }
+    }
+
     @Test
     void shouldDeductTheTimeThatInputWasHeldFromItsAge() {
         RawClient client = connectClient(0);
@@ -133,5 +165,13 @@ class FlowControlTest extends VenueTest {
                     .doesNotContain("|43=Y|");
         }
         client.expectMessage("150=0|11=last");
+    }
+
+    private RawClient sendMassStatusAndLogout(int orderCount) {
+        RawClient client = sendLogon(0, venue.createKey(1, 1), 1, "|8013=Y");
+        client.expectMessage("35=A");
+        placeBids(client, orderCount);
+        client.sendText(client.formatMessage("AF", "584=all|585=7") + client.formatMessage("5", ""));
+        return client;
     }
 }
