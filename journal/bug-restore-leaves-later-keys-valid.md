@@ -11,4 +11,4 @@
 - **Cost:** each restore uses 1,000,000 of the 500,000,000 identifiers.
 - **Second restore:** a restore from a backup that predates an earlier restore knows nothing of that, and no range can cover the keys created in between.
   So a key's signed nonce starts with the time of the last restore, and a key above a lost range must name at least that range's
-  (`shouldRevokeKeysCreatedBetweenTwoRestoresOfOneBackup`). The nonce keeps 96 random bits. The test's `isKeyValid` now also authenticates the key, as a gateway does.
+  (`shouldRevokeKeysCreatedBetweenTwoRestoresOfOneBackup`). The nonce keeps 96 random bits. That test requires a failed authentication on every gateway; the other two require a revoked session.

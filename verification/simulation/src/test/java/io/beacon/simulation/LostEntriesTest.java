@@ -9,6 +9,7 @@ import io.beacon.client.ClientSettings;
 import io.beacon.client.OutcomeSubscriber;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.AdminService;
@@ -323,7 +324,7 @@ class LostEntriesTest {
         restoreBackup(member -> false);
 
         assertThat(isKeyValid(backedUpKey)).isTrue();
-        assertThat(lostKeys).noneMatch(this::isKeyValid);
+        assertThat(lostKeys).allMatch(this::isSessionRevoked).allMatch(this::failsAuthentication);
         CreatedKey newKey = createKey();
         assertThat(newKey.sessionId()).isGreaterThan(lostKeys.get(99).sessionId());
         stopMembers(member -> false);
@@ -339,7 +340,8 @@ class LostEntriesTest {
 
         restoreBackup(member -> false);
 
-        assertThat(lostKeys).noneMatch(this::isKeyValid);
+        // The second restore issues these session identifiers again, so the access lists cannot revoke them.
+        assertThat(lostKeys).allMatch(this::failsAuthentication);
         assertThat(isKeyValid(createKey())).isTrue();
     }
 
@@ -355,13 +357,13 @@ class LostEntriesTest {
         run.injectFault(absent, NodeFault.PAUSE, ABSENCE_NANOS);
 
         restoreBackup(absent::equals);
-        assertThat(isKeyValid(validKey)).isFalse();
+        assertThat(isSessionRevoked(validKey)).isTrue();
         run.world.runFor(ABSENCE_NANOS);
 
-        assertThat(isKeyValid(revokedKey)).isFalse();
+        assertThat(isSessionRevoked(revokedKey)).isTrue();
         assertThat(isKeyValid(validKey)).isTrue();
         completeRequest(admin -> admin.revokeKey(validKey.sessionId()));
-        assertThat(isKeyValid(validKey)).isFalse();
+        assertThat(isSessionRevoked(validKey)).isTrue();
     }
 
     /** Empties every other member's disk, and marks the journals as `journal restore` does. */
@@ -393,9 +395,29 @@ class LostEntriesTest {
     }
 
     private boolean isKeyValid(CreatedKey key) {
-        return run.cluster.listGatewayCatalogs().stream()
-                .anyMatch(catalog -> !AccessLists.copyFromCatalog(catalog).isRevoked(key.sessionId())
-                        && new ApiKeys(run.cluster.secrets, catalog::keys).authenticateKey(key.key()) != null);
+        return holdsOnAllGateways(catalog -> !isSessionRevoked(catalog, key) && passesAuthentication(catalog, key));
+    }
+
+    private boolean isSessionRevoked(CreatedKey key) {
+        return holdsOnAllGateways(catalog -> isSessionRevoked(catalog, key));
+    }
+
+    private static boolean isSessionRevoked(Catalog catalog, CreatedKey key) {
+        return AccessLists.copyFromCatalog(catalog).isRevoked(key.sessionId());
+    }
+
+    private boolean failsAuthentication(CreatedKey key) {
+        return holdsOnAllGateways(catalog -> !passesAuthentication(catalog, key));
+    }
+
+    private boolean passesAuthentication(Catalog catalog, CreatedKey key) {
+        return new ApiKeys(run.cluster.secrets, catalog::keys).authenticateKey(key.key()) != null;
+    }
+
+    private boolean holdsOnAllGateways(Predicate<Catalog> condition) {
+        List<Catalog> catalogs = run.cluster.listGatewayCatalogs();
+        assertThat(catalogs).hasSameSizeAs(run.cluster.catalog.getMembers(Role.GATEWAY));
+        return catalogs.stream().allMatch(condition);
     }
 
     private void setClockSkew(Role role, long skewNanos) {
