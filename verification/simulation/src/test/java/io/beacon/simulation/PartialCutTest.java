@@ -1,11 +1,13 @@
 package io.beacon.simulation;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** L is the leader, and C1 and C2 follow it. Partition P0 owns the pair, P2 the session registry, and P1 nothing. */
 class PartialCutTest {
@@ -71,10 +74,7 @@ class PartialCutTest {
 
     @Test
     void shouldTradeOnAMinorityOfTheGatewaysIfOnlyTheirPartitionReachesAQuorum() {
-        Catalog catalog = ClusterPlan.createFixed().catalog();
-        List<Member> members = new ArrayList<>(catalog.members());
-        members.add(new Member(Role.GATEWAY, 2, "gateway-2", ClusterPlan.PORT, false));
-        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlan(catalog.withMembers(members), "{}"));
+        ScriptedRun run = startRunWithThreeGateways();
         LivenessCheck check = new LivenessCheck(run.simulation);
         run.injectFault(parseSide(run, "P1").get(0), NodeFault.CUT, 60 * SECOND, parseSide(run, "G0 G1"));
         run.world.runFor(5 * SECOND);
@@ -96,6 +96,40 @@ class PartialCutTest {
                 parseSide(run, isolatedSide), parseSide(run, otherSide), parseSide(run, "P0")));
 
         assertThat(maxWaitNanos).isLessThan(3 * SECOND);
+    }
+
+    @Test
+    void shouldReplaceAnOwnerThatMostGatewaysCannotReach() {
+        verifyTakeoverAfterGatewayCut("P0");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the leader counts only the gateways that report to it",
+            withExceptions = BrokenPromiseException.class)
+    void shouldReplaceAnOwnerIfMostGatewaysReachNeitherItNorTheLeader() {
+        verifyTakeoverAfterGatewayCut("L P0");
+    }
+
+    private static void verifyTakeoverAfterGatewayCut(String unreachableSide) {
+        ScriptedRun run = startRunWithThreeGateways();
+        run.world.runFor(3 * SECOND);
+        for (Member gateway : parseSide(run, "G0 G1")) {
+            run.injectFault(gateway, NodeFault.CUT, 60 * SECOND, parseSide(run, unreachableSide));
+        }
+
+        run.world.runFor(30 * SECOND);
+
+        Member owner = run.cluster.findOwner(ScriptedRun.PAIR_ID);
+        assertThat(owner).isNotNull();
+        checkPromise(!run.source.equals(owner), "no takeover: owner=" + run.source.getName());
+    }
+
+    private static ScriptedRun startRunWithThreeGateways() {
+        Catalog catalog = ClusterPlan.createFixed().catalog();
+        List<Member> members = new ArrayList<>(catalog.members());
+        members.add(new Member(Role.GATEWAY, 2, "gateway-2", ClusterPlan.PORT, false));
+        return new ScriptedRun(1, TestPlans.createPlan(catalog.withMembers(members), "{}"));
     }
 
     private static List<Member> parseSide(ScriptedRun run, String names) {
