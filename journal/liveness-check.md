@@ -21,3 +21,17 @@ queries, and requires an accepted order on each open pair.
 `SimulationTest` required one throttled migration to complete, and a step after the faults supplied it: none completed among the faults in
 1,500 seeds. The two cases now have separate counts, and both are required. The step also runs before the faults stop, in 12% of the
 seeds, which gave 24 such completions in 3,000.
+
+## The remaining limits
+
+The delay limit guarantees capacity, but a longer delay is not always an overload: it assumes all load on one pair, and also applies
+to a replica that the quorum does not need. A model's review ran the check in every seed from 52100000, at commit 31cdb934:
+
+| Change | Seeds | Failures |
+|---|---|---|
+| None | 4,000 | None |
+| No wait for the end of surges | 1,500 | None |
+| A partition's delay is limited by the command rate, not to 1 ms per work unit | 1,500 | 52100196: a successor replays 2,026 entries at one per round. 52100809: a takeover of 4.2 s, then probably a backlog at two work units per round. |
+| No limit for replicas | 1,500 | 52100389: the home partition's only quorum has a slow replica. Returns miss the handoff timeout of 50 ms, and repeat with a delay that doubles from 300 ms, so owners do not settle in time. |
+
+`Requirements.canTrade` excludes [one case](bug-no-takeover-if-gateways-miss-the-leader.md) that the guarantees cover.
